@@ -1,0 +1,1 @@
+//! Native client with exactly-once retry.

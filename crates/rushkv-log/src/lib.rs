@@ -1,0 +1,1 @@
+//! Write-ahead log: records, group commit, recovery and trimming.

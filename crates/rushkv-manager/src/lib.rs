@@ -1,0 +1,1 @@
+//! Configuration manager state machine on Raft.

@@ -1,0 +1,1 @@
+//! PacificA replication for all partitions of one server.

@@ -1,0 +1,1 @@
+//! RESP2 and RESP3 parser and encoder, and the native protocol extension.

@@ -1,0 +1,1 @@
+//! Real driver: sockets, files, threads and RocksDB.

@@ -1,0 +1,1 @@
+//! Storage server state machine: client connections and request execution.

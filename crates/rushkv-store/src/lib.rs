@@ -1,0 +1,1 @@
+//! Object cache, pending writes and the engine key layout.

@@ -1,0 +1,173 @@
+//! Messages between servers and managers. Any message may be lost, duplicated or reordered.
+//!
+//! A server sends to the manager that last answered it, and to all managers when that one is late. Only
+//! the leader answers, except for the administrative requests that create or rescue a cluster.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, ClusterId, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo};
+
+/// A message from a server to a manager.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ToManager {
+    /// The cluster that the store has durably joined.
+    pub cluster: Option<ClusterId>,
+    /// The sender. The incarnation is 0 until the sender has registered.
+    pub sender: Member,
+    /// The sender's peer address.
+    pub reply_address: Address,
+    /// The revision of the sender's map. The manager answers an older revision with a delta.
+    pub map_revision: u64,
+    /// The request.
+    pub request: ManagerRequest,
+}
+
+/// The body of a [`ToManager`] message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ManagerRequest {
+    /// Sent periodically from the start of the process.
+    Heartbeat(Heartbeat),
+    /// Asks for the next incarnation. The server has registered once its map shows `boot_id`.
+    Register {
+        /// Addresses and failure domains.
+        info: StoreInfo,
+        /// A random number that identifies the process.
+        boot_id: u64,
+        /// The store's incarnation in the sender's map, or 0. The request is ignored if that has changed.
+        previous_incarnation: u64,
+    },
+    /// Asks for configuration changes.
+    Propose(Vec<Proposal>),
+    /// Forwards an administrative request.
+    Admin {
+        /// A random id, constant across retransmissions.
+        request_id: u64,
+        /// The JSON request.
+        body: String,
+    },
+}
+
+/// Soft state that a server reports.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's clock, echoed in the reply.
+    pub sent_at: Instant,
+    /// The server is stopping, or its disk is stalled, full or failed.
+    pub is_unfit: bool,
+    /// Present about once per second, and sooner after the set of serving primaries changes.
+    pub report: Option<StoreReport>,
+    /// The log position of every partition in which the store is an unverified member or a non-member
+    /// with data. Reported only after every lease granted by an earlier incarnation has ended.
+    pub positions: Vec<ReplicaPosition>,
+}
+
+/// The state of every partition of which the server is the primary.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// One element per primary.
+    pub primaries: Vec<PrimaryReport>,
+    /// The number of snapshots that this incarnation has installed over an existing replica.
+    pub replaced_replica_count: u64,
+}
+
+/// The state of one partition, as its primary sees it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PrimaryReport {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The epoch that the primary knows.
+    pub epoch: Epoch,
+    /// The primary has reconciled and holds its lease.
+    pub is_serving: bool,
+    /// Reads per second since the previous report.
+    pub read_rate: u32,
+    /// Writes per second since the previous report.
+    pub write_rate: u32,
+    /// The approximate size in the engine.
+    pub size_bytes: u64,
+    /// The receiver and the bytes sent so far, for each snapshot in progress.
+    pub copies: Vec<(StoreId, u64)>,
+    /// The latest digest comparison found a difference.
+    pub has_digest_mismatch: bool,
+}
+
+/// The end of one replica's durable log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaPosition {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The epoch that the sender knows. Automatic recovery uses only reports at the current epoch.
+    pub epoch: Epoch,
+    /// The last entry, or the default value if the store has no data for the partition.
+    pub last_entry: EntryId,
+    /// Recovery found damage in synced data, so the log may lack committed entries.
+    pub is_damaged: bool,
+}
+
+/// Why a server proposes a configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChangeReason {
+    /// The primary removes a late, silent, restarted or unfit backup.
+    Eviction,
+    /// The primary admits a learner, possibly replacing other members.
+    Admission,
+    /// The primary removes a member that is no longer a target.
+    Retirement,
+    /// A backup replaces a primary whose grace period has ended.
+    Failover,
+    /// The primary passes its role to the preferred primary.
+    RoleSwap,
+    /// The primary passes its role on because it is stopping or its disk is unfit.
+    Handover,
+}
+
+/// A compare-and-swap on one partition's configuration.
+///
+/// The proposer treats the outcome as unknown, and retransmits, until its map shows an epoch above
+/// `base_epoch`. To reject a proposal at the current epoch, the manager increments the epoch and leaves
+/// the members unchanged. A delayed duplicate can therefore never succeed after a rejection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The epoch that the proposal replaces.
+    pub base_epoch: Epoch,
+    /// The proposed primary.
+    pub primary: Member,
+    /// The proposed backups. There is at least one, even if it is known to be down.
+    pub backups: Vec<Member>,
+    /// The proposer's last committed entry.
+    pub committed: EntryId,
+    /// The cause.
+    pub reason: ChangeReason,
+}
+
+/// A message from a manager to a server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FromManager {
+    /// The manager's cluster, absent before `admin init`.
+    pub cluster: Option<ClusterId>,
+    /// The manager's address.
+    pub sender: Address,
+    /// The reply.
+    pub reply: ManagerReply,
+}
+
+/// The body of a [`FromManager`] message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ManagerReply {
+    /// Answers a heartbeat. A leader also sends it to a store of another cluster, which then stops.
+    Heartbeat {
+        /// The heartbeat's `sent_at`.
+        sent_at: Instant,
+    },
+    /// Committed changes, pushed as they happen and in answer to an old `map_revision`.
+    Map(MapDelta),
+    /// Answers an administrative request.
+    Admin {
+        /// The request's id.
+        request_id: u64,
+        /// The JSON reply.
+        body: String,
+    },
+}

@@ -1,0 +1,103 @@
+//! The interface between a node's state machine and its driver, which is the runtime or the simulator.
+//!
+//! A driver runs a node in turns: it delivers the events that are ready with [`Node::handle_event`], then
+//! calls [`Node::finish_turn`]. The node requests effects through [`Host`], and no call blocks.
+
+use std::any::Any;
+
+use crate::storage::Storage;
+use crate::{Instant, WallTime};
+
+/// Identifies a client connection. A driver never reuses an id within one run of a node.
+pub type ConnectionId = u64;
+
+/// The result of a [`Job`]. The node recovers its type with `downcast`.
+pub type JobOutput = Box<dyn Any + Send>;
+
+/// Blocking storage work that the driver runs outside the event loop.
+pub type Job = Box<dyn FnOnce(Storage<'_>) -> JobOutput + Send>;
+
+/// The largest frame that a node may send.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+
+/// Selects the worker that runs a job. Lanes do not wait for each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobLane {
+    /// Log writes. Jobs run and complete in submission order.
+    Log,
+    /// Engine writes. Jobs run and complete in submission order.
+    EngineWrite,
+    /// Foreground engine reads, in any order.
+    Read,
+    /// Background work such as snapshot scans, digests and log file preparation, in any order.
+    Bulk,
+}
+
+/// Selects the connection that carries a frame, so that copies never delay replication.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FrameLane {
+    /// Replication, beacons and manager traffic.
+    Control,
+    /// Snapshot chunks.
+    Bulk,
+}
+
+/// An input to a node.
+pub enum Event<'a> {
+    /// A whole frame arrived from another node.
+    Frame(&'a [u8]),
+    /// The connection to this peer address was refused or reset. This is a hint, not proof of a crash.
+    PeerUnreachable(&'a str),
+    /// A job finished.
+    JobFinished(JobOutput),
+    /// A client connected from the given address.
+    ClientConnected(ConnectionId, &'a str),
+    /// Bytes arrived from a client.
+    ClientData(ConnectionId, &'a [u8]),
+    /// A connection that refused bytes in [`Host::write_client`] accepts more.
+    ClientWritable(ConnectionId),
+    /// A client disconnected.
+    ClientClosed(ConnectionId),
+    /// The operator asked the node to stop. The node calls [`Host::stop_node`] when it is ready.
+    ShutdownRequested,
+}
+
+/// The clocks and effects that a driver offers to a node.
+pub trait Host {
+    /// Takes a fresh reading of the monotonic clock.
+    fn read_clock(&mut self) -> Instant;
+
+    /// Takes a reading of the wall clock, which may jump in either direction.
+    fn read_wall_clock(&mut self) -> WallTime;
+
+    /// Sends `frame` to the node at `address`. Frames may be lost, duplicated or reordered, never altered.
+    fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]);
+
+    /// Runs `job` and later delivers its output as [`Event::JobFinished`].
+    fn submit_job(&mut self, lane: JobLane, job: Job);
+
+    /// Writes a prefix of `bytes` and returns its length. A short write is followed by
+    /// [`Event::ClientWritable`] or [`Event::ClientClosed`].
+    fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize;
+
+    /// Stops or resumes the delivery of [`Event::ClientData`] for `connection`.
+    fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool);
+
+    /// Closes `connection` after the bytes already written. No further event names it.
+    fn close_client(&mut self, connection: ConnectionId);
+
+    /// Counts a rare event. The runtime exports the count; the simulator uses it as a coverage probe.
+    fn count_event(&mut self, name: &'static str);
+
+    /// Ends the node after this turn, with a message if it failed.
+    fn stop_node(&mut self, result: Result<(), String>);
+}
+
+/// A server or a manager.
+pub trait Node {
+    /// Processes one event.
+    fn handle_event(&mut self, host: &mut dyn Host, event: Event<'_>);
+
+    /// Runs due timers, flushes batched output, and returns the time by which the next turn must start.
+    fn finish_turn(&mut self, host: &mut dyn Host) -> Instant;
+}

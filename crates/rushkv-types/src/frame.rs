@@ -1,0 +1,73 @@
+//! The envelope of every frame between nodes: a version byte, a kind byte and a postcard body.
+
+use serde::{Deserialize, Serialize};
+
+/// The version of the frame format and of all bodies.
+pub const WIRE_VERSION: u8 = 1;
+
+/// Identifies the type of a frame's body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum FrameKind {
+    /// Replication traffic between two servers.
+    Peer = 0,
+    /// A [`crate::control::ToManager`] message.
+    ToManager = 1,
+    /// A [`crate::control::FromManager`] message.
+    FromManager = 2,
+    /// Traffic between two managers.
+    Consensus = 3,
+}
+
+/// The reason why a frame cannot be decoded.
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    /// The sender uses another wire version.
+    #[error("frame has wire version {0}; this build supports version {WIRE_VERSION}")]
+    UnsupportedVersion(u8),
+    /// The frame is shorter than its envelope, or its kind is unknown.
+    #[error("frame has an invalid envelope")]
+    InvalidEnvelope,
+    /// The body is malformed.
+    #[error("frame has an invalid body: {0}")]
+    InvalidBody(#[from] postcard::Error),
+}
+
+/// Appends the postcard encoding of `value` to `buffer`.
+#[inline]
+pub fn append_value<T: Serialize + ?Sized>(buffer: &mut Vec<u8>, value: &T) {
+    postcard::to_io(value, buffer).expect("serialization into memory cannot fail");
+}
+
+/// Appends an envelope and `body` to `buffer`.
+pub fn append_frame<T: Serialize>(buffer: &mut Vec<u8>, kind: FrameKind, body: &T) {
+    buffer.extend_from_slice(&[WIRE_VERSION, kind as u8]);
+    append_value(buffer, body);
+}
+
+/// Returns a frame that holds `body`.
+pub fn encode_frame<T: Serialize>(kind: FrameKind, body: &T) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    append_frame(&mut buffer, kind, body);
+    buffer
+}
+
+/// Splits `frame` into its kind and its body.
+pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
+    match frame {
+        [WIRE_VERSION, 0, body @ ..] => Ok((FrameKind::Peer, body)),
+        [WIRE_VERSION, 1, body @ ..] => Ok((FrameKind::ToManager, body)),
+        [WIRE_VERSION, 2, body @ ..] => Ok((FrameKind::FromManager, body)),
+        [WIRE_VERSION, 3, body @ ..] => Ok((FrameKind::Consensus, body)),
+        [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),
+        _ => Err(FrameError::InvalidEnvelope),
+    }
+}
+
+/// Decodes one value from the front of `input`, and advances `input` past it.
+#[inline]
+pub fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, FrameError> {
+    let (value, rest) = postcard::take_from_bytes(input)?;
+    *input = rest;
+    Ok(value)
+}

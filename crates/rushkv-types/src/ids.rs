@@ -1,0 +1,70 @@
+//! Identifier types.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A network address in `host:port` form.
+pub type Address = String;
+
+/// The index of a partition, below the cluster's partition count.
+pub type PartitionId = u32;
+
+/// The version of a partition's configuration. The first epoch is 1.
+pub type Epoch = u64;
+
+/// The position of an entry in its partition's log. The first version is 1.
+pub type Version = u64;
+
+macro_rules! define_random_id {
+    ($(#[$documentation:meta])* $name:ident) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(#[serde(with = "postcard::fixint::le")] pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{:016x}", self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+    };
+}
+
+define_random_id! {
+    /// A random id made by `admin init`.
+    ClusterId
+}
+
+define_random_id! {
+    /// A random id made when a data directory is formatted.
+    StoreId
+}
+
+define_random_id! {
+    /// A random id for one copy of a partition in one store. It prefixes the copy's engine keys.
+    ReplicaId
+}
+
+/// One run of one store. A restart yields a different member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// The data directory.
+    pub store: StoreId,
+    /// The number that the manager assigned to this run. It starts at 1.
+    pub incarnation: u64,
+}
+
+/// Identifies a log entry. The derived order, epoch first, ranks logs by their last entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EntryId {
+    /// The epoch at which the primary that created the entry was appointed.
+    pub epoch: Epoch,
+    /// The position in the log.
+    pub version: Version,
+}

@@ -1,0 +1,17 @@
+//! Identifiers, time, the cluster map, manager messages and the driver interface.
+
+pub mod control;
+pub mod driver;
+pub mod frame;
+mod ids;
+mod map;
+mod random;
+mod slot;
+pub mod storage;
+mod time;
+
+pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId, StoreId, Version};
+pub use map::{ClusterMap, Configuration, MapDelta, StoreInfo, StoreRecord, StoreState};
+pub use random::Random;
+pub use slot::{SLOT_COUNT, Slot, compute_slot, get_hash_key, get_partition, get_slot_range};
+pub use time::{Duration, Instant, WallTime};

@@ -1,0 +1,143 @@
+//! The cluster map: every store and the configuration of every partition.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, EntryId, Epoch, Member, PartitionId, StoreId};
+
+/// What a server reports about itself when it registers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreInfo {
+    /// The address that clients connect to.
+    pub client_address: Address,
+    /// The address that servers and managers connect to.
+    pub peer_address: Address,
+    /// The host failure domain.
+    pub host: String,
+    /// The zone failure domain.
+    pub zone: String,
+}
+
+/// The administrative state of a store. Liveness is soft state of the manager and is not in the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreState {
+    /// The store may receive replicas.
+    Active,
+    /// The store's replicas are being moved away.
+    Draining,
+    /// Another store registered at this store's address, so its data counts as gone.
+    Replaced,
+    /// An operator declared the store's data gone.
+    Removed,
+}
+
+/// The manager's record of one store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRecord {
+    /// The store and its latest incarnation.
+    pub member: Member,
+    /// A random number that identifies the process that registered that incarnation.
+    pub boot_id: u64,
+    /// Addresses and failure domains.
+    pub info: StoreInfo,
+    /// The administrative state.
+    pub state: StoreState,
+}
+
+/// The configuration of one partition. A change to any field increments `epoch`.
+///
+/// A member is *verified* while its incarnation is the latest one of its store. After a restart, the
+/// configuration keeps naming the old incarnation until a primary has caught the new one up as a learner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    /// The compare-and-swap version.
+    pub epoch: Epoch,
+    /// The epoch at which `primary` was appointed.
+    pub primary_epoch: Epoch,
+    /// The epoch of the latest recovery that accepted data loss, or 0. Older replicas need a snapshot.
+    pub recovery_epoch: Epoch,
+    /// The primary.
+    pub primary: Member,
+    /// At least one backup, in succession order.
+    pub backups: Vec<Member>,
+    /// The stores that should hold the partition. The primary adds missing ones as learners, and then
+    /// removes members that are not listed.
+    pub targets: Vec<StoreId>,
+    /// Asks the primary for a role swap with this store. Cleared whenever the primary changes.
+    pub preferred_primary: Option<StoreId>,
+    /// The highest committed entry that a proposal has reported.
+    pub committed: EntryId,
+}
+
+impl Configuration {
+    /// Iterates over the primary and the backups.
+    pub fn iter_members(&self) -> impl Iterator<Item = Member> + '_ {
+        std::iter::once(self.primary).chain(self.backups.iter().copied())
+    }
+
+    /// Returns whether any incarnation of `store` is a member.
+    pub fn contains_store(&self, store: StoreId) -> bool {
+        self.iter_members().any(|member| member.store == store)
+    }
+}
+
+/// A consistent view of the manager's replicated state at one revision.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Increases with every change.
+    pub revision: u64,
+    /// Every store that has registered.
+    pub stores: BTreeMap<StoreId, StoreRecord>,
+    /// Configurations indexed by partition. Empty until the initial placement.
+    pub partitions: Vec<Configuration>,
+}
+
+/// Every record that changed after `base_revision`, as of `revision`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapDelta {
+    /// The oldest revision to which the delta applies.
+    pub base_revision: u64,
+    /// The revision of the map after the delta.
+    pub revision: u64,
+    /// Changed stores.
+    pub stores: Vec<StoreRecord>,
+    /// Changed configurations, in partition order.
+    pub partitions: Vec<(PartitionId, Configuration)>,
+}
+
+impl ClusterMap {
+    /// Returns whether `member` is the latest incarnation of a store whose data is not gone.
+    pub fn is_current(&self, member: Member) -> bool {
+        self.get_current_member(member.store) == Some(member)
+    }
+
+    /// Returns the latest incarnation of `store`, unless its data is gone.
+    pub fn get_current_member(&self, store: StoreId) -> Option<Member> {
+        let record = self.stores.get(&store)?;
+        matches!(record.state, StoreState::Active | StoreState::Draining).then_some(record.member)
+    }
+
+    /// Applies `delta` and returns the partitions whose epoch changed. Returns `None`, and changes
+    /// nothing, if the delta is not newer than the map or starts after the map's revision.
+    pub fn apply_delta(&mut self, delta: MapDelta) -> Option<Vec<PartitionId>> {
+        if delta.base_revision > self.revision || delta.revision <= self.revision {
+            return None;
+        }
+        self.revision = delta.revision;
+        self.stores.extend(delta.stores.into_iter().map(|record| (record.member.store, record)));
+        let mut changed_partitions = Vec::new();
+        for (partition, configuration) in delta.partitions {
+            match self.partitions.get_mut(partition as usize) {
+                Some(current) if current.epoch == configuration.epoch => continue,
+                Some(current) => *current = configuration,
+                None => {
+                    assert_eq!(partition as usize, self.partitions.len(), "map delta skips a partition");
+                    self.partitions.push(configuration);
+                }
+            }
+            changed_partitions.push(partition);
+        }
+        Some(changed_partitions)
+    }
+}

@@ -1,0 +1,65 @@
+//! The mapping from keys to slots and from slots to partitions.
+
+use std::ops::Range;
+
+use crate::PartitionId;
+
+/// A Redis Cluster hash slot.
+pub type Slot = u16;
+
+/// The number of hash slots.
+pub const SLOT_COUNT: u32 = 16_384;
+
+const CRC16: crc::Crc<u16> = crc::Crc::<u16>::new(&crc::CRC_16_XMODEM);
+
+/// Returns the hash tag of `key`, or the whole key if it has no non-empty tag.
+#[inline]
+pub fn get_hash_key(key: &[u8]) -> &[u8] {
+    let Some(open_index) = key.iter().position(|&byte| byte == b'{') else { return key };
+    let rest = &key[open_index + 1..];
+    match rest.iter().position(|&byte| byte == b'}') {
+        Some(length) if length > 0 => &rest[..length],
+        _ => key,
+    }
+}
+
+/// Returns the slot of `key`.
+#[inline]
+pub fn compute_slot(key: &[u8]) -> Slot {
+    CRC16.checksum(get_hash_key(key)) % SLOT_COUNT as u16
+}
+
+/// Returns the partition that owns `slot`.
+#[inline]
+pub fn get_partition(slot: Slot, partition_count: u32) -> PartitionId {
+    u32::from(slot) * partition_count / SLOT_COUNT
+}
+
+/// Returns the slots that `partition` owns.
+pub fn get_slot_range(partition: PartitionId, partition_count: u32) -> Range<Slot> {
+    let get_first_slot = |index: u32| (index * SLOT_COUNT).div_ceil(partition_count) as Slot;
+    get_first_slot(partition)..get_first_slot(partition + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_match_redis_cluster() {
+        assert_eq!(compute_slot(b"123456789"), 0x31c3);
+        assert_eq!(compute_slot(b"{user:7}:inbox"), compute_slot(b"user:7"));
+        assert_eq!(get_hash_key(b"a{}{b}"), b"a{}{b}");
+        assert_eq!(get_hash_key(b"a{{b}}"), b"{b");
+    }
+
+    #[test]
+    fn slot_ranges_agree_with_partitions() {
+        for partition_count in [1, 3, 100, 2048, SLOT_COUNT] {
+            for slot in 0..SLOT_COUNT as Slot {
+                let partition = get_partition(slot, partition_count);
+                assert!(get_slot_range(partition, partition_count).contains(&slot));
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The blocking storage interfaces that jobs use: a directory of files and an ordered key-value engine.
+
+use std::ops::Range;
+
+use crate::ReplicaId;
+
+/// The reason why a storage operation failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// The disk is full. The operation may be retried.
+    #[error("the disk is full")]
+    NoSpace,
+    /// Stored data failed validation.
+    #[error("stored data is invalid: {0}")]
+    Corrupt(String),
+    /// Any other failure, including a failed sync. It takes the store out of service.
+    #[error("storage I/O failed: {0}")]
+    Io(String),
+}
+
+/// The result of a storage operation.
+pub type StorageResult<T> = Result<T, StorageError>;
+
+/// The storage of one node.
+#[derive(Clone, Copy)]
+pub struct Storage<'a> {
+    /// The log directory.
+    pub disk: &'a dyn Disk,
+    /// The key-value engine.
+    pub engine: &'a dyn Engine,
+}
+
+/// A flat directory of files. Contents are durable after [`Disk::sync_file`]; creations, renames and
+/// removals are durable after [`Disk::sync_directory`].
+pub trait Disk {
+    /// Returns the name and the size of every file, sorted by name.
+    fn list_files(&self) -> StorageResult<Vec<(String, u64)>>;
+    /// Returns the contents of a file.
+    fn read_file(&self, name: &str) -> StorageResult<Vec<u8>>;
+    /// Writes `bytes` at `offset`, creating or extending the file if necessary.
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()>;
+    /// Makes the file's contents and size durable.
+    fn sync_file(&self, name: &str) -> StorageResult<()>;
+    /// Renames a file, replacing `new_name` if it exists.
+    fn rename_file(&self, old_name: &str, new_name: &str) -> StorageResult<()>;
+    /// Removes a file.
+    fn remove_file(&self, name: &str) -> StorageResult<()>;
+    /// Makes all earlier directory operations durable.
+    fn sync_directory(&self) -> StorageResult<()>;
+}
+
+/// Identifies a point-in-time view of the engine. It does not survive a restart.
+pub type SnapshotId = u64;
+
+/// The parameters of [`Engine::scan_range`].
+#[derive(Clone, Copy, Debug)]
+pub struct Scan<'a> {
+    /// The inclusive lower bound.
+    pub start: &'a [u8],
+    /// The exclusive upper bound.
+    pub end: &'a [u8],
+    /// Visit keys in descending order.
+    pub is_reverse: bool,
+    /// Read from this snapshot, without filling the block cache, instead of the latest state.
+    pub snapshot: Option<SnapshotId>,
+}
+
+/// An ordered key-value store.
+pub trait Engine {
+    /// Returns the latest value of `key`.
+    fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>>;
+    /// Calls `visit` with each key and value in the range, until it returns false.
+    fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()>;
+    /// Applies `batch` atomically. The batch is durable on success, and absent after `NoSpace`.
+    fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()>;
+    /// Opens a snapshot of the latest state.
+    fn open_snapshot(&self) -> SnapshotId;
+    /// Releases a snapshot. A later scan of it returns an error.
+    fn close_snapshot(&self, snapshot: SnapshotId);
+    /// Returns the approximate number of stored bytes in `start..end`.
+    fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64;
+}
+
+/// The length of the prefix that [`get_replica_prefix`] returns.
+pub const REPLICA_PREFIX_BYTES: usize = 9;
+
+/// Returns the prefix of all engine keys of `replica`. Keys that start with byte 0 belong to the replica
+/// catalog. The byte that follows the prefix must be below `0xff`.
+pub fn get_replica_prefix(replica: ReplicaId) -> [u8; REPLICA_PREFIX_BYTES] {
+    let mut prefix = [1; REPLICA_PREFIX_BYTES];
+    prefix[1..].copy_from_slice(&replica.0.to_be_bytes());
+    prefix
+}
+
+/// Returns the range that holds all engine keys of `replica`.
+pub fn get_replica_range(replica: ReplicaId) -> Range<Vec<u8>> {
+    let prefix = get_replica_prefix(replica);
+    prefix.to_vec()..[&prefix[..], &[0xff]].concat()
+}
+
+/// Adds the effects of committed log payloads, given in version order, to a batch in key order. Runs on
+/// [`crate::driver::JobLane::EngineWrite`]. Empty payloads have no effect.
+pub type ApplyPayloads = fn(&dyn Engine, ReplicaId, &[&[u8]], &mut WriteBatch) -> StorageResult<()>;
+
+/// An atomic engine write: range deletions, followed by point operations in strictly ascending key order.
+#[derive(Clone, Debug, Default)]
+pub struct WriteBatch {
+    deleted_ranges: Vec<Range<Vec<u8>>>,
+    bytes: Vec<u8>,
+    operations: Vec<Operation>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Operation {
+    offset: usize,
+    key_length: u32,
+    value_length: Option<u32>,
+}
+
+impl WriteBatch {
+    /// Deletes the keys that exist in `range` before the batch.
+    pub fn delete_range(&mut self, range: Range<Vec<u8>>) {
+        self.deleted_ranges.push(range);
+    }
+
+    /// Sets the key formed by concatenating `key_parts`, or deletes it if `value` is `None`.
+    pub fn push_operation(&mut self, key_parts: &[&[u8]], value: Option<&[u8]>) {
+        let offset = self.bytes.len();
+        key_parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+        if let Some(&previous) = self.operations.last() {
+            assert!(self.decode_operation(previous).0 < &self.bytes[offset..], "batch keys must ascend");
+        }
+        let key_length = (self.bytes.len() - offset) as u32;
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+        self.operations.push(Operation { offset, key_length, value_length: value.map(|v| v.len() as u32) });
+    }
+
+    /// Returns the range deletions.
+    pub fn get_deleted_ranges(&self) -> &[Range<Vec<u8>>] {
+        &self.deleted_ranges
+    }
+
+    /// Iterates over the point operations in key order. A value of `None` is a deletion.
+    pub fn iter_operations(&self) -> impl ExactSizeIterator<Item = (&[u8], Option<&[u8]>)> {
+        self.operations.iter().map(|&operation| self.decode_operation(operation))
+    }
+
+    /// Returns the total size of the keys and values of the point operations.
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn decode_operation(&self, operation: Operation) -> (&[u8], Option<&[u8]>) {
+        let (key, rest) = self.bytes[operation.offset..].split_at(operation.key_length as usize);
+        (key, operation.value_length.map(|length| &rest[..length as usize]))
+    }
+}

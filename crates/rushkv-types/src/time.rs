@@ -1,0 +1,46 @@
+//! Time values. State machines receive them from their driver and never read a system clock.
+
+use std::ops::{Add, AddAssign, Sub};
+pub use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since the Unix epoch.
+pub type WallTime = u64;
+
+/// A reading of one node's monotonic clock, in nanoseconds. The clock advances while the node is frozen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Instant(pub u64);
+
+impl Instant {
+    /// Earlier than every clock reading.
+    pub const ZERO: Self = Self(0);
+    /// Later than every clock reading.
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl AddAssign<Duration> for Instant {
+    #[inline]
+    fn add_assign(&mut self, duration: Duration) {
+        *self = *self + duration;
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    /// Returns the time elapsed since `earlier`, or zero if `earlier` is later than `self`.
+    #[inline]
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}

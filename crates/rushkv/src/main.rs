@@ -1,0 +1,3 @@
+//! The RushKV command line.
+
+fn main() {}
