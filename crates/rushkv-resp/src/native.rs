@@ -1,0 +1,482 @@
+//! The native protocol: tagged calls with out-of-order replies, exactly-once envelopes and pushed routes.
+//!
+//! A connection starts in plain RESP. The client sends `AUTH` if it has credentials, then
+//! `RKV.NATIVE <version>`. The server answers with an error, or with its wall time as a RESP integer
+//! ([`write_handshake_reply`]). After that reply both sides exchange only frames. The client sends no frame
+//! before the reply, so a server that refuses the handshake never parses a frame as a command.
+//!
+//! A frame is a `u32` length, a kind byte and a body. Integers are little-endian. Commands and replies
+//! inside a frame are ordinary RESP, so both protocols share command execution and error texts.
+//!
+//! | Sender | Kind | Body |
+//! |---|---|---|
+//! | client | `Call` | tag, flags, optional [`Envelope`], watched keys if it is a transaction, RESP commands |
+//! | client | `Subscribe` | empty; the server pushes every route now, and changed routes afterwards |
+//! | client | `Ping` | empty |
+//! | server | `Reply` | tag, version of the write or 0, one RESP reply |
+//! | server | `Redirect` | tag, partition, route epoch, address of the primary |
+//! | server | `Routes` | partition count, addresses, then (partition, route epoch, address index) entries |
+//! | server | `Pong` | wall time |
+//!
+//! Calls are independent: a server may execute and answer the calls of one connection in any order. A
+//! *route epoch* is the `primary_epoch` of a configuration, so it orders all claims about a primary.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use rushkv_types::{ClusterMap, Epoch, PartitionId, SLOT_COUNT, Version, WallTime};
+
+/// The command that switches a connection to frames. Its only argument is [`PROTOCOL_VERSION`].
+pub const HANDSHAKE_COMMAND: &str = "RKV.NATIVE";
+/// The version of the frame format.
+pub const PROTOCOL_VERSION: u32 = 1;
+/// The largest length field of a client frame: one 32 MiB request plus framing.
+pub const MAX_CLIENT_FRAME_BYTES: usize = 33 << 20;
+/// The largest length field of a server frame.
+pub const MAX_SERVER_FRAME_BYTES: usize = 1 << 30;
+
+const LENGTH_BYTES: usize = 4;
+const KIND_CALL: u8 = 1;
+const KIND_SUBSCRIBE: u8 = 2;
+const KIND_PING: u8 = 3;
+const KIND_REPLY: u8 = 129;
+const KIND_REDIRECT: u8 = 130;
+const KIND_ROUTES: u8 = 131;
+const KIND_PONG: u8 = 132;
+const FLAG_ENVELOPE: u8 = 1;
+const FLAG_TRANSACTION: u8 = 2;
+const FLAG_RESP3: u8 = 4;
+
+/// Pairs a reply with its call. The server treats it as opaque.
+pub type Tag = u64;
+
+/// Identifies a write across retries.
+///
+/// A client has at most one write in progress per (partition, `session_slot`), and `sequence` grows with
+/// each write. The partition therefore needs to keep only the last reply of each session slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Envelope {
+    /// A random id of one client instance.
+    pub client_id: u64,
+    /// A small index that the client reuses once the previous write in it has finished.
+    pub session_slot: u32,
+    /// Greater than the sequence of every earlier write in this session slot. At least 1.
+    pub sequence: u64,
+    /// The partition time from which the write is refused.
+    pub expires_at: WallTime,
+}
+
+/// One command or one transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Call<'a> {
+    /// Echoed in the reply.
+    pub tag: Tag,
+    /// Present on writes that may be retried.
+    pub envelope: Option<Envelope>,
+    /// Selects RESP3 rather than RESP2 for the reply.
+    pub is_resp3: bool,
+    /// Whether `commands` run atomically and yield the reply of `EXEC`.
+    pub is_transaction: bool,
+    /// The versions that a transaction requires. Empty for a single command.
+    pub watches: Watches<'a>,
+    /// RESP arrays, without `MULTI` and `EXEC`. The frame parser does not validate them.
+    pub commands: &'a [u8],
+}
+
+/// An encoded list of watched keys. Iteration yields each key with its expected version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Watches<'a>(&'a [u8]);
+
+impl<'a> Watches<'a> {
+    /// Wraps bytes produced by [`Watches::append_watch`], or returns an error if they are malformed.
+    pub fn parse_watches(bytes: &'a [u8]) -> Result<Self, FrameError> {
+        let mut reader = Reader(bytes);
+        while !reader.0.is_empty() {
+            reader.read_bytes()?;
+            reader.read_u64()?;
+        }
+        Ok(Self(bytes))
+    }
+
+    /// Appends one watched key to the encoded list `output`.
+    pub fn append_watch(output: &mut Vec<u8>, key: &[u8], version: Version) {
+        write_bytes(output, key);
+        output.extend_from_slice(&version.to_le_bytes());
+    }
+
+    /// Returns the encoded list.
+    pub fn as_bytes(&self) -> &'a [u8] {
+        self.0
+    }
+}
+
+impl<'a> Iterator for Watches<'a> {
+    type Item = (&'a [u8], Version);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut reader = Reader(self.0);
+        let watch = (reader.read_bytes().ok()?, reader.read_u64().ok()?);
+        self.0 = reader.0;
+        Some(watch)
+    }
+}
+
+/// The primary of one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route<'a> {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The epoch at which the primary was appointed.
+    pub epoch: Epoch,
+    /// The primary's client address.
+    pub address: &'a str,
+}
+
+impl<'a> Route<'a> {
+    /// Returns the route of `partition`, or `None` if `map` has no configuration for it.
+    pub fn from_map(map: &'a ClusterMap, partition: PartitionId) -> Option<Self> {
+        let configuration = map.partitions.get(partition as usize)?;
+        let address = &map.stores.get(&configuration.primary.store)?.info.client_address;
+        Some(Self { partition, epoch: configuration.primary_epoch, address })
+    }
+}
+
+/// A frame from a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientFrame<'a> {
+    /// Answered by exactly one `Reply` or `Redirect`.
+    Call(Call<'a>),
+    /// Answered by `Routes` as soon as the server has a map, and again whenever a primary changes.
+    Subscribe,
+    /// Answered by `Pong` at once, whatever the state of earlier calls.
+    Ping,
+}
+
+/// A frame from a server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ServerFrame<'a> {
+    /// The result of a call. `TRYAGAIN`, `CLUSTERDOWN` and `UNCERTAIN` errors make the client retry.
+    Reply {
+        /// The call's tag.
+        tag: Tag,
+        /// The version of the log entry that holds the write, also in a repeated reply; otherwise 0.
+        version: Version,
+        /// One RESP reply.
+        reply: &'a [u8],
+    },
+    /// This attempt was not applied and never will be, because another server is the primary.
+    Redirect {
+        /// The call's tag.
+        tag: Tag,
+        /// The newest route that the server knows.
+        route: Route<'a>,
+    },
+    /// All routes, or the changed ones.
+    Routes {
+        /// The number of partitions in the cluster.
+        partition_count: u32,
+        /// The routes. Each partition is below `partition_count`.
+        routes: Vec<Route<'a>>,
+    },
+    /// The answer to `Ping`.
+    Pong(WallTime),
+}
+
+/// A violation of the frame format. The connection cannot continue after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameError {
+    /// The length field exceeds the limit.
+    TooLarge {
+        /// The length field.
+        length: usize,
+        /// The limit in bytes.
+        limit: usize,
+    },
+    /// The kind byte is not defined for this direction.
+    UnknownKind(u8),
+    /// The body does not match its kind.
+    Malformed(&'static str),
+}
+
+impl fmt::Display for FrameError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::TooLarge { length, limit } => {
+                write!(formatter, "native frame of {length} bytes exceeds the limit of {limit} bytes")
+            }
+            Self::UnknownKind(kind) => write!(formatter, "unknown native frame kind {kind}"),
+            Self::Malformed(reason) => write!(formatter, "malformed native frame: {reason}"),
+        }
+    }
+}
+
+impl std::error::Error for FrameError {}
+
+/// Parses the first frame of `input` and returns it with its total size, or `None` if it is incomplete.
+#[inline]
+pub fn parse_client_frame(input: &[u8]) -> Result<Option<(ClientFrame<'_>, usize)>, FrameError> {
+    let Some((mut reader, size)) = split_frame(input, MAX_CLIENT_FRAME_BYTES)? else { return Ok(None) };
+    let frame = match reader.read_u8()? {
+        KIND_CALL => ClientFrame::Call(parse_call(reader)?),
+        KIND_SUBSCRIBE => ClientFrame::Subscribe,
+        KIND_PING => ClientFrame::Ping,
+        kind => return Err(FrameError::UnknownKind(kind)),
+    };
+    Ok(Some((frame, size)))
+}
+
+#[inline]
+fn parse_call(mut reader: Reader<'_>) -> Result<Call<'_>, FrameError> {
+    let tag = reader.read_u64()?;
+    let flags = reader.read_u8()?;
+    if flags & !(FLAG_ENVELOPE | FLAG_TRANSACTION | FLAG_RESP3) != 0 {
+        return Err(FrameError::Malformed("unknown call flag"));
+    }
+    let mut call = Call { tag, is_resp3: flags & FLAG_RESP3 != 0, ..Call::default() };
+    if flags & FLAG_ENVELOPE != 0 {
+        call.envelope = Some(Envelope {
+            client_id: reader.read_u64()?,
+            session_slot: reader.read_u32()?,
+            sequence: reader.read_u64()?,
+            expires_at: reader.read_u64()?,
+        });
+    }
+    if flags & FLAG_TRANSACTION != 0 {
+        call.is_transaction = true;
+        call.watches = Watches::parse_watches(reader.read_bytes()?)?;
+    }
+    call.commands = reader.0;
+    Ok(call)
+}
+
+/// Parses the first frame of `input` and returns it with its total size, or `None` if it is incomplete.
+#[inline]
+pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize)>, FrameError> {
+    let Some((mut reader, size)) = split_frame(input, MAX_SERVER_FRAME_BYTES)? else { return Ok(None) };
+    let frame = match reader.read_u8()? {
+        KIND_REPLY => {
+            ServerFrame::Reply { tag: reader.read_u64()?, version: reader.read_u64()?, reply: reader.0 }
+        }
+        KIND_REDIRECT => {
+            let (tag, partition, epoch) = (reader.read_u64()?, reader.read_u32()?, reader.read_u64()?);
+            ServerFrame::Redirect { tag, route: Route { partition, epoch, address: reader.read_text()? } }
+        }
+        KIND_ROUTES => parse_routes(reader)?,
+        KIND_PONG => ServerFrame::Pong(reader.read_u64()?),
+        kind => return Err(FrameError::UnknownKind(kind)),
+    };
+    Ok(Some((frame, size)))
+}
+
+fn parse_routes(mut reader: Reader<'_>) -> Result<ServerFrame<'_>, FrameError> {
+    let partition_count = reader.read_u32()?;
+    if partition_count > SLOT_COUNT {
+        return Err(FrameError::Malformed("partition count exceeds the slot count"));
+    }
+    let addresses = (0..reader.read_u32()?).map(|_| reader.read_text()).collect::<Result<Vec<_>, _>>()?;
+    let mut routes = Vec::new();
+    while !reader.0.is_empty() {
+        let (partition, epoch, address_index) = (reader.read_u32()?, reader.read_u64()?, reader.read_u32()?);
+        match addresses.get(address_index as usize) {
+            Some(address) if partition < partition_count => routes.push(Route { partition, epoch, address }),
+            _ => return Err(FrameError::Malformed("partition or address index is out of range")),
+        }
+    }
+    Ok(ServerFrame::Routes { partition_count, routes })
+}
+
+/// Appends the handshake command.
+pub fn write_handshake(output: &mut Vec<u8>) {
+    let version = PROTOCOL_VERSION.to_string();
+    let (name_length, version_length) = (HANDSHAKE_COMMAND.len(), version.len());
+    let command = format!("*2\r\n${name_length}\r\n{HANDSHAKE_COMMAND}\r\n${version_length}\r\n{version}\r\n");
+    output.extend_from_slice(command.as_bytes());
+}
+
+/// Answers a handshake whose argument is `version`, and returns whether the connection now carries frames.
+pub fn write_handshake_reply(output: &mut Vec<u8>, version: &[u8], wall_time: WallTime) -> bool {
+    let is_supported = version == PROTOCOL_VERSION.to_string().as_bytes();
+    let reply = if is_supported {
+        format!(":{wall_time}\r\n")
+    } else {
+        format!("-NOPROTO unsupported native protocol version; this server speaks {PROTOCOL_VERSION}\r\n")
+    };
+    output.extend_from_slice(reply.as_bytes());
+    is_supported
+}
+
+/// Appends a `Call` frame.
+#[inline]
+pub fn write_call(output: &mut Vec<u8>, call: &Call<'_>) {
+    let start = begin_frame(output, KIND_CALL);
+    output.extend_from_slice(&call.tag.to_le_bytes());
+    output.push(
+        (u8::from(call.envelope.is_some()) * FLAG_ENVELOPE)
+            | (u8::from(call.is_transaction) * FLAG_TRANSACTION)
+            | (u8::from(call.is_resp3) * FLAG_RESP3),
+    );
+    if let Some(envelope) = &call.envelope {
+        output.extend_from_slice(&envelope.client_id.to_le_bytes());
+        output.extend_from_slice(&envelope.session_slot.to_le_bytes());
+        output.extend_from_slice(&envelope.sequence.to_le_bytes());
+        output.extend_from_slice(&envelope.expires_at.to_le_bytes());
+    }
+    if call.is_transaction {
+        write_bytes(output, call.watches.0);
+    }
+    output.extend_from_slice(call.commands);
+    finish_frame(output, start);
+}
+
+/// Appends a `Subscribe` frame.
+pub fn write_subscribe(output: &mut Vec<u8>) {
+    let start = begin_frame(output, KIND_SUBSCRIBE);
+    finish_frame(output, start);
+}
+
+/// Appends a `Ping` frame.
+pub fn write_ping(output: &mut Vec<u8>) {
+    let start = begin_frame(output, KIND_PING);
+    finish_frame(output, start);
+}
+
+/// Appends a `Pong` frame.
+pub fn write_pong(output: &mut Vec<u8>, wall_time: WallTime) {
+    let start = begin_frame(output, KIND_PONG);
+    output.extend_from_slice(&wall_time.to_le_bytes());
+    finish_frame(output, start);
+}
+
+/// Appends a `Reply` frame around the encoded RESP `reply`.
+#[inline]
+pub fn write_reply(output: &mut Vec<u8>, tag: Tag, version: Version, reply: &[u8]) {
+    let start = begin_reply(output, tag, version);
+    output.extend_from_slice(reply);
+    finish_frame(output, start);
+}
+
+/// Starts a `Reply` frame and returns its offset in `output`. The caller appends one RESP reply and passes
+/// the offset to [`finish_frame`], or truncates `output` to the offset to abandon the frame.
+#[inline]
+pub fn begin_reply(output: &mut Vec<u8>, tag: Tag, version: Version) -> usize {
+    let start = begin_frame(output, KIND_REPLY);
+    output.extend_from_slice(&tag.to_le_bytes());
+    output.extend_from_slice(&version.to_le_bytes());
+    start
+}
+
+/// Appends a `Redirect` frame.
+pub fn write_redirect(output: &mut Vec<u8>, tag: Tag, route: Route<'_>) {
+    let start = begin_frame(output, KIND_REDIRECT);
+    output.extend_from_slice(&tag.to_le_bytes());
+    output.extend_from_slice(&route.partition.to_le_bytes());
+    output.extend_from_slice(&route.epoch.to_le_bytes());
+    write_bytes(output, route.address.as_bytes());
+    finish_frame(output, start);
+}
+
+/// Appends a `Routes` frame. Clients ignore routes that they already know.
+pub fn write_routes<'a>(
+    output: &mut Vec<u8>,
+    partition_count: u32,
+    routes: impl IntoIterator<Item = Route<'a>>,
+) {
+    let mut address_indexes = BTreeMap::new();
+    let (mut addresses, mut entries) = (Vec::new(), Vec::new());
+    for route in routes {
+        let next_index = address_indexes.len() as u32;
+        let address_index = *address_indexes.entry(route.address).or_insert_with(|| {
+            write_bytes(&mut addresses, route.address.as_bytes());
+            next_index
+        });
+        entries.extend_from_slice(&route.partition.to_le_bytes());
+        entries.extend_from_slice(&route.epoch.to_le_bytes());
+        entries.extend_from_slice(&address_index.to_le_bytes());
+    }
+    let start = begin_frame(output, KIND_ROUTES);
+    output.extend_from_slice(&partition_count.to_le_bytes());
+    output.extend_from_slice(&(address_indexes.len() as u32).to_le_bytes());
+    output.extend_from_slice(&addresses);
+    output.extend_from_slice(&entries);
+    finish_frame(output, start);
+}
+
+/// Appends a `Routes` frame with the routes that `map` gives for `partitions`.
+pub fn write_map_routes(
+    output: &mut Vec<u8>,
+    map: &ClusterMap,
+    partitions: impl IntoIterator<Item = PartitionId>,
+) {
+    let routes = partitions.into_iter().filter_map(|partition| Route::from_map(map, partition));
+    write_routes(output, map.partitions.len() as u32, routes);
+}
+
+#[inline]
+fn begin_frame(output: &mut Vec<u8>, kind: u8) -> usize {
+    let start = output.len();
+    output.extend_from_slice(&[0, 0, 0, 0, kind]);
+    start
+}
+
+/// Sets the length of the frame that starts at offset `start` and ends at the end of `output`.
+#[inline]
+pub fn finish_frame(output: &mut [u8], start: usize) {
+    let length = u32::try_from(output.len() - start - LENGTH_BYTES).expect("frame length exceeds u32");
+    output[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    let length = u32::try_from(bytes.len()).expect("field length exceeds u32");
+    output.extend_from_slice(&length.to_le_bytes());
+    output.extend_from_slice(bytes);
+}
+
+#[inline]
+fn split_frame(input: &[u8], limit: usize) -> Result<Option<(Reader<'_>, usize)>, FrameError> {
+    let Some((length, rest)) = input.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit {
+        return Err(FrameError::TooLarge { length, limit });
+    }
+    Ok(rest.get(..length).map(|body| (Reader(body), LENGTH_BYTES + length)))
+}
+
+/// The unread part of a frame.
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    const TRUNCATED: FrameError = FrameError::Malformed("a field extends beyond the frame");
+
+    #[inline]
+    fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], FrameError> {
+        let (array, rest) = self.0.split_first_chunk().ok_or(Self::TRUNCATED)?;
+        self.0 = rest;
+        Ok(*array)
+    }
+
+    #[inline]
+    fn read_u8(&mut self) -> Result<u8, FrameError> {
+        self.read_array().map(u8::from_le_bytes)
+    }
+
+    #[inline]
+    fn read_u32(&mut self) -> Result<u32, FrameError> {
+        self.read_array().map(u32::from_le_bytes)
+    }
+
+    #[inline]
+    fn read_u64(&mut self) -> Result<u64, FrameError> {
+        self.read_array().map(u64::from_le_bytes)
+    }
+
+    fn read_bytes(&mut self) -> Result<&'a [u8], FrameError> {
+        let length = self.read_u32()? as usize;
+        let (bytes, rest) = self.0.split_at_checked(length).ok_or(Self::TRUNCATED)?;
+        self.0 = rest;
+        Ok(bytes)
+    }
+
+    fn read_text(&mut self) -> Result<&'a str, FrameError> {
+        std::str::from_utf8(self.read_bytes()?).map_err(|_| FrameError::Malformed("address is not UTF-8"))
+    }
+}
