@@ -1,0 +1,72 @@
+//! Recovery: follows the chain of batches, then looks for evidence that the chain ended too early.
+
+use std::collections::BTreeSet;
+
+use rushkv_types::storage::{Disk, StorageResult};
+
+use crate::LogPosition;
+use crate::format::{SegmentContents, SegmentId, decode_records};
+use crate::segments::{list_segments, read_segment};
+
+/// The outcome of [`replay_log`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Replay {
+    /// Synced records were lost. The visited records are still a correct prefix of the log.
+    pub is_damaged: bool,
+}
+
+/// Calls `visit` with each record after `from`, in order, until a torn tail or damage. If `from` is `None`,
+/// no position was ever stored and nothing is visited.
+pub fn replay_log(
+    disk: &dyn Disk,
+    from: Option<LogPosition>,
+    visit: &mut dyn FnMut(&[u8]),
+) -> StorageResult<Replay> {
+    const DAMAGED: Replay = Replay { is_damaged: true };
+    let Some(mut position) = from else { return Ok(Replay::default()) };
+    let mut unread: BTreeSet<SegmentId> = list_segments(disk)?.iter().map(|segment| segment.id).collect();
+    let last_contents = loop {
+        if !unread.remove(&position.location.segment) {
+            return Ok(DAMAGED);
+        }
+        let contents = read_segment(disk, position.location.segment)?;
+        replay_segment(&contents, &mut position, visit)?;
+        if position.location.segment == contents.segment {
+            break contents;
+        }
+    };
+    let end = position.location;
+    // A position inside a batch is stored only after that batch was synced, and all bytes before a batch
+    // are synced before it is written.
+    if position.payload_offset > 0
+        || end.offset > last_contents.bytes.len() as u64
+        || last_contents.has_batch_from(end.run_id, end.number + 1)?
+    {
+        return Ok(DAMAGED);
+    }
+    for segment in unread {
+        if read_segment(disk, segment)?.has_batch_from(end.run_id, end.number + 1)? {
+            return Ok(DAMAGED);
+        }
+    }
+    Ok(Replay::default())
+}
+
+/// Advances `position` until it leaves the segment or reaches an invalid batch.
+fn replay_segment(
+    contents: &SegmentContents,
+    position: &mut LogPosition,
+    visit: &mut dyn FnMut(&[u8]),
+) -> StorageResult<()> {
+    while position.location.segment == contents.segment
+        && let Some(header) = contents.decode_header(position.location.offset)?
+        && header.location == position.location
+        && let Some(payload) = contents.get_payload(&header)
+        && let Some(records) = payload.get(position.payload_offset as usize..)
+        && decode_records(records, visit).is_some()
+    {
+        let location = header.location.compute_successor(payload.len(), header.next_segment);
+        *position = LogPosition { location, payload_offset: 0 };
+    }
+    Ok(())
+}
