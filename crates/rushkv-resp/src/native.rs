@@ -289,7 +289,8 @@ fn parse_routes(mut reader: Reader<'_>) -> Result<ServerFrame<'_>, FrameError> {
 pub fn write_handshake(output: &mut Vec<u8>) {
     let version = PROTOCOL_VERSION.to_string();
     let (name_length, version_length) = (HANDSHAKE_COMMAND.len(), version.len());
-    let command = format!("*2\r\n${name_length}\r\n{HANDSHAKE_COMMAND}\r\n${version_length}\r\n{version}\r\n");
+    let command =
+        format!("*2\r\n${name_length}\r\n{HANDSHAKE_COMMAND}\r\n${version_length}\r\n{version}\r\n");
     output.extend_from_slice(command.as_bytes());
 }
 
