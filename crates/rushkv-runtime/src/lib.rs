@@ -1,1 +1,5 @@
 //! Real driver: sockets, files, threads and RocksDB.
+
+mod engine;
+
+pub use engine::RocksEngine;
