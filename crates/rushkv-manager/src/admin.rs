@@ -1,0 +1,243 @@
+//! The JSON requests and replies of `RKV.ADMIN`.
+//!
+//! Every request is answered promptly. A long operation is followed by repeating the request
+//! ([`AdminRequest::Init`]) or by polling [`AdminRequest::Status`].
+
+use rushkv_types::{Address, Epoch, PartitionId, WallTime};
+use serde::{Deserialize, Serialize};
+
+/// An administrative request. A `server` is a client address, a peer address or a store id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
+pub enum AdminRequest {
+    /// Creates the cluster. Repeat it until the reply is [`AdminReply::Done`]; it never changes an
+    /// existing cluster.
+    Init {
+        /// The number of partitions, from 1 to 16,384.
+        partition_count: u32,
+        /// The number of servers to wait for before the initial placement, at least 2.
+        server_count: u32,
+    },
+    /// Returns [`AdminReply::Status`].
+    Status,
+    /// Starts to move all replicas off a server.
+    Drain {
+        /// The server.
+        server: String,
+    },
+    /// Lets a draining or removed server receive replicas again.
+    Activate {
+        /// The server.
+        server: String,
+    },
+    /// Declares the data of a server or manager gone. It must be down, or drained.
+    Remove {
+        /// The server, or a manager's address.
+        server: String,
+    },
+    /// Returns [`AdminReply::Recovery`] for partitions that cannot recover automatically.
+    Recover {
+        /// The partitions; empty selects all that cannot recover.
+        partitions: Vec<PartitionId>,
+        /// Performs the recovery instead of only describing it.
+        accept_data_loss: bool,
+    },
+    /// Rebuilds the manager group from the most recent reachable manager, after a permanent loss of
+    /// quorum. Configuration changes that only the lost managers hold are discarded.
+    RecoverManagers,
+    /// Returns [`AdminReply::Plan`].
+    PlanBalance,
+    /// Pauses or resumes the balancer. Repairs and drains continue.
+    SetBalancePaused {
+        /// The new state.
+        is_paused: bool,
+    },
+}
+
+/// The answer to an [`AdminRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum AdminReply {
+    /// The request took effect.
+    Done {
+        /// A description of the effect.
+        message: String,
+    },
+    /// The request has not taken effect yet, and should be repeated.
+    Pending {
+        /// What the request waits for.
+        message: String,
+    },
+    /// The request was refused.
+    Error {
+        /// The cause.
+        message: String,
+    },
+    /// The state of the cluster.
+    Status(Box<ClusterStatus>),
+    /// The moves that the planner would make next.
+    Plan {
+        /// The balancer is paused.
+        is_paused: bool,
+        /// The moves, in priority order.
+        moves: Vec<PlannedMove>,
+    },
+    /// The outcome, or the preview, of a recovery that accepts data loss.
+    Recovery {
+        /// The recovery was performed.
+        is_applied: bool,
+        /// One element per partition.
+        partitions: Vec<PartitionRecovery>,
+    },
+}
+
+/// The state of the cluster, as the manager leader sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The cluster id.
+    pub cluster: String,
+    /// The map revision.
+    pub revision: u64,
+    /// Every partition serves with three members.
+    pub healthy: bool,
+    /// Copies and role swaps that are in progress or planned.
+    pub pending_moves: u64,
+    /// The balancer is paused.
+    pub is_balance_paused: bool,
+    /// The address of the manager leader.
+    pub manager_leader: Address,
+    /// Conditions that need an operator and belong to no single partition.
+    pub warnings: Vec<String>,
+    /// Totals since the creation of the cluster.
+    pub counters: Counters,
+    /// The manager group.
+    pub managers: Vec<ManagerStatus>,
+    /// Every server, except replaced and removed ones that no partition names.
+    pub servers: Vec<ServerStatus>,
+    /// Every partition.
+    pub partitions: Vec<PartitionStatus>,
+    /// The latest reconfigurations, oldest first.
+    pub events: Vec<ClusterEvent>,
+}
+
+/// Totals since the creation of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Backups removed because they were late, restarted or unfit.
+    pub evictions: u64,
+    /// Primaries replaced without their cooperation, including recoveries.
+    pub failovers: u64,
+    /// Primaries that passed their role on.
+    pub role_swaps: u64,
+    /// Replicas placed on a store that did not have them, or sent as a snapshot.
+    pub copies: u64,
+}
+
+/// One manager.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManagerStatus {
+    /// The manager's address.
+    pub address: Address,
+    /// `leader`, `follower`, `learner`, `unverified` or `down`.
+    pub state: String,
+}
+
+/// One server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// The client address.
+    pub address: Address,
+    /// The peer address.
+    pub peer_address: Address,
+    /// The store id.
+    pub store: String,
+    /// The host failure domain.
+    pub host: String,
+    /// The zone failure domain.
+    pub zone: String,
+    /// `up`, `down`, `unfit`, `draining`, `drained`, `replaced` or `removed`.
+    pub state: String,
+    /// The number of partitions of which the server is the primary.
+    pub primary_count: u32,
+    /// The number of partitions of which the server is a member.
+    pub replica_count: u32,
+    /// Reads and writes per second on its primaries.
+    pub operation_rate: u64,
+    /// The approximate size of its replicas.
+    pub size_bytes: u64,
+}
+
+/// One partition. Servers are named by client address.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// The partition.
+    pub id: PartitionId,
+    /// The epoch of its configuration.
+    pub epoch: Epoch,
+    /// The primary.
+    pub primary: Address,
+    /// The backups, in succession order.
+    pub backups: Vec<Address>,
+    /// The primary reports that it serves, and it has a working backup.
+    pub is_serving: bool,
+    /// Reads and writes per second.
+    pub operation_rate: u64,
+    /// The approximate size of one replica.
+    pub size_bytes: u64,
+    /// Snapshots in progress.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copies: Vec<CopyStatus>,
+    /// What is wrong and what to do about it. Absent for a healthy partition.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub problem: Option<String>,
+}
+
+/// One snapshot in progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    /// The receiver.
+    pub receiver: Address,
+    /// The bytes sent so far.
+    pub sent_bytes: u64,
+}
+
+/// One entry of the reconfiguration log. Consecutive changes with one description share an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterEvent {
+    /// The leader's wall clock at the first change.
+    pub time_ms: WallTime,
+    /// The change and its reason.
+    pub description: String,
+    /// The number of partitions changed.
+    pub partition_count: u32,
+    /// The first few of those partitions.
+    pub partitions: Vec<PartitionId>,
+}
+
+/// One planned copy or role swap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedMove {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The cause.
+    pub reason: String,
+    /// Servers that lose their replica.
+    pub removed: Vec<Address>,
+    /// Servers that receive a replica.
+    pub added: Vec<Address>,
+    /// The server that becomes the primary.
+    pub new_primary: Option<Address>,
+}
+
+/// The recovery of one partition with possible data loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionRecovery {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The server that becomes the primary.
+    pub primary: Address,
+    /// The last version that the server holds. Every later write is lost.
+    pub last_version: u64,
+    /// The highest version that the manager knows to be committed. Later ones may be committed too.
+    pub known_committed_version: u64,
+}

@@ -1,0 +1,43 @@
+//! The settings of one manager.
+
+use rushkv_types::{Address, Duration};
+
+/// The settings of one manager. All managers of a cluster must use the same `election_timeout`.
+#[derive(Clone, Debug)]
+pub struct ManagerSettings {
+    /// The address at which servers and other managers reach this manager.
+    pub address: Address,
+    /// The addresses of all managers, including this one.
+    pub managers: Vec<Address>,
+    /// The shortest leader silence that starts an election. The longest is 1.8 times this value.
+    pub election_timeout: Duration,
+    /// The heartbeat silence after which a server counts as down.
+    pub absence_timeout: Duration,
+    /// How long a server may be down or unfit before its replicas are rebuilt elsewhere.
+    pub replacement_timeout: Duration,
+    /// How long a server must work before it receives primaries. Doubles with each recent fault.
+    pub stability_period: Duration,
+    /// The number of log bytes after which the state file is rewritten and the log is trimmed.
+    pub checkpoint_bytes: usize,
+    /// The number of applied Raft entries kept for lagging followers.
+    pub retained_entry_count: usize,
+    /// The size of a log segment.
+    pub segment_bytes: usize,
+}
+
+impl ManagerSettings {
+    /// Returns the default settings for the manager at `address`.
+    pub fn new(address: Address, managers: Vec<Address>) -> Self {
+        Self {
+            address,
+            managers,
+            election_timeout: Duration::from_millis(200),
+            absence_timeout: Duration::from_secs(1),
+            replacement_timeout: Duration::from_secs(60),
+            stability_period: Duration::from_secs(2),
+            checkpoint_bytes: 4 << 20,
+            retained_entry_count: 1024,
+            segment_bytes: 1 << 20,
+        }
+    }
+}
