@@ -1,0 +1,172 @@
+//! The table of unfinished calls: a slab whose entries are also linked in submission order.
+//!
+//! Every call has the same timeout, so the head of the list has the earliest deadline. A tag combines a
+//! slab index with a generation that changes at each attempt, which invalidates late replies and leftover
+//! queue entries without a search.
+
+use rushkv_resp::native::{Envelope, Tag};
+use rushkv_types::{Epoch, Instant, Slot};
+
+use super::{Request, ServerIndex};
+
+/// An index into the slab.
+pub(super) type CallIndex = u32;
+
+const NO_CALL: CallIndex = CallIndex::MAX;
+/// A finished call's request buffer is reused if it is no larger than this.
+const RETAINED_BUFFER_BYTES: usize = 1024;
+
+/// What an unfinished call is waiting for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// A route for its partition.
+    #[default]
+    Unrouted,
+    /// A usable connection to `server`.
+    Queued,
+    /// A reply on the connection to `server` with this generation.
+    Sent(u32),
+    /// Its retry timer.
+    BackingOff,
+}
+
+/// The state of one call, apart from the caller's token.
+#[derive(Default)]
+pub(super) struct CallState {
+    /// The encoded watches, followed by the commands.
+    pub request: Vec<u8>,
+    pub watch_bytes: u32,
+    pub slot: Slot,
+    pub is_write: bool,
+    pub is_transaction: bool,
+    pub is_resp3: bool,
+    /// Whether an earlier attempt ended without proof that it was not applied.
+    pub is_uncertain: bool,
+    /// Whether a server refused the envelope as expired.
+    pub was_expired: bool,
+    pub phase: Phase,
+    pub server: ServerIndex,
+    /// The epoch of the route that selected `server`.
+    pub route_epoch: Epoch,
+    pub retry_count: u32,
+    pub deadline: Instant,
+    /// Assigned when a write is first routed.
+    pub envelope: Option<Envelope>,
+}
+
+struct Entry<Token> {
+    call: CallState,
+    token: Option<Token>,
+    generation: u32,
+    previous: CallIndex,
+    next: CallIndex,
+}
+
+pub(super) struct CallTable<Token> {
+    entries: Vec<Entry<Token>>,
+    free_indexes: Vec<CallIndex>,
+    oldest: CallIndex,
+    newest: CallIndex,
+    request_bytes: usize,
+}
+
+impl<Token> CallTable<Token> {
+    pub fn new() -> Self {
+        Self { entries: Vec::new(), free_indexes: Vec::new(), oldest: NO_CALL, newest: NO_CALL, request_bytes: 0 }
+    }
+
+    pub fn get_call_count(&self) -> usize {
+        self.entries.len() - self.free_indexes.len()
+    }
+
+    pub fn get_request_bytes(&self) -> usize {
+        self.request_bytes
+    }
+
+    pub fn insert_call(&mut self, request: &Request<'_>, deadline: Instant, token: Token) -> CallIndex {
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            let call = CallState::default();
+            self.entries.push(Entry { call, token: None, generation: 0, previous: NO_CALL, next: NO_CALL });
+            (self.entries.len() - 1) as CallIndex
+        });
+        let entry = &mut self.entries[index as usize];
+        let mut buffer = std::mem::take(&mut entry.call.request);
+        buffer.extend_from_slice(request.watches.as_bytes());
+        buffer.extend_from_slice(request.commands);
+        self.request_bytes += buffer.len();
+        entry.call = CallState {
+            request: buffer,
+            watch_bytes: request.watches.as_bytes().len() as u32,
+            slot: request.slot,
+            is_write: request.is_write,
+            is_transaction: request.is_transaction,
+            is_resp3: request.is_resp3,
+            deadline,
+            ..CallState::default()
+        };
+        (entry.token, entry.previous, entry.next) = (Some(token), self.newest, NO_CALL);
+        match self.newest {
+            NO_CALL => self.oldest = index,
+            newest => self.entries[newest as usize].next = index,
+        }
+        self.newest = index;
+        index
+    }
+
+    pub fn remove_call(&mut self, index: CallIndex) -> Token {
+        self.renew_tag(index);
+        let entry = &mut self.entries[index as usize];
+        let token = entry.token.take().expect("call is removed twice");
+        self.request_bytes -= entry.call.request.len();
+        entry.call.request.clear();
+        if entry.call.request.capacity() > RETAINED_BUFFER_BYTES {
+            entry.call.request = Vec::new();
+        }
+        let (previous, next) = (entry.previous, entry.next);
+        match previous {
+            NO_CALL => self.oldest = next,
+            _ => self.entries[previous as usize].next = next,
+        }
+        match next {
+            NO_CALL => self.newest = previous,
+            _ => self.entries[next as usize].previous = previous,
+        }
+        self.free_indexes.push(index);
+        token
+    }
+
+    pub fn get_call(&self, index: CallIndex) -> &CallState {
+        &self.entries[index as usize].call
+    }
+
+    pub fn get_call_mut(&mut self, index: CallIndex) -> &mut CallState {
+        &mut self.entries[index as usize].call
+    }
+
+    pub fn get_tag(&self, index: CallIndex) -> Tag {
+        u64::from(self.entries[index as usize].generation) << 32 | u64::from(index)
+    }
+
+    /// Invalidates the current tag of the call at `index`.
+    pub fn renew_tag(&mut self, index: CallIndex) {
+        let entry = &mut self.entries[index as usize];
+        entry.generation = entry.generation.wrapping_add(1);
+    }
+
+    /// Returns the unfinished call whose current tag is `tag`.
+    pub fn find_call(&self, tag: Tag) -> Option<CallIndex> {
+        let index = tag as CallIndex;
+        let entry = self.entries.get(index as usize)?;
+        (entry.token.is_some() && entry.generation == (tag >> 32) as u32).then_some(index)
+    }
+
+    pub fn get_oldest_call(&self) -> Option<CallIndex> {
+        (self.oldest != NO_CALL).then_some(self.oldest)
+    }
+
+    /// Returns the unfinished call that was submitted after the one at `index`.
+    pub fn get_next_call(&self, index: CallIndex) -> Option<CallIndex> {
+        let next = self.entries[index as usize].next;
+        (next != NO_CALL).then_some(next)
+    }
+}

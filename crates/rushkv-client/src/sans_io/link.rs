@@ -1,0 +1,161 @@
+//! The client's state for one server: its connection, its send queue and its liveness.
+
+use std::collections::VecDeque;
+
+use rushkv_resp::native::{self, Tag};
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Address, Duration, Instant, Random};
+
+use super::{ServerIndex, Transport, draw_backoff};
+use crate::ClientSettings;
+
+/// Further calls wait in the queue while this many bytes are unsent.
+const MAX_OUTPUT_BYTES: usize = 256 << 10;
+/// A monitored server that has been silent for this long gets a ping.
+const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
+/// A subscribed server gets a ping at least this often, which keeps the cluster time estimate fresh.
+const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A server that leaves a handshake or a ping unanswered for this long loses its subscription.
+const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(200);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum LinkState {
+    #[default]
+    Disconnected,
+    Handshaking,
+    Ready,
+}
+
+#[derive(Default)]
+pub(super) struct Link {
+    pub address: Address,
+    pub state: LinkState,
+    /// Incremented whenever a connection ends.
+    pub generation: u32,
+    pub is_seed: bool,
+    pub is_subscribed: bool,
+    /// Whether the link is in the list that the next turn flushes.
+    pub is_dirty: bool,
+    /// Whether the transport refused bytes and has not yet reported that it accepts more.
+    pub is_blocked: bool,
+    pub primary_count: u32,
+    /// The number of calls that await a reply on the current connection.
+    pub sent_count: u32,
+    /// Calls that wait for the connection or for buffer space. May contain outdated tags.
+    pub queue: VecDeque<Tag>,
+    /// The incomplete last frame.
+    pub input: Vec<u8>,
+    pub output: Vec<u8>,
+    output_offset: usize,
+    pub reconnect_at: Instant,
+    pub failure_count: u32,
+    timeout_count: u32,
+    last_progress_at: Instant,
+    last_ping_at: Instant,
+    /// The start of a handshake or ping since which the server has shown no progress.
+    probe_started_at: Option<Instant>,
+}
+
+impl Link {
+    pub fn new(address: &str) -> Self {
+        Self { address: address.to_owned(), ..Self::default() }
+    }
+
+    pub fn get_connection_id(&self, server: ServerIndex) -> ConnectionId {
+        u64::from(self.generation) << 32 | u64::from(server)
+    }
+
+    pub fn can_send(&self) -> bool {
+        self.state == LinkState::Ready && self.output.len() - self.output_offset < MAX_OUTPUT_BYTES
+    }
+
+    pub fn needs_connection(&self) -> bool {
+        self.state == LinkState::Disconnected && (self.is_subscribed || !self.queue.is_empty())
+    }
+
+    pub fn start_handshake(&mut self, now: Instant, settings: &ClientSettings) {
+        self.state = LinkState::Handshaking;
+        self.probe_started_at = Some(now);
+        if let Some(credentials) = &settings.credentials {
+            credentials.write_auth_command(&mut self.output);
+        }
+        native::write_handshake(&mut self.output);
+    }
+
+    pub fn finish_handshake(&mut self, now: Instant) {
+        self.state = LinkState::Ready;
+        self.failure_count = 0;
+        self.last_ping_at = now;
+        if self.is_subscribed {
+            native::write_subscribe(&mut self.output);
+        }
+    }
+
+    /// Records that the server sent bytes or drained a full socket buffer.
+    pub fn record_progress(&mut self, now: Instant) {
+        self.last_progress_at = now;
+        if self.state == LinkState::Ready {
+            self.probe_started_at = None;
+        }
+    }
+
+    /// Records that the server answered a call or a ping.
+    pub fn record_answer(&mut self) {
+        self.timeout_count = 0;
+    }
+
+    /// Discards the connection's state and schedules the next attempt to connect.
+    pub fn reset_connection(&mut self, now: Instant, random: &mut Random) {
+        self.state = LinkState::Disconnected;
+        self.generation = self.generation.wrapping_add(1);
+        (self.input, self.output, self.output_offset) = (Vec::new(), Vec::new(), 0);
+        (self.is_blocked, self.sent_count, self.probe_started_at) = (false, 0, None);
+        self.failure_count = self.failure_count.saturating_add(1);
+        self.reconnect_at = now + draw_backoff(self.failure_count, MAX_RECONNECT_DELAY, random);
+    }
+
+    /// Passes unsent bytes to `transport`.
+    pub fn flush_output(&mut self, server: ServerIndex, transport: &mut impl Transport) {
+        if self.is_blocked || self.output.is_empty() {
+            return;
+        }
+        let connection = self.get_connection_id(server);
+        self.output_offset += transport.write_connection(connection, &self.output[self.output_offset..]);
+        self.is_blocked = self.output_offset < self.output.len();
+        // Moving the unsent bytes only once they are the smaller part keeps a large request linear.
+        if self.output_offset * 2 >= self.output.len() {
+            self.output.drain(..self.output_offset);
+            self.output_offset = 0;
+            self.output.shrink_to(MAX_OUTPUT_BYTES * 4);
+        }
+    }
+
+    /// Appends a ping if one is due, and returns whether it did.
+    pub fn write_due_ping(&mut self, now: Instant) -> bool {
+        let is_monitored = self.is_subscribed || self.sent_count > 0;
+        let is_due = (is_monitored && now - self.last_progress_at >= SILENCE_BEFORE_PING)
+            || (self.is_subscribed && now - self.last_ping_at >= CLOCK_SAMPLE_INTERVAL);
+        if !is_due || self.state != LinkState::Ready || self.probe_started_at.is_some() {
+            return false;
+        }
+        native::write_ping(&mut self.output);
+        (self.last_ping_at, self.probe_started_at) = (now, Some(now));
+        true
+    }
+
+    /// Returns whether the last connection failed, or the current one is late with an answer.
+    pub fn is_unresponsive(&self, now: Instant) -> bool {
+        self.failure_count > 0 || self.probe_started_at.is_some_and(|start| now - start >= UNRESPONSIVE_AFTER)
+    }
+
+    /// Returns whether the connection must be replaced, and if so lengthens the next timeout.
+    pub fn check_timeout(&mut self, now: Instant, base_timeout: Duration) -> bool {
+        let timeout = base_timeout * (1 << self.timeout_count);
+        let has_timed_out = self.probe_started_at.is_some_and(|start| now - start >= timeout);
+        if has_timed_out {
+            self.timeout_count = (self.timeout_count + 1).min(2);
+        }
+        has_timed_out
+    }
+}

@@ -1,0 +1,343 @@
+//! The client's state machine: routing, batching and exactly-once retry, without I/O.
+//!
+//! A driver works in turns. It calls [`ClientCore::submit_call`] and the `handle_*` methods for whatever
+//! is ready, then [`ClientCore::finish_turn`], which writes each connection's calls as one batch and
+//! returns the time by which the next turn must start. Equal inputs and seed give equal outputs.
+//!
+//! # Routing
+//!
+//! A few servers push routes to the client, so it learns of a failover from a third server while the old
+//! primary is still frozen, and re-sends the partition's unfinished calls in the same turn. A route is
+//! replaced only by one with a higher epoch. Redirects therefore cannot loop: one that brings no higher
+//! epoch is treated like `TRYAGAIN`, with exponential backoff. Calls for an unreachable server wait in
+//! that server's queue, and only the connection attempt is repeated.
+//!
+//! # Exactly-once retry
+//!
+//! Every attempt of a write carries the same client id, session slot and sequence, and the partition
+//! answers a repetition from its stored reply. The expiry time is frozen as soon as one attempt may have
+//! been applied, because the stored reply is guaranteed to exist only until that time.
+//!
+//! # Ordering
+//!
+//! Calls that are unfinished at the same time take effect in any order, even for one key: a retry can
+//! overtake or fall behind another call. A call submitted after another has returned a reply or
+//! [`CallError::NotApplied`] takes effect after it. Use a transaction to order commands in one round trip.
+
+mod calls;
+mod link;
+mod receive;
+mod sessions;
+mod timers;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use rushkv_resp::native::{self, Call, Envelope, Tag, Watches};
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Address, Duration, Epoch, Instant, PartitionId, Random, Slot, Version, get_partition};
+
+use self::calls::{CallIndex, CallTable, Phase};
+use self::link::Link;
+pub use self::receive::is_retryable_error;
+use self::sessions::{ClusterClock, SessionSlots};
+use crate::{CallError, Cause, ClientSettings};
+
+/// Identifies a server address within one client. See [`ClientCore::get_server_address`].
+pub type ServerIndex = u32;
+
+/// The largest encoded request. The remainder of a frame is reserved for the call's header.
+const MAX_REQUEST_BYTES: usize = native::MAX_CLIENT_FRAME_BYTES - 64;
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The connections that a driver offers. The core chooses the ids and never reuses one.
+pub trait Transport {
+    /// Starts to connect. The driver reports a failure with [`ClientCore::handle_closed`].
+    fn open_connection(&mut self, connection: ConnectionId, address: &str);
+
+    /// Writes a prefix of `bytes` and returns its length, which may be 0 while connecting. A short write
+    /// is followed by [`ClientCore::handle_writable`] or [`ClientCore::handle_closed`].
+    fn write_connection(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize;
+
+    /// Closes a connection that the driver has not reported as closed. Later events for it are ignored.
+    fn close_connection(&mut self, connection: ConnectionId);
+}
+
+/// One command or one transaction, within one slot.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Request<'a> {
+    /// The slot of the request's keys.
+    pub slot: Slot,
+    /// Whether any command may modify data. Only writes get an exactly-once envelope.
+    pub is_write: bool,
+    /// Whether `commands` run atomically and yield the reply of `EXEC`.
+    pub is_transaction: bool,
+    /// Selects RESP3 rather than RESP2 for the reply.
+    pub is_resp3: bool,
+    /// The versions that a transaction requires.
+    pub watches: Watches<'a>,
+    /// RESP arrays, without `MULTI` and `EXEC`.
+    pub commands: &'a [u8],
+}
+
+/// The final reply to a call. It may be a RESP error such as `WRONGTYPE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallReply<'a> {
+    /// One encoded RESP reply.
+    pub bytes: &'a [u8],
+    /// The version of the write in its partition, or 0 if nothing was logged.
+    pub version: Version,
+    /// The server that answered.
+    pub server: ServerIndex,
+}
+
+/// The result that a completion callback receives with the call's token.
+pub type CallResult<'a> = Result<CallReply<'a>, CallError>;
+
+/// Counts of the client's rare events.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientCounters {
+    /// Attempts after the first.
+    pub retry_count: u64,
+    /// Redirects received for unfinished calls.
+    pub redirect_count: u64,
+    /// Connections that failed or timed out.
+    pub connection_failure_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct PartitionState {
+    /// 0 while the partition has no route.
+    epoch: Epoch,
+    server: ServerIndex,
+    session_slots: SessionSlots,
+}
+
+/// The native client's state machine. `Token` is the caller's data for one call, returned on completion.
+pub struct ClientCore<Token> {
+    settings: ClientSettings,
+    random: Random,
+    client_id: u64,
+    last_sequence: u64,
+    clock: ClusterClock,
+    calls: CallTable<Token>,
+    /// Empty until the first routes arrive.
+    partitions: Vec<PartitionState>,
+    links: Vec<Link>,
+    server_indexes: BTreeMap<Address, ServerIndex>,
+    /// The servers that count as route sources, oldest first.
+    subscriptions: Vec<ServerIndex>,
+    dirty_servers: Vec<ServerIndex>,
+    connections_to_close: Vec<ConnectionId>,
+    retry_timers: BinaryHeap<Reverse<(Instant, Tag)>>,
+    /// Whether a route changed or a connection was lost since calls were last checked against both.
+    needs_reroute: bool,
+    next_tick_at: Instant,
+    last_rotation_at: Instant,
+    /// The most recent connection failure or retryable error, for the text of timeouts.
+    last_obstacle: String,
+    counters: ClientCounters,
+}
+
+impl<Token> ClientCore<Token> {
+    /// Creates a client. `seed` determines the client id, so it must differ between all client instances.
+    pub fn new(settings: ClientSettings, seed: u64) -> Self {
+        let mut random = Random::new(seed);
+        let mut core = Self {
+            client_id: random.draw_u64(),
+            random,
+            last_sequence: 0,
+            clock: ClusterClock::default(),
+            calls: CallTable::new(),
+            partitions: Vec::new(),
+            links: Vec::new(),
+            server_indexes: BTreeMap::new(),
+            subscriptions: Vec::new(),
+            dirty_servers: Vec::new(),
+            connections_to_close: Vec::new(),
+            retry_timers: BinaryHeap::new(),
+            needs_reroute: false,
+            next_tick_at: Instant::ZERO,
+            last_rotation_at: Instant::ZERO,
+            last_obstacle: String::new(),
+            counters: ClientCounters::default(),
+            settings,
+        };
+        for address in core.settings.addresses.clone() {
+            let server = core.intern_server(&address);
+            core.links[server as usize].is_seed = true;
+        }
+        core
+    }
+
+    /// Accepts a call, or returns its token with [`CallError::NotApplied`] if a limit is exceeded. The
+    /// call is sent in the next [`Self::finish_turn`], and completes exactly once.
+    pub fn submit_call(
+        &mut self,
+        now: Instant,
+        request: Request<'_>,
+        token: Token,
+    ) -> Result<(), (Token, CallError)> {
+        assert!(u32::from(request.slot) < rushkv_types::SLOT_COUNT, "slot {} is out of range", request.slot);
+        let size = request.commands.len() + request.watches.as_bytes().len();
+        if size > MAX_REQUEST_BYTES {
+            return Err((token, CallError::NotApplied(Cause::TooLarge { size, limit: MAX_REQUEST_BYTES })));
+        }
+        if self.calls.get_call_count() >= self.settings.max_call_count
+            || self.calls.get_request_bytes() + size > self.settings.max_request_bytes
+        {
+            return Err((token, CallError::NotApplied(Cause::QueueFull)));
+        }
+        let index = self.calls.insert_call(&request, now + self.settings.call_timeout, token);
+        self.next_tick_at = self.next_tick_at.min(now + timers::BUSY_TICK_INTERVAL);
+        self.route_call(index);
+        Ok(())
+    }
+
+    /// Returns the number of unfinished calls.
+    pub fn get_call_count(&self) -> usize {
+        self.calls.get_call_count()
+    }
+
+    /// Returns the cluster's partition count, or `None` until the first routes arrive.
+    pub fn get_partition_count(&self) -> Option<u32> {
+        (!self.partitions.is_empty()).then_some(self.partitions.len() as u32)
+    }
+
+    /// Returns the client address of the last known primary of `partition`.
+    pub fn get_primary_address(&self, partition: PartitionId) -> Option<&str> {
+        let state = self.partitions.get(partition as usize).filter(|state| state.epoch > 0)?;
+        Some(self.get_server_address(state.server))
+    }
+
+    /// Returns the address of a server that a [`CallReply`] named.
+    pub fn get_server_address(&self, server: ServerIndex) -> &str {
+        &self.links[server as usize].address
+    }
+
+    /// Returns the counts of rare events.
+    pub fn get_counters(&self) -> ClientCounters {
+        self.counters
+    }
+
+    fn intern_server(&mut self, address: &str) -> ServerIndex {
+        if let Some(&server) = self.server_indexes.get(address) {
+            return server;
+        }
+        let server = self.links.len() as ServerIndex;
+        self.links.push(Link::new(address));
+        self.server_indexes.insert(address.to_owned(), server);
+        server
+    }
+
+    fn mark_dirty(&mut self, server: ServerIndex) {
+        if !std::mem::replace(&mut self.links[server as usize].is_dirty, true) {
+            self.dirty_servers.push(server);
+        }
+    }
+
+    fn get_partition_index(&self, slot: Slot) -> usize {
+        get_partition(slot, self.partitions.len() as u32) as usize
+    }
+
+    /// Sends or queues a call that has no attempt in progress, if its partition has a route.
+    fn route_call(&mut self, index: CallIndex) {
+        let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
+        let call = self.calls.get_call_mut(index);
+        let Some(partition) = self.partitions.get_mut(partition_index).filter(|state| state.epoch > 0) else {
+            call.phase = Phase::Unrouted;
+            return;
+        };
+        if call.is_write && call.envelope.is_none() {
+            self.last_sequence += 1;
+            call.envelope = Some(Envelope {
+                client_id: self.client_id,
+                session_slot: partition.session_slots.acquire_slot(),
+                sequence: self.last_sequence,
+                expires_at: 0,
+            });
+        }
+        let server = partition.server;
+        (call.phase, call.server, call.route_epoch) = (Phase::Queued, server, partition.epoch);
+        let link = &mut self.links[server as usize];
+        if link.queue.is_empty() && link.can_send() {
+            self.encode_call(index);
+        } else {
+            link.queue.push_back(self.calls.get_tag(index));
+        }
+        self.mark_dirty(server);
+    }
+
+    /// Appends a queued call to the output of its server.
+    fn encode_call(&mut self, index: CallIndex) {
+        let tag = self.calls.get_tag(index);
+        let call = self.calls.get_call_mut(index);
+        if let Some(envelope) = call.envelope.as_mut().filter(|_| !call.is_uncertain) {
+            let expiry = call.deadline + self.settings.expiry_margin;
+            envelope.expires_at = self.clock.estimate_wall_time(expiry, call.was_expired);
+        }
+        let link = &mut self.links[call.server as usize];
+        call.phase = Phase::Sent(link.generation);
+        link.sent_count += 1;
+        let (watches, commands) = call.request.split_at(call.watch_bytes as usize);
+        let frame = Call {
+            tag,
+            envelope: call.envelope,
+            is_resp3: call.is_resp3,
+            is_transaction: call.is_transaction,
+            watches: Watches::parse_watches(watches).expect("watches were valid at submission"),
+            commands,
+        };
+        native::write_call(&mut link.output, &frame);
+    }
+
+    /// Ends the call's current attempt. `is_settled` states that the attempt cannot take effect any more.
+    fn end_attempt(&mut self, index: CallIndex, is_settled: bool) {
+        let call = self.calls.get_call_mut(index);
+        if let Phase::Sent(generation) = call.phase {
+            let link = &mut self.links[call.server as usize];
+            link.sent_count -= u32::from(link.generation == generation);
+            call.is_uncertain |= call.is_write && !is_settled;
+        }
+        call.phase = Phase::Unrouted;
+        self.calls.renew_tag(index);
+    }
+
+    /// Starts the next attempt: at once if the route is newer than the last attempt's, else after a delay.
+    fn retry_call(&mut self, now: Instant, index: CallIndex) {
+        self.counters.retry_count += 1;
+        let epoch = self.partitions[self.get_partition_index(self.calls.get_call(index).slot)].epoch;
+        let call = self.calls.get_call_mut(index);
+        if epoch > call.route_epoch {
+            call.retry_count = 0;
+            return self.route_call(index);
+        }
+        let delay = draw_backoff(call.retry_count, MAX_RETRY_DELAY, &mut self.random);
+        call.retry_count += 1;
+        call.phase = Phase::BackingOff;
+        self.retry_timers.push(Reverse((now + delay, self.calls.get_tag(index))));
+    }
+
+    /// Removes a call that has no attempt in progress, and frees its session slot.
+    fn release_call(&mut self, index: CallIndex) -> Token {
+        let call = self.calls.get_call(index);
+        if let Some(envelope) = call.envelope {
+            let partition_index = self.get_partition_index(call.slot);
+            self.partitions[partition_index].session_slots.release_slot(envelope.session_slot);
+        }
+        self.calls.remove_call(index)
+    }
+
+    fn fail_call(&mut self, index: CallIndex, cause: Cause, complete: &mut impl FnMut(Token, CallResult<'_>)) {
+        self.end_attempt(index, false);
+        let is_uncertain = self.calls.get_call(index).is_uncertain;
+        let error = if is_uncertain { CallError::Uncertain(cause) } else { CallError::NotApplied(cause) };
+        complete(self.release_call(index), Err(error));
+    }
+}
+
+/// Returns a delay between half of and all of 1 ms × 2^`exponent`, where that bound is capped at `limit`.
+fn draw_backoff(exponent: u32, limit: Duration, random: &mut Random) -> Duration {
+    let bound = (1_000_000_u64 << exponent.min(20)).min(limit.as_nanos() as u64);
+    Duration::from_nanos(random.draw_between(bound / 2, bound))
+}

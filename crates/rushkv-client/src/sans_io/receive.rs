@@ -1,0 +1,237 @@
+//! Connection events: the handshake, replies, redirects and routes.
+
+use rushkv_resp::native::{self, Route, ServerFrame, Tag};
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Instant, Version};
+
+use super::calls::{CallIndex, Phase};
+use super::link::LinkState;
+use super::{CallReply, CallResult, ClientCore, PartitionState, ServerIndex};
+use crate::Cause;
+
+const MAX_HANDSHAKE_LINE_BYTES: usize = 4096;
+const RETAINED_INPUT_BYTES: usize = 256 << 10;
+/// Handshake errors that a retry cannot cure.
+const PERMANENT_HANDSHAKE_ERRORS: [&str; 6] =
+    ["WRONGPASS", "NOAUTH", "NOPERM", "NOPROTO", "ERR AUTH", "ERR unknown command"];
+
+/// Returns whether the RESP `reply` is an error that means "not applied, send it again".
+pub fn is_retryable_error(reply: &[u8]) -> bool {
+    matches!(
+        get_error_code(reply),
+        Some(b"MOVED" | b"ASK" | b"TRYAGAIN" | b"CLUSTERDOWN" | b"LOADING" | b"READONLY" | b"MASTERDOWN")
+    )
+}
+
+fn get_error_code(reply: &[u8]) -> Option<&[u8]> {
+    reply.strip_prefix(b"-")?.split(u8::is_ascii_whitespace).next()
+}
+
+fn get_error_text(reply: &[u8]) -> String {
+    String::from_utf8_lossy(reply.strip_prefix(b"-").unwrap_or(reply).trim_ascii_end()).into_owned()
+}
+
+impl<Token> ClientCore<Token> {
+    /// Processes bytes from a server, and passes each finished call to `complete`.
+    pub fn handle_data(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        bytes: &[u8],
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) {
+        let Some(server) = self.find_server(connection) else { return };
+        let mut buffer = std::mem::take(&mut self.links[server as usize].input);
+        let result = if buffer.is_empty() {
+            self.consume_input(now, server, bytes, complete).map(|size| buffer.extend(&bytes[size..]))
+        } else {
+            buffer.extend_from_slice(bytes);
+            self.consume_input(now, server, &buffer, complete).map(|size| drop(buffer.drain(..size)))
+        };
+        match result {
+            Ok(()) => {
+                if buffer.is_empty() {
+                    buffer.shrink_to(RETAINED_INPUT_BYTES);
+                }
+                let link = &mut self.links[server as usize];
+                link.input = buffer;
+                link.record_progress(now);
+            }
+            Err(reason) => self.abort_connection(now, server, &reason),
+        }
+    }
+
+    /// Records that a connection that refused bytes accepts more.
+    pub fn handle_writable(&mut self, now: Instant, connection: ConnectionId) {
+        let Some(server) = self.find_server(connection) else { return };
+        let link = &mut self.links[server as usize];
+        if std::mem::take(&mut link.is_blocked) {
+            link.record_progress(now);
+            self.mark_dirty(server);
+        }
+    }
+
+    /// Records that a connection was refused, reset or closed by the server. `reason` is for error texts.
+    pub fn handle_closed(&mut self, now: Instant, connection: ConnectionId, reason: &str) {
+        let Some(server) = self.find_server(connection) else { return };
+        let link = &mut self.links[server as usize];
+        self.needs_reroute |= link.sent_count > 0;
+        self.counters.connection_failure_count += 1;
+        self.last_obstacle = format!("connection to {}: {reason}", link.address);
+        link.reset_connection(now, &mut self.random);
+        self.next_tick_at = self.next_tick_at.min(link.reconnect_at);
+    }
+
+    pub(super) fn abort_connection(&mut self, now: Instant, server: ServerIndex, reason: &str) {
+        let connection = self.links[server as usize].get_connection_id(server);
+        self.connections_to_close.push(connection);
+        self.handle_closed(now, connection, reason);
+    }
+
+    fn find_server(&self, connection: ConnectionId) -> Option<ServerIndex> {
+        let server = connection as ServerIndex;
+        let link = self.links.get(server as usize)?;
+        (link.state != LinkState::Disconnected && link.get_connection_id(server) == connection).then_some(server)
+    }
+
+    /// Processes the complete lines and frames in `input`, and returns their total size.
+    fn consume_input(
+        &mut self,
+        now: Instant,
+        server: ServerIndex,
+        input: &[u8],
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) -> Result<usize, String> {
+        let mut offset = 0;
+        while self.links[server as usize].state == LinkState::Handshaking {
+            let rest = &input[offset..];
+            let Some(line_end) = rest.iter().position(|&byte| byte == b'\n') else {
+                if rest.len() > MAX_HANDSHAKE_LINE_BYTES {
+                    return Err(format!("handshake reply exceeds {MAX_HANDSHAKE_LINE_BYTES} bytes"));
+                }
+                return Ok(offset);
+            };
+            self.handle_handshake_line(now, server, &rest[..line_end], complete)?;
+            offset += line_end + 1;
+        }
+        while let Some((frame, size)) =
+            native::parse_server_frame(&input[offset..]).map_err(|error| error.to_string())?
+        {
+            offset += size;
+            self.links[server as usize].record_answer();
+            match frame {
+                ServerFrame::Reply { tag, version, reply } => {
+                    self.handle_reply(now, server, tag, version, reply, complete);
+                }
+                ServerFrame::Redirect { tag, route } => self.handle_redirect(now, server, tag, route),
+                ServerFrame::Routes { partition_count, routes } => self.handle_routes(partition_count, &routes)?,
+                ServerFrame::Pong(wall_time) => self.clock.record_sample(now, server, wall_time),
+            }
+        }
+        Ok(offset)
+    }
+
+    fn handle_handshake_line(
+        &mut self,
+        now: Instant,
+        server: ServerIndex,
+        line: &[u8],
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) -> Result<(), String> {
+        let text = get_error_text(line);
+        if text == "+OK" {
+            return Ok(());
+        }
+        if let Some(wall_time) = text.strip_prefix(':').and_then(|digits| digits.parse().ok()) {
+            self.clock.record_sample(now, server, wall_time);
+            self.links[server as usize].finish_handshake(now);
+            self.mark_dirty(server);
+            return Ok(());
+        }
+        if PERMANENT_HANDSHAKE_ERRORS.iter().any(|prefix| text.starts_with(prefix)) {
+            let mut cursor = self.calls.get_oldest_call();
+            while let Some(index) = cursor {
+                cursor = self.calls.get_next_call(index);
+                let call = self.calls.get_call(index);
+                if call.phase == Phase::Unrouted || (call.phase == Phase::Queued && call.server == server) {
+                    self.fail_call(index, Cause::Refused(text.clone()), complete);
+                }
+            }
+        }
+        Err(text)
+    }
+
+    /// Returns the call whose current attempt went to `server` under `tag`.
+    fn find_sent_call(&self, server: ServerIndex, tag: Tag) -> Option<CallIndex> {
+        let index = self.calls.find_call(tag)?;
+        let call = self.calls.get_call(index);
+        (matches!(call.phase, Phase::Sent(_)) && call.server == server).then_some(index)
+    }
+
+    fn handle_reply(
+        &mut self,
+        now: Instant,
+        server: ServerIndex,
+        tag: Tag,
+        version: Version,
+        reply: &[u8],
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) {
+        let Some(index) = self.find_sent_call(server, tag) else { return };
+        // An error with a version is the logged result of the command. One without is a refusal.
+        let Some(code) = get_error_code(reply).filter(|_| version == 0) else {
+            self.end_attempt(index, true);
+            return complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
+        };
+        self.end_attempt(index, code != b"UNCERTAIN");
+        let call = self.calls.get_call_mut(index);
+        let can_renew_expiry = code == b"EXPIRED" && !call.is_uncertain;
+        if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
+            call.was_expired |= can_renew_expiry;
+            self.last_obstacle = get_error_text(reply);
+            self.retry_call(now, index);
+        } else if call.is_uncertain {
+            // The refusal of this attempt says nothing about the earlier one.
+            self.fail_call(index, Cause::Refused(get_error_text(reply)), complete);
+        } else {
+            complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
+        }
+    }
+
+    fn handle_redirect(&mut self, now: Instant, server: ServerIndex, tag: Tag, route: Route<'_>) {
+        let Some(index) = self.find_sent_call(server, tag) else { return };
+        self.counters.redirect_count += 1;
+        self.adopt_route(route);
+        self.end_attempt(index, true);
+        self.retry_call(now, index);
+    }
+
+    fn handle_routes(&mut self, partition_count: u32, routes: &[Route<'_>]) -> Result<(), String> {
+        if self.partitions.is_empty() {
+            self.partitions = vec![PartitionState::default(); partition_count as usize];
+        } else if partition_count != 0 && partition_count as usize != self.partitions.len() {
+            let expected_count = self.partitions.len();
+            return Err(format!("the server reports {partition_count} partitions, expected {expected_count}"));
+        }
+        routes.iter().for_each(|&route| self.adopt_route(route));
+        Ok(())
+    }
+
+    fn adopt_route(&mut self, route: Route<'_>) {
+        let partition_index = route.partition as usize;
+        if self.partitions.get(partition_index).is_none_or(|state| state.epoch >= route.epoch) {
+            return;
+        }
+        let server = self.intern_server(route.address);
+        let state = &mut self.partitions[partition_index];
+        if state.epoch > 0 {
+            self.links[state.server as usize].primary_count -= 1;
+        }
+        (state.epoch, state.server) = (route.epoch, server);
+        let link = &mut self.links[server as usize];
+        link.primary_count += 1;
+        // A server that was just appointed is up, whatever earlier connection attempts found.
+        link.reconnect_at = Instant::ZERO;
+        self.needs_reroute = true;
+    }
+}

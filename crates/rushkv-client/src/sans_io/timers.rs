@@ -1,0 +1,179 @@
+//! The end of a turn: deadlines, retries, liveness checks, subscriptions and batched output.
+
+use std::cmp::Reverse;
+
+use rushkv_resp::native;
+use rushkv_types::{Duration, Instant};
+
+use super::calls::Phase;
+use super::link::LinkState;
+use super::{CallResult, ClientCore, ServerIndex, Transport};
+use crate::Cause;
+
+/// The interval of liveness checks while calls are unfinished.
+pub(super) const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
+const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// While a call is older than this, one subscription is replaced per such interval. A server that is cut
+/// off from the managers answers pings but pushes no routes.
+const ROTATION_INTERVAL: Duration = Duration::from_millis(500);
+
+impl<Token> ClientCore<Token> {
+    /// Runs due timers, writes batched output, and returns the time by which the next turn must start.
+    /// Calls that time out are passed to `complete`.
+    pub fn finish_turn(
+        &mut self,
+        now: Instant,
+        transport: &mut impl Transport,
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) -> Instant {
+        self.expire_calls(now, complete);
+        if now >= self.next_tick_at {
+            self.run_tick(now);
+        }
+        if std::mem::take(&mut self.needs_reroute) {
+            self.reroute_calls(now);
+        }
+        while let Some(&Reverse((_, tag))) = self.retry_timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.retry_timers.pop();
+            if let Some(index) = self.calls.find_call(tag) {
+                self.route_call(index);
+            }
+        }
+        for connection in self.connections_to_close.drain(..) {
+            transport.close_connection(connection);
+        }
+        while let Some(server) = self.dirty_servers.pop() {
+            self.flush_link(now, server, transport);
+        }
+        let next_retry_at = self.retry_timers.peek().map_or(Instant::NEVER, |timer| timer.0.0);
+        self.next_tick_at.min(next_retry_at).min(self.get_oldest_deadline())
+    }
+
+    fn get_oldest_deadline(&self) -> Instant {
+        self.calls.get_oldest_call().map_or(Instant::NEVER, |index| self.calls.get_call(index).deadline)
+    }
+
+    fn expire_calls(&mut self, now: Instant, complete: &mut impl FnMut(Token, CallResult<'_>)) {
+        while let Some(index) = self.calls.get_oldest_call().filter(|_| self.get_oldest_deadline() <= now) {
+            let call = self.calls.get_call(index);
+            let description = match call.phase {
+                Phase::Sent(_) => format!("no reply from {}", self.get_server_address(call.server)),
+                _ if self.last_obstacle.is_empty() => "no server has sent a route".to_owned(),
+                _ => self.last_obstacle.clone(),
+            };
+            self.fail_call(index, Cause::TimedOut(description), complete);
+        }
+    }
+
+    /// Restarts every call whose primary has changed or whose connection is gone.
+    fn reroute_calls(&mut self, now: Instant) {
+        let mut cursor = self.calls.get_oldest_call();
+        while let Some(index) = cursor {
+            cursor = self.calls.get_next_call(index);
+            let call = self.calls.get_call(index);
+            let Some(partition) = self.partitions.get(self.get_partition_index(call.slot)) else { return };
+            let has_moved = partition.server != call.server;
+            match call.phase {
+                Phase::Sent(generation) => {
+                    if has_moved || generation != self.links[call.server as usize].generation {
+                        self.end_attempt(index, false);
+                        self.retry_call(now, index);
+                    }
+                }
+                Phase::Queued if !has_moved => {}
+                Phase::BackingOff if partition.epoch == call.route_epoch => {}
+                Phase::Unrouted | Phase::Queued | Phase::BackingOff => {
+                    self.calls.renew_tag(index);
+                    self.route_call(index);
+                }
+            }
+        }
+    }
+
+    fn run_tick(&mut self, now: Instant) {
+        let is_busy = self.calls.get_call_count() > 0 || self.partitions.is_empty();
+        self.next_tick_at = now + if is_busy { BUSY_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+        self.maintain_subscriptions(now);
+        for server in 0..self.links.len() as ServerIndex {
+            let link = &mut self.links[server as usize];
+            while link.queue.front().is_some_and(|&tag| self.calls.find_call(tag).is_none()) {
+                link.queue.pop_front();
+            }
+            if link.check_timeout(now, self.settings.connection_timeout) {
+                self.abort_connection(now, server, "the server does not answer");
+            } else if link.write_due_ping(now) || link.needs_connection() {
+                self.mark_dirty(server);
+            }
+        }
+    }
+
+    /// Keeps `subscription_count` subscriptions, on responsive servers as far as any are known.
+    fn maintain_subscriptions(&mut self, now: Instant) {
+        while self.subscriptions.len() < self.settings.subscription_count {
+            let Some(server) = self.choose_route_source(now) else { return };
+            self.subscribe_server(server);
+        }
+        let has_slow_call = self.get_oldest_deadline() + ROTATION_INTERVAL <= now + self.settings.call_timeout;
+        let is_rotation_due = has_slow_call && now - self.last_rotation_at >= ROTATION_INTERVAL;
+        let is_unresponsive = |&server: &ServerIndex| self.links[server as usize].is_unresponsive(now);
+        let replaced_index = self.subscriptions.iter().position(is_unresponsive);
+        let Some(replaced_index) = replaced_index.or(is_rotation_due.then_some(0)) else { return };
+        let Some(server) = self.choose_route_source(now) else { return };
+        if self.links[server as usize].is_unresponsive(now) && !is_rotation_due {
+            return;
+        }
+        // A replaced server keeps pushing routes while its connection lasts, but is no longer monitored.
+        let replaced_server = self.subscriptions.remove(replaced_index);
+        self.links[replaced_server as usize].is_subscribed = false;
+        self.last_rotation_at = now;
+        self.subscribe_server(server);
+    }
+
+    /// Returns a random unsubscribed seed or primary, preferring responsive ones.
+    fn choose_route_source(&mut self, now: Instant) -> Option<ServerIndex> {
+        let candidates = self.links.iter().zip(0..);
+        candidates
+            .filter(|(link, _)| !link.is_subscribed && (link.is_seed || link.primary_count > 0))
+            .map(|(link, server)| (link.is_unresponsive(now), self.random.draw_u64(), server))
+            .min()
+            .map(|(_, _, server)| server)
+    }
+
+    fn subscribe_server(&mut self, server: ServerIndex) {
+        let link = &mut self.links[server as usize];
+        link.is_subscribed = true;
+        if link.state == LinkState::Ready {
+            native::write_subscribe(&mut link.output);
+        }
+        self.subscriptions.push(server);
+        self.mark_dirty(server);
+    }
+
+    /// Connects if necessary, and sends queued calls until the transport refuses bytes.
+    fn flush_link(&mut self, now: Instant, server: ServerIndex, transport: &mut impl Transport) {
+        let link = &mut self.links[server as usize];
+        link.is_dirty = false;
+        if link.needs_connection() {
+            if now < link.reconnect_at {
+                self.next_tick_at = self.next_tick_at.min(link.reconnect_at);
+                return;
+            }
+            link.start_handshake(now, &self.settings);
+            transport.open_connection(link.get_connection_id(server), &link.address);
+        }
+        loop {
+            while self.links[server as usize].can_send()
+                && let Some(tag) = self.links[server as usize].queue.pop_front()
+            {
+                if let Some(index) = self.calls.find_call(tag) {
+                    self.encode_call(index);
+                }
+            }
+            let link = &mut self.links[server as usize];
+            link.flush_output(server, transport);
+            if link.queue.is_empty() || !link.can_send() {
+                return;
+            }
+        }
+    }
+}

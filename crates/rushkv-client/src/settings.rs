@@ -1,0 +1,68 @@
+//! Settings of the native client.
+
+use std::fmt;
+
+use rushkv_types::{Address, Duration};
+
+/// A user name and password. `Debug` omits the password.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Credentials {
+    /// The user name.
+    pub user: String,
+    /// The password.
+    pub password: String,
+}
+
+impl Credentials {
+    /// Appends the `AUTH` command for these credentials.
+    pub fn write_auth_command(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(b"*3\r\n");
+        for argument in ["AUTH", &self.user, &self.password] {
+            output.extend_from_slice(format!("${}\r\n{argument}\r\n", argument.len()).as_bytes());
+        }
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Credentials").field("user", &self.user).finish_non_exhaustive()
+    }
+}
+
+/// The parameters of one client.
+#[derive(Clone, Debug)]
+pub struct ClientSettings {
+    /// Client addresses of any servers. The client learns the other addresses from them.
+    pub addresses: Vec<Address>,
+    /// Sent on every new connection.
+    pub credentials: Option<Credentials>,
+    /// The time for which a call is retried. The default exceeds the 10 s that a reconfiguration may take.
+    pub call_timeout: Duration,
+    /// A connection that leaves a handshake or a ping unanswered for this long is replaced. The value
+    /// doubles after each consecutive timeout, up to four times this setting.
+    pub connection_timeout: Duration,
+    /// The time for which a write stays acceptable beyond its timeout. It absorbs wall clock differences.
+    pub expiry_margin: Duration,
+    /// The number of servers that push routes to this client.
+    pub subscription_count: usize,
+    /// The largest number of unfinished calls.
+    pub max_call_count: usize,
+    /// The largest total size of the requests of unfinished calls.
+    pub max_request_bytes: usize,
+}
+
+impl ClientSettings {
+    /// Returns the default settings for a cluster that has a server at one of `addresses`.
+    pub fn new(addresses: Vec<Address>) -> Self {
+        Self {
+            addresses,
+            credentials: None,
+            call_timeout: Duration::from_secs(15),
+            connection_timeout: Duration::from_secs(1),
+            expiry_margin: Duration::from_secs(30),
+            subscription_count: 3,
+            max_call_count: 1 << 18,
+            max_request_bytes: 256 << 20,
+        }
+    }
+}
