@@ -1,1 +1,11 @@
-//! Workload generator and history checkers.
+//! Load generation and correctness checks, shared by simulated and real runs.
+//!
+//! - [`workload`] turns a workload file into a stream of commands, and validates each reply on its own.
+//! - [`history`] generates loosely shaped requests, records them, and checks the record as a whole.
+//!
+//! Everything here is deterministic and free of I/O. The crate depends on none of the product's command or
+//! protocol code, so a defect there cannot cancel itself out in a check.
+
+pub mod history;
+mod wire;
+pub mod workload;
