@@ -1,5 +1,7 @@
 //! The ways in which a call can fail.
 
+use rushkv_types::{SLOT_COUNT, Slot};
+
 /// Why a call has no reply.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Cause {
@@ -31,4 +33,24 @@ pub enum CallError {
     /// The write was applied once, will be applied once, or will never be applied.
     #[error("outcome uncertain: {0}")]
     Uncertain(Cause),
+}
+
+/// Returns whether the encoded RESP `reply` is an error that means "not applied, send it again".
+pub fn is_retryable_error(reply: &[u8]) -> bool {
+    matches!(
+        get_error_code(reply),
+        Some(b"MOVED" | b"ASK" | b"TRYAGAIN" | b"CLUSTERDOWN" | b"LOADING" | b"READONLY" | b"MASTERDOWN")
+    )
+}
+
+/// Returns the slot and the address in the error message `MOVED <slot> <address>`.
+pub fn parse_moved_error(message: &[u8]) -> Option<(Slot, &str)> {
+    let (slot, address) =
+        str::from_utf8(message.strip_prefix(b"MOVED ")?).ok()?.trim_end().split_once(' ')?;
+    Some((slot.parse().ok().filter(|&slot| u32::from(slot) < SLOT_COUNT)?, address))
+}
+
+/// Returns the first word of the encoded RESP `reply`, if it is an error.
+pub(crate) fn get_error_code(reply: &[u8]) -> Option<&[u8]> {
+    reply.strip_prefix(b"-")?.split(u8::is_ascii_whitespace).next()
 }

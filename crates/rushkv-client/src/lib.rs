@@ -1,13 +1,16 @@
 //! The native client: routing, batching and exactly-once retry.
 //!
 //! [`ClientCore`] is a state machine without I/O, which the simulator and the benchmark drive directly.
+//! With the default feature `tokio`, [`Client`] is the asynchronous API on top of it.
 
+#[cfg(feature = "tokio")]
+mod asynchronous;
 mod error;
 mod sans_io;
 mod settings;
 
-pub use error::{CallError, Cause};
-pub use sans_io::{
-    CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport, is_retryable_error,
-};
+#[cfg(feature = "tokio")]
+pub use asynchronous::*;
+pub use error::{CallError, Cause, is_retryable_error, parse_moved_error};
+pub use sans_io::{CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport};
 pub use settings::{ClientSettings, Credentials};

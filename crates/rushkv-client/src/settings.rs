@@ -16,10 +16,7 @@ pub struct Credentials {
 impl Credentials {
     /// Appends the `AUTH` command for these credentials.
     pub fn write_auth_command(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(b"*3\r\n");
-        for argument in ["AUTH", &self.user, &self.password] {
-            output.extend_from_slice(format!("${}\r\n{argument}\r\n", argument.len()).as_bytes());
-        }
+        rushkv_resp::encode_request(output, &["AUTH", &self.user, &self.password]);
     }
 }
 

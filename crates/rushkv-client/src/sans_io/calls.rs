@@ -72,7 +72,13 @@ pub(super) struct CallTable<Token> {
 
 impl<Token> CallTable<Token> {
     pub fn new() -> Self {
-        Self { entries: Vec::new(), free_indexes: Vec::new(), oldest: NO_CALL, newest: NO_CALL, request_bytes: 0 }
+        Self {
+            entries: Vec::new(),
+            free_indexes: Vec::new(),
+            oldest: NO_CALL,
+            newest: NO_CALL,
+            request_bytes: 0,
+        }
     }
 
     pub fn get_call_count(&self) -> usize {

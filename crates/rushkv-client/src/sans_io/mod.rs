@@ -39,7 +39,6 @@ use rushkv_types::{Address, Duration, Epoch, Instant, PartitionId, Random, Slot,
 
 use self::calls::{CallIndex, CallTable, Phase};
 use self::link::Link;
-pub use self::receive::is_retryable_error;
 use self::sessions::{ClusterClock, SessionSlots};
 use crate::{CallError, Cause, ClientSettings};
 
@@ -328,7 +327,12 @@ impl<Token> ClientCore<Token> {
         self.calls.remove_call(index)
     }
 
-    fn fail_call(&mut self, index: CallIndex, cause: Cause, complete: &mut impl FnMut(Token, CallResult<'_>)) {
+    fn fail_call(
+        &mut self,
+        index: CallIndex,
+        cause: Cause,
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) {
         self.end_attempt(index, false);
         let is_uncertain = self.calls.get_call(index).is_uncertain;
         let error = if is_uncertain { CallError::Uncertain(cause) } else { CallError::NotApplied(cause) };

@@ -7,25 +7,14 @@ use rushkv_types::{Instant, Version};
 use super::calls::{CallIndex, Phase};
 use super::link::LinkState;
 use super::{CallReply, CallResult, ClientCore, PartitionState, ServerIndex};
-use crate::Cause;
+use crate::error::get_error_code;
+use crate::{Cause, is_retryable_error};
 
 const MAX_HANDSHAKE_LINE_BYTES: usize = 4096;
 const RETAINED_INPUT_BYTES: usize = 256 << 10;
 /// Handshake errors that a retry cannot cure.
 const PERMANENT_HANDSHAKE_ERRORS: [&str; 6] =
     ["WRONGPASS", "NOAUTH", "NOPERM", "NOPROTO", "ERR AUTH", "ERR unknown command"];
-
-/// Returns whether the RESP `reply` is an error that means "not applied, send it again".
-pub fn is_retryable_error(reply: &[u8]) -> bool {
-    matches!(
-        get_error_code(reply),
-        Some(b"MOVED" | b"ASK" | b"TRYAGAIN" | b"CLUSTERDOWN" | b"LOADING" | b"READONLY" | b"MASTERDOWN")
-    )
-}
-
-fn get_error_code(reply: &[u8]) -> Option<&[u8]> {
-    reply.strip_prefix(b"-")?.split(u8::is_ascii_whitespace).next()
-}
 
 fn get_error_text(reply: &[u8]) -> String {
     String::from_utf8_lossy(reply.strip_prefix(b"-").unwrap_or(reply).trim_ascii_end()).into_owned()
@@ -91,7 +80,8 @@ impl<Token> ClientCore<Token> {
     fn find_server(&self, connection: ConnectionId) -> Option<ServerIndex> {
         let server = connection as ServerIndex;
         let link = self.links.get(server as usize)?;
-        (link.state != LinkState::Disconnected && link.get_connection_id(server) == connection).then_some(server)
+        (link.state != LinkState::Disconnected && link.get_connection_id(server) == connection)
+            .then_some(server)
     }
 
     /// Processes the complete lines and frames in `input`, and returns their total size.
@@ -124,7 +114,9 @@ impl<Token> ClientCore<Token> {
                     self.handle_reply(now, server, tag, version, reply, complete);
                 }
                 ServerFrame::Redirect { tag, route } => self.handle_redirect(now, server, tag, route),
-                ServerFrame::Routes { partition_count, routes } => self.handle_routes(partition_count, &routes)?,
+                ServerFrame::Routes { partition_count, routes } => {
+                    self.handle_routes(partition_count, &routes)?
+                }
                 ServerFrame::Pong(wall_time) => self.clock.record_sample(now, server, wall_time),
             }
         }
@@ -211,7 +203,9 @@ impl<Token> ClientCore<Token> {
             self.partitions = vec![PartitionState::default(); partition_count as usize];
         } else if partition_count != 0 && partition_count as usize != self.partitions.len() {
             let expected_count = self.partitions.len();
-            return Err(format!("the server reports {partition_count} partitions, expected {expected_count}"));
+            return Err(format!(
+                "the server reports {partition_count} partitions, expected {expected_count}"
+            ));
         }
         routes.iter().for_each(|&route| self.adopt_route(route));
         Ok(())

@@ -113,7 +113,8 @@ impl<Token> ClientCore<Token> {
             let Some(server) = self.choose_route_source(now) else { return };
             self.subscribe_server(server);
         }
-        let has_slow_call = self.get_oldest_deadline() + ROTATION_INTERVAL <= now + self.settings.call_timeout;
+        let has_slow_call =
+            self.get_oldest_deadline() + ROTATION_INTERVAL <= now + self.settings.call_timeout;
         let is_rotation_due = has_slow_call && now - self.last_rotation_at >= ROTATION_INTERVAL;
         let is_unresponsive = |&server: &ServerIndex| self.links[server as usize].is_unresponsive(now);
         let replaced_index = self.subscriptions.iter().position(is_unresponsive);

@@ -1,0 +1,73 @@
+//! The cloneable handle of the native client.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use rushkv_types::Version;
+use tokio::sync::oneshot;
+
+use super::config::ClientConfig;
+use super::driver::{Driver, TaskGuard};
+use crate::{CallError, Request};
+
+/// The undecoded reply to a call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RawResponse {
+    /// One encoded RESP reply, which may be an error reply.
+    pub bytes: Vec<u8>,
+    /// The version of the write in its partition, or 0 if nothing was logged.
+    pub version: Version,
+}
+
+/// A handle to a cluster. Clones share connections and routes, and concurrent calls are batched.
+///
+/// Writes are retried exactly once across failovers. Calls that are unfinished at the same time take effect
+/// in any order; await a call before starting one that must follow it, or use a transaction.
+#[derive(Clone)]
+pub struct Client {
+    driver: Arc<Driver>,
+    turn_task: Arc<TaskGuard>,
+}
+
+impl Client {
+    /// Creates a client that connects in the background. It must be called within a tokio runtime.
+    pub fn new(config: ClientConfig) -> Self {
+        let driver = Arc::new(Driver::new(config));
+        let turn_task = Arc::new(TaskGuard::spawn_task(driver.clone().run_turns()));
+        Self { driver, turn_task }
+    }
+
+    /// Starts a call that is already encoded. Dropping the future does not cancel the call.
+    pub fn submit_request(&self, request: Request<'_>) -> PendingCall {
+        let (responder, receiver) = oneshot::channel();
+        let result = self.driver.update_core(|core, now| core.submit_call(now, request, responder));
+        if let Err((responder, error)) = result {
+            responder.send(Err(error)).expect("the receiver is in scope");
+        }
+        PendingCall { receiver, _turn_task: self.turn_task.clone() }
+    }
+
+    /// Returns the cluster's partition count, or `None` until a server has sent routes.
+    pub fn get_partition_count(&self) -> Option<u32> {
+        self.driver.lock_core().get_partition_count()
+    }
+}
+
+/// The future result of [`Client::submit_request`].
+pub struct PendingCall {
+    receiver: oneshot::Receiver<Result<RawResponse, CallError>>,
+    /// Keeps the client running if every handle is dropped.
+    _turn_task: Arc<TaskGuard>,
+}
+
+impl Future for PendingCall {
+    type Output = Result<RawResponse, CallError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.receiver).poll(context).map(|result| {
+            let cause = || crate::Cause::Refused("the client's runtime has shut down".to_owned());
+            result.unwrap_or_else(|_| Err(CallError::Uncertain(cause())))
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! Command-line options, credential files and TLS.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+
+use crate::{ClientSettings, Credentials};
+
+/// The command-line options of every tool that connects to a cluster.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClientOptions {
+    /// Client addresses of any servers.
+    #[arg(long = "address", value_name = "ADDR,...", value_delimiter = ',')]
+    #[arg(env = "RUSHKV_ADDRESS", default_value = "127.0.0.1:7000")]
+    pub addresses: Vec<String>,
+    /// A directory with the files `username` and `password`, and `ca.pem` if the cluster uses TLS.
+    #[arg(long, value_name = "DIR", env = "RUSHKV_CREDENTIALS")]
+    pub credentials: Option<PathBuf>,
+}
+
+impl ClientOptions {
+    /// Reads the files that the options name.
+    pub fn load_config(&self) -> io::Result<ClientConfig> {
+        let mut config = ClientConfig::new(self.addresses.clone());
+        if let Some(directory) = &self.credentials {
+            config.load_credentials(directory)?;
+        }
+        Ok(config)
+    }
+}
+
+/// Everything needed to connect to a cluster.
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// Addresses, credentials, timeouts and limits.
+    pub settings: ClientSettings,
+    /// Enables TLS on every connection.
+    pub tls: Option<Arc<rustls::ClientConfig>>,
+}
+
+/// A TCP or TLS stream.
+pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+impl ClientConfig {
+    /// Returns a configuration with default settings, no credentials and no TLS.
+    pub fn new(addresses: Vec<String>) -> Self {
+        Self { settings: ClientSettings::new(addresses), tls: None }
+    }
+
+    /// Reads a client directory made by `rushkv credentials`. TLS is enabled if it contains `ca.pem`.
+    pub fn load_credentials(&mut self, directory: &Path) -> io::Result<()> {
+        let read_line = |name: &str| {
+            let path = directory.join(name);
+            let text = std::fs::read_to_string(&path).map_err(|error| describe_file_error(&path, error))?;
+            io::Result::Ok(text.trim_end_matches(['\r', '\n']).to_owned())
+        };
+        let credentials = Credentials { user: read_line("username")?, password: read_line("password")? };
+        self.settings.credentials = Some(credentials);
+        let authority_path = directory.join("ca.pem");
+        if authority_path.try_exists()? {
+            self.enable_tls(&authority_path)?;
+        }
+        Ok(())
+    }
+
+    /// Enables TLS, trusting only the certificates in the PEM file at `authority_path`.
+    pub fn enable_tls(&mut self, authority_path: &Path) -> io::Result<()> {
+        let describe_error = |error: &dyn std::fmt::Display| describe_file_error(authority_path, error);
+        let mut roots = rustls::RootCertStore::empty();
+        for certificate in
+            CertificateDer::pem_file_iter(authority_path).map_err(|error| describe_error(&error))?
+        {
+            let certificate = certificate.map_err(|error| describe_error(&error))?;
+            roots.add(certificate).map_err(|error| describe_error(&error))?;
+        }
+        if roots.is_empty() {
+            return Err(describe_error(&"the file contains no certificate"));
+        }
+        let tls = rustls::ClientConfig::builder_with_provider(Arc::new(create_crypto_provider()))
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        self.tls = Some(Arc::new(tls));
+        Ok(())
+    }
+
+    pub(super) async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let Some(tls) = self.tls.clone() else { return Ok(Box::new(stream)) };
+        Ok(Box::new(tokio_rustls::TlsConnector::from(tls).connect(get_server_name(), stream).await?))
+    }
+}
+
+/// Returns the DNS name that every node certificate carries, whatever the node's address.
+pub fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from("rushkv").expect("the name is a valid DNS name")
+}
+
+#[allow(deprecated, reason = "the ring provider lacks post-quantum key exchange; servers use it too")]
+pub(super) fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
+fn describe_file_error(path: &Path, error: impl std::fmt::Display) -> io::Error {
+    io::Error::other(format!("cannot load {}: {error}", path.display()))
+}

@@ -1,0 +1,179 @@
+//! Plain RESP connections, for commands that have no key and so need neither routes nor retries.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rushkv_resp::{Reply, ReplyFramer, encode_request, parse_reply};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
+
+use super::config::{ClientConfig, Stream};
+
+/// The delay before [`Connection::open_any`] also tries the next address.
+const CONNECT_STAGGER: Duration = Duration::from_millis(50);
+const MAX_REDIRECT_COUNT: usize = 5;
+const MAX_IDLE_CONNECTIONS_PER_SERVER: usize = 4;
+
+/// An authenticated RESP2 connection to one server. After an error or a cancelled call it must be dropped.
+pub struct Connection {
+    address: String,
+    stream: Box<dyn Stream>,
+    timeout: Duration,
+}
+
+impl Connection {
+    /// Connects to `address`, and returns once the server has answered. An error of kind
+    /// `PermissionDenied` holds the server's refusal of the credentials.
+    pub async fn open(address: &str, config: &ClientConfig) -> io::Result<Self> {
+        run_with_timeout(address, config.settings.connection_timeout * 4, async {
+            let stream = config.open_stream(address).await?;
+            let timeout = config.settings.call_timeout;
+            let mut connection = Self { address: address.to_owned(), stream, timeout };
+            let mut request = Vec::new();
+            match &config.settings.credentials {
+                Some(credentials) => credentials.write_auth_command(&mut request),
+                None => encode_request(&mut request, &["PING"]),
+            }
+            let reply = connection.exchange_bytes(&request).await?;
+            let Some(message) = reply.as_error().map(String::from_utf8_lossy) else { return Ok(connection) };
+            let is_refusal = ["WRONGPASS", "NOAUTH", "ERR AUTH"].iter().any(|code| message.starts_with(code));
+            Err(io::Error::new(
+                if is_refusal { ErrorKind::PermissionDenied } else { ErrorKind::Other },
+                message,
+            ))
+        })
+        .await
+    }
+
+    /// Connects to whichever configured address answers first, so that a frozen server costs no timeout.
+    pub async fn open_any(config: &ClientConfig) -> io::Result<Self> {
+        let mut attempts = JoinSet::new();
+        let shared_config = Arc::new(config.clone());
+        for (address, index) in config.settings.addresses.iter().cloned().zip(0..) {
+            let config = shared_config.clone();
+            attempts.spawn(async move {
+                if index > 0 {
+                    tokio::time::sleep(CONNECT_STAGGER * index).await;
+                }
+                Self::open(&address, &config).await
+            });
+        }
+        let mut last_error = io::Error::new(ErrorKind::InvalidInput, "no server address is configured");
+        while let Some(result) = attempts.join_next().await {
+            match result? {
+                Err(error) if error.kind() != ErrorKind::PermissionDenied => last_error = error,
+                result => return result,
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Returns the server's address.
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    /// Sends one command and returns its reply, which may be an error reply.
+    pub async fn execute_command(&mut self, arguments: &[impl AsRef<[u8]>]) -> io::Result<Reply<'static>> {
+        let mut request = Vec::new();
+        encode_request(&mut request, arguments);
+        run_with_timeout(&self.address.clone(), self.timeout, self.exchange_bytes(&request)).await
+    }
+
+    async fn exchange_bytes(&mut self, request: &[u8]) -> io::Result<Reply<'static>> {
+        self.stream.write_all(request).await?;
+        self.stream.flush().await?;
+        let (mut input, mut framer) = (Vec::with_capacity(4096), ReplyFramer::default());
+        while framer.find_reply_length(&input).map_err(io::Error::other)?.is_none() {
+            if self.stream.read_buf(&mut input).await? == 0 {
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the server closed the connection"));
+            }
+        }
+        let (reply, _) = parse_reply(&input).map_err(io::Error::other)?.ok_or(ErrorKind::InvalidData)?;
+        Ok(reply.into_owned())
+    }
+}
+
+/// Limits the duration of `operation`, and names `address` in every error except a refusal of credentials.
+async fn run_with_timeout<T>(
+    address: &str,
+    timeout: Duration,
+    operation: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    match tokio::time::timeout(timeout, operation).await {
+        Ok(Err(error)) if error.kind() != ErrorKind::PermissionDenied => {
+            Err(io::Error::new(error.kind(), format!("{address}: {error}")))
+        }
+        Ok(result) => result,
+        Err(_) => Err(io::Error::new(ErrorKind::TimedOut, format!("{address}: no reply within {timeout:?}"))),
+    }
+}
+
+/// Reuses plain connections. It never repeats a command, except after `MOVED`. Clones share the connections.
+#[derive(Clone)]
+pub struct ConnectionPool {
+    config: Arc<ClientConfig>,
+    idle_connections: Arc<Mutex<BTreeMap<String, Vec<Connection>>>>,
+}
+
+impl ConnectionPool {
+    /// Creates an empty pool.
+    pub fn new(config: ClientConfig) -> Self {
+        Self { config: Arc::new(config), idle_connections: Arc::default() }
+    }
+
+    /// Executes a command on the server at `address`.
+    pub async fn execute_on_server(
+        &self,
+        address: &str,
+        arguments: &[impl AsRef<[u8]>],
+    ) -> io::Result<Reply<'static>> {
+        let idle_connection = self.lock_idle_connections().get_mut(address).and_then(Vec::pop);
+        let connection = match idle_connection {
+            Some(connection) => connection,
+            None => Connection::open(address, &self.config).await?,
+        };
+        self.execute_and_keep(connection, arguments).await
+    }
+
+    /// Executes a command on a new connection to the first configured server that answers.
+    pub async fn execute_on_any(&self, arguments: &[impl AsRef<[u8]>]) -> io::Result<Reply<'static>> {
+        self.execute_and_keep(Connection::open_any(&self.config).await?, arguments).await
+    }
+
+    /// Executes a command that only a partition's primary accepts. It starts at `address` and follows `MOVED`.
+    pub async fn execute_on_primary(
+        &self,
+        address: &str,
+        arguments: &[impl AsRef<[u8]>],
+    ) -> io::Result<Reply<'static>> {
+        let mut reply = self.execute_on_server(address, arguments).await?;
+        for _ in 0..MAX_REDIRECT_COUNT {
+            let Some((_, address)) = reply.as_error().and_then(crate::parse_moved_error) else { break };
+            reply = self.execute_on_server(address, arguments).await?;
+        }
+        Ok(reply)
+    }
+
+    async fn execute_and_keep(
+        &self,
+        mut connection: Connection,
+        arguments: &[impl AsRef<[u8]>],
+    ) -> io::Result<Reply<'static>> {
+        let result = connection.execute_command(arguments).await;
+        let mut idle_connections = self.lock_idle_connections();
+        let connections = idle_connections.entry(connection.address.clone()).or_default();
+        if result.is_err() {
+            connections.clear();
+        } else if connections.len() < MAX_IDLE_CONNECTIONS_PER_SERVER {
+            connections.push(connection);
+        }
+        result
+    }
+
+    fn lock_idle_connections(&self) -> MutexGuard<'_, BTreeMap<String, Vec<Connection>>> {
+        self.idle_connections.lock().expect("the pool's mutex is poisoned")
+    }
+}

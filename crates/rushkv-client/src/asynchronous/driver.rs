@@ -1,0 +1,165 @@
+//! Runs a [`ClientCore`] on tokio: one task for turns, and one task per connection.
+//!
+//! Callers and connection tasks lock the core directly and then wake the turn task, so everything that
+//! becomes ready before that task runs is written as one batch.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rushkv_types::Instant;
+use rushkv_types::driver::ConnectionId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::AbortHandle;
+
+use super::client::RawResponse;
+use super::config::{ClientConfig, create_crypto_provider};
+use crate::{CallError, CallResult, ClientCore, Transport};
+
+const READ_BUFFER_BYTES: usize = 32 << 10;
+const MAX_CHUNK_BYTES: usize = 256 << 10;
+const MAX_QUEUED_CHUNKS: usize = 2;
+
+pub(super) type Responder = oneshot::Sender<Result<RawResponse, CallError>>;
+
+/// Aborts a task when dropped.
+pub(super) struct TaskGuard(AbortHandle);
+
+impl TaskGuard {
+    pub fn spawn_task(task: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self(tokio::spawn(task).abort_handle())
+    }
+}
+
+impl Drop for TaskGuard {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// The state that callers and tasks share.
+pub(super) struct Driver {
+    config: ClientConfig,
+    core: Mutex<ClientCore<Responder>>,
+    origin: tokio::time::Instant,
+    turn_request: Notify,
+}
+
+impl Driver {
+    pub fn new(config: ClientConfig) -> Self {
+        let core = Mutex::new(ClientCore::new(config.settings.clone(), draw_client_seed()));
+        Self { config, core, origin: tokio::time::Instant::now(), turn_request: Notify::new() }
+    }
+
+    pub fn lock_core(&self) -> MutexGuard<'_, ClientCore<Responder>> {
+        self.core.lock().expect("the client's mutex is poisoned")
+    }
+
+    /// Applies `update` to the core and requests a turn.
+    pub fn update_core<T>(&self, update: impl FnOnce(&mut ClientCore<Responder>, Instant) -> T) -> T {
+        let output = update(&mut self.lock_core(), self.read_clock());
+        self.turn_request.notify_one();
+        output
+    }
+
+    fn read_clock(&self) -> Instant {
+        Instant::ZERO + self.origin.elapsed()
+    }
+
+    pub async fn run_turns(self: Arc<Self>) {
+        let mut transport = TaskTransport { driver: self.clone(), connections: BTreeMap::new() };
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(self.origin));
+        loop {
+            let deadline =
+                self.lock_core().finish_turn(self.read_clock(), &mut transport, &mut send_response);
+            let deadline = self.origin + (deadline - Instant::ZERO);
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                () = self.turn_request.notified() => {}
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    async fn run_connection(
+        &self,
+        connection: ConnectionId,
+        address: &str,
+        chunks: &mut mpsc::Receiver<Vec<u8>>,
+    ) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(self.config.open_stream(address).await?);
+        let read_replies = async {
+            let mut buffer = vec![0; READ_BUFFER_BYTES];
+            while let size @ 1.. = reader.read(&mut buffer).await? {
+                self.update_core(|core, now| {
+                    core.handle_data(now, connection, &buffer[..size], &mut send_response)
+                });
+            }
+            Ok(())
+        };
+        let write_calls = async {
+            while let Some(chunk) = chunks.recv().await {
+                if chunk.len() == MAX_CHUNK_BYTES || chunks.len() + 1 >= MAX_QUEUED_CHUNKS {
+                    self.update_core(|core, now| core.handle_writable(now, connection));
+                }
+                writer.write_all(&chunk).await?;
+                writer.flush().await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = read_replies => result,
+            result = write_calls => result,
+        }
+    }
+}
+
+/// Returns a seed for [`ClientCore::new`] from the operating system's random source.
+pub fn draw_client_seed() -> u64 {
+    let mut seed = [0; 8];
+    let source = create_crypto_provider().secure_random;
+    source.fill(&mut seed).expect("the operating system provides no random bytes");
+    u64::from_le_bytes(seed)
+}
+
+fn send_response(responder: Responder, result: CallResult<'_>) {
+    // The caller may have dropped its future.
+    let _ = responder
+        .send(result.map(|reply| RawResponse { bytes: reply.bytes.to_vec(), version: reply.version }));
+}
+
+struct TaskTransport {
+    driver: Arc<Driver>,
+    connections: BTreeMap<ConnectionId, (mpsc::Sender<Vec<u8>>, TaskGuard)>,
+}
+
+impl Transport for TaskTransport {
+    fn open_connection(&mut self, connection: ConnectionId, address: &str) {
+        self.connections.retain(|_, (sender, _)| !sender.is_closed());
+        let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
+        let (driver, address) = (self.driver.clone(), address.to_owned());
+        let task = TaskGuard::spawn_task(async move {
+            let result = driver.run_connection(connection, &address, &mut receiver).await;
+            let reason =
+                result.map_or_else(|error| error.to_string(), |()| "closed by the server".to_owned());
+            driver.update_core(|core, now| core.handle_closed(now, connection, &reason));
+        });
+        self.connections.insert(connection, (sender, task));
+    }
+
+    fn write_connection(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
+        let sender = self.connections.get(&connection).map(|(sender, _)| sender);
+        let Some(Ok(permit)) = sender.map(mpsc::Sender::try_reserve) else { return 0 };
+        let size = bytes.len().min(MAX_CHUNK_BYTES);
+        permit.send(bytes[..size].to_vec());
+        size
+    }
+
+    fn close_connection(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
+    }
+}
