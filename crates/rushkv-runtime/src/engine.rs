@@ -10,11 +10,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, Env, ErrorKind,
     IngestExternalFileOptions, LogLevel, Options, Range, ReadOptions, Snapshot, SstFileWriter,
 };
-use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
 
 /// The table file under construction. RocksDB ignores files whose names it does not recognize.
 const STAGING_FILE_NAME: &str = "batch.staging";
@@ -49,6 +49,22 @@ impl RocksEngine {
         let database = Box::new(DB::open(&options, path).map_err(convert_error)?);
         let staging_path = Mutex::new(path.join(STAGING_FILE_NAME));
         Ok(Self { snapshots: Mutex::default(), database, options, staging_path })
+    }
+
+    /// Writes `batch` through the memtable and flushes it. Only the comparison with ingestion uses this.
+    pub fn write_through_memtable(&self, batch: &WriteBatch) -> StorageResult<()> {
+        let mut native = rust_rocksdb::WriteBatch::with_capacity_bytes(batch.get_byte_count() * 5 / 4);
+        batch.get_deleted_ranges().iter().for_each(|range| native.delete_range(&range.start, &range.end));
+        for (key, value) in batch.iter_operations() {
+            match value {
+                Some(value) => native.put(key, value),
+                None => native.delete(key),
+            }
+        }
+        let mut options = rust_rocksdb::WriteOptions::default();
+        options.disable_wal(true);
+        options.set_memtable_insert_hint_per_batch(true);
+        self.database.write_opt(&native, &options).and_then(|()| self.database.flush()).map_err(convert_error)
     }
 
     fn write_table(&self, path: &Path, batch: &WriteBatch) -> Result<(), rust_rocksdb::Error> {
@@ -105,7 +121,11 @@ impl Engine for RocksEngine {
             options.fill_cache(false);
         }
         let mut iterator = self.database.raw_iterator_opt(options);
-        if scan.is_reverse { iterator.seek_to_last() } else { iterator.seek_to_first() }
+        if scan.is_reverse {
+            iterator.seek_to_last()
+        } else {
+            iterator.seek_to_first()
+        }
         while iterator.item().is_some_and(|(key, value)| visit(key, value)) {
             if scan.is_reverse { iterator.prev() } else { iterator.next() }
         }
@@ -113,7 +133,8 @@ impl Engine for RocksEngine {
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
-        if batch.iter_operations().len() == 0 && batch.get_deleted_ranges().iter().all(|range| range.is_empty())
+        if batch.iter_operations().len() == 0
+            && batch.get_deleted_ranges().iter().all(|range| range.is_empty())
         {
             return Ok(());
         }
