@@ -51,22 +51,6 @@ impl RocksEngine {
         Ok(Self { snapshots: Mutex::default(), database, options, staging_path })
     }
 
-    /// Writes `batch` through the memtable and flushes it. Only the comparison with ingestion uses this.
-    pub fn write_through_memtable(&self, batch: &WriteBatch) -> StorageResult<()> {
-        let mut native = rust_rocksdb::WriteBatch::with_capacity_bytes(batch.get_byte_count() * 5 / 4);
-        batch.get_deleted_ranges().iter().for_each(|range| native.delete_range(&range.start, &range.end));
-        for (key, value) in batch.iter_operations() {
-            match value {
-                Some(value) => native.put(key, value),
-                None => native.delete(key),
-            }
-        }
-        let mut options = rust_rocksdb::WriteOptions::default();
-        options.disable_wal(true);
-        options.set_memtable_insert_hint_per_batch(true);
-        self.database.write_opt(&native, &options).and_then(|()| self.database.flush()).map_err(convert_error)
-    }
-
     fn write_table(&self, path: &Path, batch: &WriteBatch) -> Result<(), rust_rocksdb::Error> {
         let mut writer = SstFileWriter::create(&self.options);
         writer.open(path)?;
