@@ -185,6 +185,35 @@ pub struct Operation {
     pub outcome: Outcome,
 }
 
+impl Operation {
+    /// Returns the version of the log entry that this operation created. A repeated `RKV.ONCE` reports the
+    /// version of another operation, so that command is left out.
+    pub(super) fn get_write_version(&self) -> Option<Version> {
+        match (&self.outcome, &self.request) {
+            (_, Request::Command(command)) if command.starts_with("RKV.ONCE ") => None,
+            (Outcome::Completed { version, .. }, _) => *version,
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_time =
+            |time: Timestamp| format!("{}.{:06}", time / 1_000_000_000, time / 1000 % 1_000_000);
+        let (start, end) = (format_time(self.invoked_at), format_time(self.completed_at));
+        write!(formatter, "[{start}, {end}] client {}: {} -> ", self.client, self.request)?;
+        match &self.outcome {
+            Outcome::Completed { reply, version: None } => write!(formatter, "{reply}"),
+            Outcome::Completed { reply, version: Some(version) } => {
+                write!(formatter, "{reply} (version {version})")
+            }
+            Outcome::Failed => formatter.write_str("failed"),
+            Outcome::Uncertain => formatter.write_str("uncertain"),
+        }
+    }
+}
+
 /// Every request that any client sent to a set of keys that were absent before. The order is irrelevant.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct History {

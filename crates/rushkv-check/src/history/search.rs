@@ -1,0 +1,217 @@
+//! The search for a linearization of the calls on one hash key.
+//!
+//! This is the just-in-time variant of the Wing and Gong search (Lowe, "Testing for linearizability", 2017).
+//! The *target* of a node is the call that completes first among those not yet linearized. Only calls that
+//! were invoked before the target completed can precede it, so a node is small however long the history is.
+//! Five rules prune the search, and none of them can hide a linearization:
+//!
+//! 1. A call is moved before the target only if a chain of conflicts connects the two. Other calls commute
+//!    with the target, and are considered later.
+//! 2. Writes with reported versions are linearized in version order.
+//! 3. A read that fits the current state is linearized at once, without alternatives.
+//! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls.
+//! 5. Uncertain calls are tried only once everything else is exhausted, at the deepest node first.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
+use super::model::{Expected, Interval};
+use super::state::{Call, State};
+
+/// The result of a search.
+pub(super) enum Verdict<'a> {
+    Linearizable,
+    /// No linearization of the calls that complete before `calls[call_index]` can be extended by it.
+    Impossible {
+        call_index: usize,
+        state: State<'a>,
+        expected: Vec<Expected>,
+    },
+    /// The step limit was reached.
+    Inconclusive,
+}
+
+#[derive(Clone, Default)]
+struct Node<'a> {
+    /// The index of the target. All calls below it are linearized.
+    target: usize,
+    /// The completed calls above `target` that are linearized, in ascending order.
+    early_calls: Vec<usize>,
+    /// The uncertain calls that are linearized.
+    uncertain_calls: Vec<usize>,
+    state: State<'a>,
+}
+
+impl Node<'_> {
+    fn contains_call(&self, index: usize) -> bool {
+        index < self.target || self.early_calls.contains(&index) || self.uncertain_calls.contains(&index)
+    }
+}
+
+/// The target, the early calls and the state digest of a node.
+type NodeKey = (usize, Vec<usize>, u64);
+
+/// The target, the number of uncertain calls used, and the step at which a node was deferred.
+type Priority = (usize, Reverse<usize>, u64);
+
+pub(super) struct Search<'a, 'b> {
+    /// In order of completion, so the uncertain calls are last.
+    calls: &'b [Call<'a>],
+    completed_count: usize,
+    /// For each completed call, the later calls that were invoked before it completed.
+    overlapping_calls: Vec<Vec<usize>>,
+    /// For each call with a version, the call with the next lower version.
+    version_predecessors: Vec<Option<usize>>,
+    expiry_tolerance: u64,
+    /// The sets of uncertain calls with which each node was reached.
+    visited: HashMap<NodeKey, Vec<Vec<usize>>, FixedState>,
+    stack: Vec<Node<'a>>,
+    /// Nodes whose uncertain candidates are untried. The last entry goes first.
+    deferred: BTreeMap<Priority, (Node<'a>, Vec<usize>)>,
+    /// The number of transitions evaluated.
+    pub step_count: u64,
+}
+
+impl<'a, 'b> Search<'a, 'b> {
+    /// Prepares a search of `calls`, which must be sorted by the end of their time intervals.
+    pub fn new(calls: &'b [Call<'a>], expiry_tolerance: u64) -> Self {
+        let completed_count = calls.iter().filter(|call| call.reply.is_some()).count();
+        let mut overlapping_calls = vec![Vec::new(); completed_count];
+        for (index, call) in calls.iter().enumerate() {
+            let earlier_calls = &calls[..index.min(completed_count)];
+            let first_index =
+                earlier_calls.partition_point(|earlier| earlier.time.latest < call.time.earliest);
+            for overlapping in &mut overlapping_calls[first_index..earlier_calls.len()] {
+                overlapping.push(index);
+            }
+        }
+        let mut versions: Vec<_> =
+            (0..calls.len()).filter_map(|index| Some((calls[index].version?, index))).collect();
+        versions.sort();
+        let mut version_predecessors = vec![None; calls.len()];
+        for pair in versions.windows(2) {
+            version_predecessors[pair[1].1] = Some(pair[0].1);
+        }
+        Self {
+            calls,
+            completed_count,
+            overlapping_calls,
+            version_predecessors,
+            expiry_tolerance,
+            visited: HashMap::default(),
+            stack: vec![Node::default()],
+            deferred: BTreeMap::new(),
+            step_count: 0,
+        }
+    }
+
+    pub fn find_linearization(&mut self, max_steps: u64) -> Verdict<'a> {
+        let mut deepest = Node::default();
+        while self.step_count <= max_steps {
+            if let Some(node) = self.stack.pop() {
+                if node.target == self.completed_count {
+                    return Verdict::Linearizable;
+                }
+                if node.target > deepest.target {
+                    deepest = node.clone();
+                }
+                self.expand_node(node);
+            } else if let Some((_, (node, candidates))) = self.deferred.pop_last() {
+                for index in candidates {
+                    self.push_successors(&node, index);
+                }
+            } else {
+                let call = &self.calls[deepest.target];
+                let successors = deepest.state.list_successors(call, call.time, self.expiry_tolerance);
+                let expected = successors.into_iter().map(|(_, expected)| expected).collect();
+                return Verdict::Impossible { call_index: deepest.target, state: deepest.state, expected };
+            }
+        }
+        Verdict::Inconclusive
+    }
+
+    fn expand_node(&mut self, node: Node<'a>) {
+        let (candidates, uncertain_candidates): (Vec<_>, Vec<_>) =
+            self.list_candidates(&node).into_iter().partition(|&index| index < self.completed_count);
+        let mut successors = Vec::new();
+        for index in candidates {
+            for state in self.list_states(&node, index) {
+                if !self.calls[index].is_write && state.objects == node.state.objects {
+                    return self.push_node(&node, index, state);
+                }
+                successors.push((index, state));
+            }
+        }
+        // The stack yields the target first: most calls take effect in the order of their completion.
+        for (index, state) in successors.into_iter().rev() {
+            self.push_node(&node, index, state);
+        }
+        if !uncertain_candidates.is_empty() {
+            let priority = (node.target, Reverse(node.uncertain_calls.len()), self.step_count);
+            self.deferred.insert(priority, (node, uncertain_candidates));
+        }
+    }
+
+    /// Returns the calls that may be linearized next, in ascending order.
+    fn list_candidates(&self, node: &Node<'a>) -> Vec<usize> {
+        let mut unrelated = self.overlapping_calls[node.target].clone();
+        unrelated.retain(|&index| !node.contains_call(index));
+        let mut candidates = vec![node.target];
+        let mut position = 0;
+        while let Some(&candidate) = candidates.get(position) {
+            let call = &self.calls[candidate];
+            candidates.extend(unrelated.extract_if(.., |index| call.conflicts_with(&self.calls[*index])));
+            position += 1;
+        }
+        candidates.sort();
+        candidates
+    }
+
+    /// Returns the states after `calls[index]` that agree with its version and its reply.
+    fn list_states(&mut self, node: &Node<'a>, index: usize) -> Vec<State<'a>> {
+        self.step_count += 1;
+        if self.version_predecessors[index].is_some_and(|predecessor| !node.contains_call(predecessor)) {
+            return Vec::new();
+        }
+        let call = &self.calls[index];
+        let time = match call.reply {
+            Some(_) => call.time,
+            None => Interval { earliest: call.time.earliest, latest: self.calls[node.target].time.latest },
+        };
+        let successors = node.state.list_successors(call, time, self.expiry_tolerance).into_iter();
+        successors
+            .filter(|(_, expected)| call.reply.is_none_or(|reply| expected.matches_reply(reply)))
+            .map(|(state, _)| state)
+            .collect()
+    }
+
+    fn push_successors(&mut self, node: &Node<'a>, index: usize) {
+        for state in self.list_states(node, index) {
+            self.push_node(node, index, state);
+        }
+    }
+
+    /// Pushes the node that follows `parent` when `calls[index]` yields `state`, unless rule 4 excludes it.
+    fn push_node(&mut self, parent: &Node<'a>, index: usize, state: State<'a>) {
+        let (mut target, mut early_calls) = (parent.target, parent.early_calls.clone());
+        let mut uncertain_calls = parent.uncertain_calls.clone();
+        if index < self.completed_count {
+            early_calls.insert(early_calls.partition_point(|&other| other < index), index);
+            while early_calls.first() == Some(&target) {
+                early_calls.remove(0);
+                target += 1;
+            }
+        } else {
+            uncertain_calls.push(index);
+        }
+        let known_sets =
+            self.visited.entry((target, early_calls.clone(), state.compute_digest())).or_default();
+        if !known_sets.iter().any(|known| known.iter().all(|index| uncertain_calls.contains(index))) {
+            known_sets.push(uncertain_calls.clone());
+            self.stack.push(Node { target, early_calls, uncertain_calls, state });
+        }
+    }
+}

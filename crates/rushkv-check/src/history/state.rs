@@ -1,0 +1,197 @@
+//! The transitions of one hash key: the command model plus expiry, versions and exactly-once records.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::rc::Rc;
+
+use foldhash::quality::FixedState;
+use rushkv_types::Version;
+
+use super::command::Command;
+use super::model::{Executor, Expected, Interval, Objects, VersionBound};
+use super::record::{Operation, Outcome, Reply};
+
+/// The error code of `RKV.IFVERSION` when the key has another version.
+const VERSION_MISMATCH_CODE: &str = "VERSIONMISMATCH";
+
+/// A recorded operation, parsed.
+#[derive(Debug)]
+pub(super) struct Call<'a> {
+    pub operation: &'a Operation,
+    pub commands: Vec<Command<'a>>,
+    /// The distinct keys of all commands.
+    pub keys: Vec<&'a str>,
+    pub is_write: bool,
+    /// `None` if the outcome is uncertain.
+    pub reply: Option<&'a Reply>,
+    pub version: Option<Version>,
+    /// When the call took effect. An uncertain call has no upper bound.
+    pub time: Interval,
+}
+
+impl<'a> Call<'a> {
+    /// Returns `None` if `operation` can neither have changed the state nor have observed it.
+    pub fn parse_operation(operation: &'a Operation, clock_error: u64) -> Option<Self> {
+        let commands: Vec<_> =
+            operation.request.get_commands().iter().map(|text| Command::parse_text(text)).collect();
+        let is_write = commands.iter().any(Command::is_write);
+        let (reply, latest) = match &operation.outcome {
+            Outcome::Completed { reply, .. } => {
+                (Some(reply), operation.completed_at.saturating_add(clock_error))
+            }
+            Outcome::Uncertain if is_write => (None, u64::MAX),
+            Outcome::Uncertain | Outcome::Failed => return None,
+        };
+        let mut keys: Vec<_> = commands.iter().flat_map(Command::list_keys).collect();
+        keys.sort();
+        keys.dedup();
+        let time = Interval { earliest: operation.invoked_at, latest };
+        Some(Self {
+            operation,
+            commands,
+            keys,
+            is_write,
+            reply,
+            version: operation.get_write_version(),
+            time,
+        })
+    }
+
+    /// Returns whether the order of the two calls can matter.
+    pub fn conflicts_with(&self, other: &Call<'_>) -> bool {
+        (self.version.is_some() && other.version.is_some())
+            || self.keys.iter().any(|key| other.keys.contains(key))
+    }
+}
+
+/// The state of one hash key. Clones share their unchanged parts.
+#[derive(Clone, Debug, Default)]
+pub(super) struct State<'a> {
+    pub objects: Objects<'a>,
+    /// The first reply to each (key, request id) of `RKV.ONCE`.
+    first_replies: Rc<BTreeMap<(&'a str, &'a str), Expected>>,
+    first_replies_digest: u64,
+}
+
+impl<'a> State<'a> {
+    /// Returns a hash of the state. A collision can cause a false alarm, but never a false pass.
+    pub fn compute_digest(&self) -> u64 {
+        FixedState::default().hash_one((&self.objects, self.first_replies_digest))
+    }
+
+    /// Returns every state and reply that can follow if `call` takes effect within `time`. There is one for
+    /// each choice of the keys that have expired by then.
+    pub fn list_successors(
+        &self,
+        call: &Call<'a>,
+        time: Interval,
+        expiry_tolerance: u64,
+    ) -> Vec<(Self, Expected)> {
+        let mut states = vec![self.clone()];
+        for key in &call.keys {
+            let Some(deadline) = self.objects.get(key).and_then(|object| object.deadline) else { continue };
+            if time.latest >= deadline.earliest {
+                let unexpired_states =
+                    if time.earliest <= deadline.latest { states.clone() } else { Vec::new() };
+                for state in &mut states {
+                    state.objects.remove(key);
+                }
+                states.extend(unexpired_states);
+            }
+        }
+        let execute_call = |mut state: Self| {
+            let expected = Transition { state: &mut state, call, time, expiry_tolerance }.execute_call();
+            (state, expected)
+        };
+        states.into_iter().map(execute_call).collect()
+    }
+
+    fn get_version(&self, key: &str) -> VersionBound {
+        self.objects.get(key).map_or(VersionBound { minimum: 0, is_exact: true }, |object| object.version)
+    }
+
+    fn set_version(&mut self, key: &str, version: VersionBound) {
+        if let Some(object) = self.objects.get_mut(key).filter(|object| object.version != version) {
+            Rc::make_mut(object).version = version;
+        }
+    }
+}
+
+struct Transition<'a, 'b> {
+    state: &'b mut State<'a>,
+    call: &'b Call<'a>,
+    time: Interval,
+    expiry_tolerance: u64,
+}
+
+impl<'a> Transition<'a, '_> {
+    fn execute_call(&mut self) -> Expected {
+        let commands = &self.call.commands;
+        if self.call.operation.request.is_transaction() {
+            return self.track_versions(|executor| {
+                Expected::Transaction(
+                    commands.iter().map(|command| executor.execute_command(&command.words)).collect(),
+                )
+            });
+        }
+        match commands[0].words.as_slice() {
+            ["RKV.VERSION", key] => self.read_version(key),
+            ["RKV.IFVERSION", key, version, inner @ ..] => self.execute_if_version(key, version, inner),
+            ["RKV.ONCE", key, request_id, inner @ ..] => self.execute_once((key, request_id), inner),
+            words => self.track_versions(|executor| executor.execute_command(words)),
+        }
+    }
+
+    fn read_version(&mut self, key: &str) -> Expected {
+        let VersionBound { minimum, is_exact } = self.state.get_version(key);
+        if let Some(&Reply::Integer(version)) = self.call.reply {
+            self.state.set_version(key, VersionBound { minimum: version.unsigned_abs(), is_exact: true });
+        }
+        let minimum = i64::try_from(minimum).unwrap_or(i64::MAX);
+        Expected::Range(minimum, if is_exact { minimum } else { i64::MAX })
+    }
+
+    fn execute_if_version(&mut self, key: &str, version: &str, inner: &[&'a str]) -> Expected {
+        let Ok(version) = version.parse::<Version>() else { return Expected::Error("ERR") };
+        let VersionBound { minimum, is_exact } = self.state.get_version(key);
+        let was_refused = self.call.reply.and_then(Reply::get_error_code) == Some(VERSION_MISMATCH_CODE);
+        if !(if is_exact { version == minimum } else { version >= minimum && !was_refused }) {
+            return Expected::Error(VERSION_MISMATCH_CODE);
+        }
+        self.state.set_version(key, VersionBound { minimum: version, is_exact: true });
+        self.track_versions(|executor| executor.execute_command(inner))
+    }
+
+    fn execute_once(&mut self, record_key: (&'a str, &'a str), inner: &[&'a str]) -> Expected {
+        if let Some(expected) = self.state.first_replies.get(&record_key) {
+            return expected.clone();
+        }
+        let expected = self.track_versions(|executor| executor.execute_command(inner));
+        self.state.first_replies_digest ^= FixedState::default().hash_one((record_key, &expected));
+        Rc::make_mut(&mut self.state.first_replies).insert(record_key, expected.clone());
+        expected
+    }
+
+    /// Runs `execute`, then updates the versions of the call's keys. A changed key has a higher version. A
+    /// write that leaves a key as it was may or may not give it a new one.
+    fn track_versions(&mut self, execute: impl FnOnce(&mut Executor<'a, '_>) -> Expected) -> Expected {
+        let written_keys = if self.call.is_write { self.call.keys.as_slice() } else { &[] };
+        let previous_objects: Vec<_> =
+            written_keys.iter().map(|key| self.state.objects.get(key).cloned()).collect();
+        let Self { time, expiry_tolerance, .. } = *self;
+        let expected = execute(&mut Executor { objects: &mut self.state.objects, time, expiry_tolerance });
+        for (key, previous) in written_keys.iter().zip(previous_objects) {
+            let Some(object) = self.state.objects.get(key) else { continue };
+            let minimum = previous.as_ref().map_or(0, |previous| previous.version.minimum);
+            let is_changed = previous.is_none_or(|previous| {
+                previous.value != object.value || previous.deadline != object.deadline
+            });
+            let version = match self.call.version {
+                Some(version) if is_changed => VersionBound { minimum: version, is_exact: true },
+                _ => VersionBound { minimum: minimum.saturating_add(is_changed.into()), is_exact: false },
+            };
+            self.state.set_version(key, version);
+        }
+        expected
+    }
+}

@@ -1,0 +1,215 @@
+//! The checker must accept correct histories, and reject each kind of defect.
+
+use rushkv_types::{Duration, Random};
+
+use super::state::{Call, State};
+use super::*;
+
+const MILLISECOND: u64 = 1_000_000;
+
+/// Parses lines of the form `START END REQUEST -> OUTCOME [@VERSION]`, with times in milliseconds. The
+/// outcome is a JSON reply, `failed` or `uncertain`. Semicolons separate the commands of a transaction.
+fn parse_script(script: &str) -> History {
+    let mut history = History::default();
+    for (client, line) in script.lines().map(str::trim).filter(|line| !line.is_empty()).enumerate() {
+        let (call, result) = line.split_once(" -> ").unwrap();
+        let [start, end, commands] = call.splitn(3, ' ').collect::<Vec<_>>()[..] else { panic!("{line}") };
+        let request = match commands.contains(';') {
+            true => Request::Transaction(commands.split("; ").map(str::to_owned).collect()),
+            false => Request::Command(commands.to_owned()),
+        };
+        let (reply, version) = result.split_once(" @").unwrap_or((result, "0"));
+        let outcome = match reply {
+            "failed" => Outcome::Failed,
+            "uncertain" => Outcome::Uncertain,
+            _ => Outcome::from_reply(serde_json::from_str(reply).unwrap(), version.parse().unwrap()),
+        };
+        let index =
+            history.begin_operation(client as u64, request, start.parse::<u64>().unwrap() * MILLISECOND);
+        history.complete_operation(index, outcome, end.parse::<u64>().unwrap() * MILLISECOND);
+    }
+    history
+}
+
+fn list_violations(history: &History, settings: &CheckSettings) -> Vec<ViolationKind> {
+    check_history(history, settings).violations.iter().map(|violation| violation.kind).collect()
+}
+
+/// Asserts that `script` passes with `valid_text` in place of `?`, and fails with `invalid_text`.
+#[track_caller]
+fn assert_detection(script: &str, valid_text: &str, invalid_text: &str, kind: ViolationKind) {
+    let settings = CheckSettings { partition_count: 1, ..CheckSettings::default() };
+    assert_eq!(check_history(&parse_script(&script.replace('?', valid_text)), &settings).violations, []);
+    assert_eq!(list_violations(&parse_script(&script.replace('?', invalid_text)), &settings), [kind]);
+}
+
+#[track_caller]
+fn assert_nonlinearizable(script: &str, valid_text: &str, invalid_text: &str) {
+    assert_detection(script, valid_text, invalid_text, ViolationKind::NotLinearizable);
+}
+
+#[test]
+fn detects_lost_write_and_stale_read() {
+    assert_nonlinearizable("0 1 SET k x -> \"OK\" \n 2 3 GET k -> ?", "\"x\"", "null");
+    assert_nonlinearizable("0 9 INCR k -> 1 \n 1 2 GET k -> \"1\" \n 3 4 GET k -> ?", "\"1\"", "null");
+}
+
+#[test]
+fn detects_torn_multi_key_write() {
+    let script = "0 9 MSET {k}a x {k}b x -> uncertain \n 1 2 MGET {k}a {k}b -> ?";
+    assert_nonlinearizable(script, r#"["x","x"]"#, r#"["x",null]"#);
+    let script = "0 9 INCR {k}a; SADD {k}b x -> [1,1] \n 1 2 GET {k}a -> \"1\" \n 3 4 SCARD {k}b -> ?";
+    assert_nonlinearizable(script, "1", "0");
+}
+
+#[test]
+fn uncertain_write_applies_at_most_once_and_after_its_invocation() {
+    let script = "0 1 INCR k -> uncertain \n 5 6 GET k -> null \n 7 8 GET k -> ?";
+    assert_nonlinearizable(script, "\"1\"", "\"2\"");
+    assert_nonlinearizable("0 4 GET k -> \"1\" \n ? 6 INCR k -> uncertain", "3", "5");
+    assert_nonlinearizable("0 1 INCR k -> ? \n 2 3 GET k -> \"1\"", "uncertain", "failed");
+}
+
+#[test]
+fn detects_early_late_and_undone_expiry() {
+    assert_nonlinearizable("0 1 SET k x PX 100 -> \"OK\" \n ? GET k -> null", "99 100", "90 91");
+    assert_nonlinearizable("0 1 SET k x PX 100 -> \"OK\" \n ? GET k -> \"x\"", "100 101", "110 111");
+    let script = "0 50 SET k x PX 100 -> \"OK\" \n 110 111 GET k -> null \n 120 121 GET k -> ?";
+    assert_nonlinearizable(script, "null", "\"x\"");
+    assert_nonlinearizable("0 1 SET k x PX 100 -> \"OK\" \n 40 41 PTTL k -> ?", "60", "100");
+    assert_nonlinearizable("0 1 SET k x PX 100 -> uncertain \n 500 501 PTTL k -> ?", "100", "110");
+}
+
+#[test]
+fn tolerances_widen_the_accepted_times() {
+    let history = parse_script("0 1 SET k x PX 100 -> \"OK\" \n 60 61 GET k -> null");
+    let settings = CheckSettings { expiry_tolerance: Duration::from_millis(50), ..CheckSettings::default() };
+    assert_eq!(list_violations(&history, &settings), []);
+    let history = parse_script("0 1 SET k x -> \"OK\" \n 4 5 GET k -> null");
+    let settings = CheckSettings { clock_error: Duration::from_millis(3), ..CheckSettings::default() };
+    assert_eq!(list_violations(&history, &settings), []);
+}
+
+#[test]
+fn detects_wrong_versions() {
+    let script = "0 1 INCR a -> 1 @5 \n 2 3 INCR b -> 1 @?";
+    assert_detection(script, "6", "5", ViolationKind::DuplicateVersion);
+    assert_detection(script, "6", "4", ViolationKind::VersionOrder);
+    assert_nonlinearizable("0 9 INCR k -> 1 @5 \n 0 9 INCR k -> 2 @?", "6", "4");
+    assert_nonlinearizable("0 1 INCR k -> 1 @5 \n 2 3 RKV.VERSION k -> ?", "5", "6");
+    assert_nonlinearizable("0 1 INCR k -> 1 @5 \n 2 3 INCR k -> 2 \n 4 5 RKV.VERSION k -> ?", "9", "5");
+    assert_nonlinearizable("0 1 INCR k -> 1 @5 \n 2 3 RKV.IFVERSION k ? INCR k -> 2", "5", "4");
+}
+
+#[test]
+fn detects_repeated_once_command() {
+    assert_nonlinearizable("0 1 RKV.ONCE k id INCR k -> 1 \n 2 3 RKV.ONCE k id INCR k -> ?", "1", "2");
+}
+
+#[test]
+fn unknown_command_and_malformed_reply_fail() {
+    assert_nonlinearizable("0 1 ? k -> 0", "STRLEN", "LLEN");
+    let mut history = parse_script("0 1 GET k -> null");
+    history.operations[0].outcome = Outcome::from_resp(b"$-1\r\n+OK\r\n", 0);
+    assert_eq!(list_violations(&history, &CheckSettings::default()), [ViolationKind::NotLinearizable]);
+}
+
+#[test]
+fn exhausted_search_is_not_a_pass() {
+    let writes: String = (0..12).map(|index| format!("0 1 APPEND k v{index} -> uncertain\n")).collect();
+    let history = parse_script(&format!("{writes} 2 3 GET k -> \"x\""));
+    let settings = CheckSettings { max_search_steps: 1000, ..CheckSettings::default() };
+    assert_eq!(list_violations(&history, &settings), [ViolationKind::Inconclusive]);
+}
+
+#[test]
+fn counterexample_names_the_operations() {
+    let history = parse_script("0 1 SET k x -> \"OK\" @7 \n 2 3 GET k -> null");
+    let text = check_history(&history, &CheckSettings::default()).violations[0].to_string();
+    for part in
+        ["[0.002000, 0.003000] client 1: GET k -> null", "expects \"x\"", "SET k x -> \"OK\" (version 7)"]
+    {
+        assert!(text.contains(part), "{part} is missing from {text}");
+    }
+}
+
+/// A single-threaded server built on the model. It applies each request at a random time within the
+/// request's interval, and forgets one write in `loss_period`.
+fn simulate_history(seed: u64, operation_count: usize, uncertain_percent: u64, loss_period: u64) -> History {
+    let mut random = Random::new(seed);
+    let settings = GeneratorSettings {
+        hash_key_count: 2,
+        rotation_period: Duration::from_millis(100),
+        max_ttl: Duration::from_millis(100),
+        ..GeneratorSettings::default()
+    };
+    let mut generator = RequestGenerator::new(settings, 0, seed);
+    let mut history = History::default();
+    let mut schedule = Vec::new();
+    for now in (0..operation_count as u64).map(|index| index * MILLISECOND / 4) {
+        let index = history.begin_operation(0, generator.generate_request(now), now);
+        schedule.push((now + random.draw_below(2 * MILLISECOND), index));
+    }
+    schedule.sort();
+    let requests = history.clone();
+    let mut states = std::collections::BTreeMap::<_, State<'_>>::new();
+    for (version, (now, index)) in (1..).zip(schedule) {
+        let mut operation = requests.operations[index].clone();
+        operation.outcome = Outcome::Completed { reply: Reply::Null, version: Some(version) };
+        let operation: &Operation = Box::leak(Box::new(operation));
+        let call = Call { reply: None, ..Call::parse_operation(operation, 0).unwrap() };
+        let state = states.entry(operation.request.compute_slot()).or_default();
+        let time = model::Interval { earliest: now, latest: now };
+        let (next_state, expected) = state.list_successors(&call, time, 0).swap_remove(0);
+        let is_uncertain = random.draw_chance(uncertain_percent, 100);
+        if !(is_uncertain && random.draw_chance(1, 2)) && version % loss_period != 0 {
+            *state = next_state;
+        }
+        let reported_version = if call.is_write && random.draw_chance(1, 2) { version } else { 0 };
+        let outcome = match is_uncertain {
+            true => Outcome::Uncertain,
+            false => Outcome::from_reply(expected.build_example(), reported_version),
+        };
+        history.complete_operation(index, outcome, now + random.draw_below(2 * MILLISECOND));
+    }
+    history
+}
+
+#[test]
+fn accepts_concurrent_histories_of_a_correct_server() {
+    for seed in 0..20 {
+        let history = simulate_history(seed, 3000, seed % 4, u64::MAX);
+        let report = check_history(&history, &CheckSettings::default());
+        assert_eq!(report.violations.first().map(Violation::to_string), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn rejects_concurrent_histories_of_a_server_that_loses_writes() {
+    for seed in 0..20 {
+        let kinds = list_violations(&simulate_history(seed, 2000, 1, 50), &CheckSettings::default());
+        assert!(kinds.contains(&ViolationKind::NotLinearizable), "seed {seed}: {kinds:?}");
+    }
+}
+
+#[test]
+fn history_files_round_trip_and_concatenate() {
+    let history = simulate_history(1, 500, 5, u64::MAX);
+    let mut bytes = Vec::new();
+    history.write_lines(&mut bytes).unwrap();
+    assert_eq!(History::read_lines(&bytes[..]).unwrap(), history);
+    assert_eq!(History::read_lines(&bytes.repeat(2)[..]).unwrap().operations.len(), 1000);
+    assert!(History::read_lines(&bytes[1..]).unwrap_err().to_string().starts_with("line 1"));
+}
+
+#[test]
+fn audit_reads_every_written_key() {
+    let history = parse_script("0 1 RENAME {k}a {k}b -> uncertain \n 0 1 GET other -> null");
+    let [request] = &build_audit_requests(&history)[..] else { panic!("expected one request") };
+    assert!(!request.is_write());
+    assert!(
+        ["GET {k}a", "HGETALL {k}b"]
+            .iter()
+            .all(|read| request.get_commands().iter().any(|text| text == read))
+    );
+}
