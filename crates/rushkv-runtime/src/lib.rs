@@ -1,5 +1,35 @@
-//! Real driver: sockets, files, threads and RocksDB.
+//! The real driver: sockets, files, threads and RocksDB.
+//!
+//! [`Driver`] runs one node on one event loop thread that never waits for a disk, a name server or a log
+//! reader. All blocking work runs on other threads, which answer through a mailbox. This crate knows nothing
+//! about replication or commands; it moves bytes, runs jobs and reads clocks.
 
+mod absent_engine;
+mod clients;
+mod data_directory;
+mod disk;
 mod engine;
+mod event_loop;
+mod faults;
+mod lanes;
+mod listener;
+mod logging;
+mod mailbox;
+mod metrics;
+mod monitoring;
+mod peers;
+pub mod security;
+mod stream;
+mod system;
 
+pub use absent_engine::AbsentEngine;
+pub use data_directory::DataDirectory;
+pub use disk::FileDisk;
 pub use engine::RocksEngine;
+pub use event_loop::{Driver, DriverHandle, DriverSettings};
+pub use lanes::SharedStorage;
+pub use listener::bind_listener;
+pub use logging::LogWriter;
+pub use metrics::Report;
+pub use monitoring::serve_monitoring;
+pub use system::{generate_random_bytes, raise_file_limit, read_clock};

@@ -1,8 +1,13 @@
 //! The RushKV command line.
 
+mod credentials;
+mod dev;
+mod node;
+mod size;
+
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,18 +22,27 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Prints the version of the protocol between nodes.
-    WireVersion,
+    /// Runs a whole cluster on this machine.
+    Dev(dev::DevOptions),
+    /// Runs one manager.
+    Manager(node::manager::ManagerOptions),
+    /// Generates certificates, secrets and users.
+    #[command(subcommand)]
+    Credentials(credentials::CredentialsCommand),
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::WireVersion => Ok(println!("{}", rushkv_types::frame::WIRE_VERSION)),
+        Command::Dev(options) => dev::run_dev(&options),
+        Command::Manager(options) => node::manager::run_manager(&options),
+        Command::Credentials(command) => credentials::run_credentials(command),
     }
 }
 
 fn main() -> ExitCode {
-    match run_command(Arguments::parse().command) {
+    let arguments =
+        node::config_file::expand_config_file(&Arguments::command(), std::env::args_os().collect());
+    match arguments.and_then(|arguments| run_command(Arguments::parse_from(arguments).command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -1,0 +1,220 @@
+//! Client connections. Ready connections wait in a queue and get one read each, which makes service fair.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use mio::Registry;
+use rushkv_types::driver::{ConnectionId, Event};
+use rushkv_types::{Duration, Instant};
+
+use crate::listener::{Listener, Source};
+use crate::metrics::Counters;
+use crate::security::Security;
+use crate::stream::{ReadBuffers, Stream};
+use crate::system::read_clock;
+
+const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
+/// Closing a socket with unread input resets it, which can destroy the last reply. A connection that the
+/// node has closed therefore discards input until the client closes too, for at most this long.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Open,
+    Paused,
+    /// The node must still be told that the connection is closed.
+    Failed,
+    /// The node has closed the connection.
+    Lingering,
+}
+
+struct Client {
+    stream: Stream,
+    state: State,
+    is_queued: bool,
+    /// A write was short, so the node expects [`Event::ClientWritable`].
+    is_write_blocked: bool,
+}
+
+impl Client {
+    fn has_work(&self) -> bool {
+        self.state == State::Failed
+            || (self.is_write_blocked && self.stream.is_writable())
+            || (self.state != State::Paused && self.stream.is_readable())
+    }
+
+    fn enqueue_if_ready(&mut self, id: ConnectionId, ready_queue: &mut VecDeque<ConnectionId>) {
+        if !self.is_queued && self.has_work() {
+            self.is_queued = true;
+            ready_queue.push_back(id);
+        }
+    }
+}
+
+pub(crate) struct Clients {
+    pub listener: Option<Listener>,
+    registry: Registry,
+    security: Arc<Security>,
+    max_clients: usize,
+    clients: HashMap<ConnectionId, Client>,
+    ready_queue: VecDeque<ConnectionId>,
+    linger_deadlines: VecDeque<(Instant, ConnectionId)>,
+    next_id: ConnectionId,
+}
+
+impl Clients {
+    pub fn new(
+        listener: Option<Listener>,
+        registry: Registry,
+        security: Arc<Security>,
+        max_clients: usize,
+    ) -> Self {
+        Self {
+            listener,
+            registry,
+            security,
+            max_clients,
+            clients: HashMap::default(),
+            ready_queue: VecDeque::new(),
+            linger_deadlines: VecDeque::new(),
+            next_id: 1,
+        }
+    }
+
+    pub fn get_connection_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn get_ready_count(&self) -> usize {
+        self.ready_queue.len()
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        if !self.ready_queue.is_empty() || self.listener.as_ref().is_some_and(|listener| listener.is_ready) {
+            return Instant::ZERO;
+        }
+        self.linger_deadlines.front().map_or(Instant::NEVER, |&(deadline, _)| deadline)
+    }
+
+    /// Accepts one connection. Returns `None` if none is waiting or it was refused.
+    pub fn accept_client(&mut self, counters: &mut Counters) -> Option<(ConnectionId, String)> {
+        let (mut socket, address) = self.listener.as_mut()?.accept_connection()?;
+        if self.clients.len() >= self.max_clients {
+            counters.count_event("runtime_client_refused");
+            socket.write_all(b"-ERR max number of clients reached\r\n").ok();
+            return None;
+        }
+        let id = self.next_id;
+        self.next_id += 1;
+        let register_stream = || {
+            let tls = self.security.accept_tls()?;
+            Stream::register(socket, tls, KEEPALIVE_TIME, &self.registry, Source::Client(id).into())
+        };
+        let stream = register_stream()
+            .inspect_err(|error| tracing::warn!(%address, %error, "cannot set up a client"))
+            .ok()?;
+        self.clients
+            .insert(id, Client { stream, state: State::Open, is_queued: false, is_write_blocked: false });
+        Some((id, address.to_string()))
+    }
+
+    pub fn record_event(&mut self, id: ConnectionId, event: &mio::event::Event) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        client.stream.record_event(event);
+        if client.state == State::Lingering {
+            client.stream.finish_output().ok();
+        } else if client.stream.flush_tls().is_err() || (event.is_error() && client.state == State::Paused) {
+            client.state = State::Failed;
+        }
+        client.enqueue_if_ready(id, &mut self.ready_queue);
+    }
+
+    /// Serves the connection that has waited longest, and returns the event for the node, if there is one.
+    pub fn poll_client<'a>(
+        &mut self,
+        buffers: &'a mut ReadBuffers,
+        counters: &mut Counters,
+    ) -> Option<Event<'a>> {
+        let id = self.ready_queue.pop_front()?;
+        let client = self.clients.get_mut(&id)?;
+        client.is_queued = false;
+        if !client.has_work() {
+            return None;
+        }
+        let is_visible = client.state != State::Lingering;
+        let result = if client.state == State::Failed {
+            Err(io::ErrorKind::BrokenPipe.into())
+        } else if client.is_write_blocked && client.stream.is_writable() {
+            client.is_write_blocked = false;
+            Ok(Some(Event::ClientWritable(id)))
+        } else {
+            client
+                .stream
+                .read_bytes(buffers)
+                .map(|bytes| (!bytes.is_empty()).then_some(Event::ClientData(id, bytes)))
+        };
+        let event = match result {
+            Ok(event) => {
+                client.enqueue_if_ready(id, &mut self.ready_queue);
+                event
+            }
+            Err(error) => {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    counters.count_event("runtime_client_tls_error");
+                }
+                self.clients.remove(&id);
+                Some(Event::ClientClosed(id))
+            }
+        };
+        event.filter(|_| is_visible)
+    }
+
+    /// Runs `update` on a connection that the node may still use.
+    fn update_client<T: Default>(&mut self, id: ConnectionId, update: impl FnOnce(&mut Client) -> T) -> T {
+        match self.clients.get_mut(&id) {
+            Some(client) if matches!(client.state, State::Open | State::Paused) => {
+                let result = update(client);
+                client.enqueue_if_ready(id, &mut self.ready_queue);
+                result
+            }
+            _ => T::default(),
+        }
+    }
+
+    pub fn write_client(&mut self, id: ConnectionId, bytes: &[u8]) -> usize {
+        self.update_client(id, |client| {
+            let written_count = client.stream.write_bytes(bytes).unwrap_or_else(|_| {
+                client.state = State::Failed;
+                0
+            });
+            client.is_write_blocked |= written_count < bytes.len();
+            written_count
+        })
+    }
+
+    pub fn set_client_paused(&mut self, id: ConnectionId, is_paused: bool) {
+        self.update_client(id, |client| client.state = if is_paused { State::Paused } else { State::Open });
+    }
+
+    pub fn close_client(&mut self, id: ConnectionId) {
+        let Some(client) = self.clients.get_mut(&id).filter(|client| client.state != State::Lingering) else {
+            return;
+        };
+        if client.state == State::Failed || client.stream.finish_output().is_err() {
+            self.clients.remove(&id);
+            return;
+        }
+        client.state = State::Lingering;
+        client.is_write_blocked = false;
+        client.enqueue_if_ready(id, &mut self.ready_queue);
+        self.linger_deadlines.push_back((read_clock() + LINGER_TIMEOUT, id));
+    }
+
+    pub fn run_timers(&mut self, now: Instant) {
+        while let Some((_, id)) = self.linger_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+            self.clients.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! The event loop. Each turn handles, in this order: job completions, peers, clients, the node's timers.
+//!
+//! Client work is limited per turn, and what remains waits in the sockets. Under overload, clients
+//! therefore get TCP backpressure while beacons and acknowledgements still flow every millisecond or two.
+
+use std::io::{self, ErrorKind};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{anyhow, bail};
+use mio::{Events, Poll, Waker};
+use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node};
+use rushkv_types::{Duration, Instant, WallTime};
+
+use crate::clients::Clients;
+use crate::faults::{DiskFaults, watch_fault_file};
+use crate::lanes::{Lanes, SharedStorage};
+use crate::listener::{Listener, Source};
+use crate::mailbox::{Mailbox, Message};
+use crate::metrics::{Counters, Report};
+use crate::peers::Peers;
+use crate::security::Security;
+use crate::stream::ReadBuffers;
+use crate::system::{self, read_clock, spawn_thread};
+
+const MAX_POLL_EVENTS: usize = 4096;
+const PEER_READ_BYTES: usize = 256 << 10;
+const CLIENT_READ_BYTES: usize = 32 << 10;
+const CLIENT_BYTES_PER_TURN: usize = 256 << 10;
+const CLIENT_TIME_PER_TURN: Duration = Duration::from_millis(1);
+const CLIENT_ACCEPTS_PER_TURN: usize = 32;
+/// A turn that takes longer is counted and logged, since it can cause an eviction.
+const SLOW_TURN_THRESHOLD: Duration = Duration::from_millis(20);
+/// The time that a node has to hand over its work after a shutdown request.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The sockets and options of a [`Driver`].
+pub struct DriverSettings {
+    /// The socket for other nodes, from [`crate::bind_listener`].
+    pub peer_listener: TcpListener,
+    /// The address by which other nodes know this node.
+    pub peer_address: String,
+    /// The socket for clients, if the node serves any.
+    pub client_listener: Option<TcpListener>,
+    /// The largest number of client connections.
+    pub max_clients: usize,
+    /// The peer secret and the TLS configuration.
+    pub security: Security,
+    /// A file that lists faults to inject. It lets tests stall disks and cut links without privileges, and
+    /// is off by default because whoever can write it can stop the node. See `journal/event-loop.md`.
+    pub fault_file: Option<PathBuf>,
+}
+
+/// Lets other threads control a running [`Driver`].
+#[derive(Clone)]
+pub struct DriverHandle(Arc<Mailbox>);
+
+impl DriverHandle {
+    /// Delivers [`Event::ShutdownRequested`]. A second request stops the driver at once.
+    pub fn request_shutdown(&self) {
+        self.0.post_message(Message::ShutdownRequested);
+    }
+
+    /// Returns the node's metrics, or `None` if the event loop does not answer within `timeout`.
+    pub fn fetch_report(&self, timeout: Duration) -> Option<Report> {
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        self.0.post_message(Message::ReportRequested(sender));
+        receiver.recv_timeout(timeout).ok()
+    }
+}
+
+struct RuntimeHost {
+    peers: Peers,
+    clients: Clients,
+    lanes: Lanes,
+    counters: Counters,
+    /// The node is finishing its turn and has not yet written to a client.
+    should_flush_peers_first: bool,
+    outcome: Option<Result<(), String>>,
+}
+
+impl Host for RuntimeHost {
+    fn read_clock(&mut self) -> Instant {
+        read_clock()
+    }
+
+    fn read_wall_clock(&mut self) -> WallTime {
+        system::read_wall_clock()
+    }
+
+    fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]) {
+        self.peers.send_frame(address, lane, frame, &mut self.counters);
+    }
+
+    fn submit_job(&mut self, lane: JobLane, job: Job) {
+        self.lanes.submit_job(lane, job);
+    }
+
+    fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
+        // Prepares and beacons must not wait behind one system call per client.
+        if std::mem::take(&mut self.should_flush_peers_first) {
+            self.peers.flush_connections(&mut self.counters);
+        }
+        let written_count = self.clients.write_client(connection, bytes);
+        self.counters.client_sent_bytes += written_count as u64;
+        written_count
+    }
+
+    fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
+        self.clients.set_client_paused(connection, is_paused);
+    }
+
+    fn close_client(&mut self, connection: ConnectionId) {
+        self.clients.close_client(connection);
+    }
+
+    fn count_event(&mut self, name: &'static str) {
+        self.counters.count_event(name);
+    }
+
+    fn stop_node(&mut self, result: Result<(), String>) {
+        if !matches!(self.outcome, Some(Err(_))) {
+            self.outcome = Some(result);
+        }
+    }
+}
+
+/// Runs one node on real sockets and threads.
+pub struct Driver {
+    poll: Poll,
+    events: Events,
+    mailbox: Arc<Mailbox>,
+    messages: Vec<Message>,
+    peer_buffers: ReadBuffers,
+    client_buffers: ReadBuffers,
+    host: RuntimeHost,
+    shutdown_deadline: Instant,
+}
+
+impl Driver {
+    /// Creates a driver whose jobs use `storage`.
+    pub fn new(settings: DriverSettings, storage: &SharedStorage) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let registry = poll.registry();
+        let mailbox = Arc::new(Mailbox::new(Waker::new(registry, Source::Mailbox.into())?));
+        let disk_faults = Arc::new(DiskFaults::default());
+        if let Some(path) = settings.fault_file {
+            let (disk_faults, mailbox) = (Arc::downgrade(&disk_faults), mailbox.clone());
+            spawn_thread("faults", move || watch_fault_file(path, disk_faults, mailbox))?;
+        }
+        let security = Arc::new(settings.security);
+        let peer_listener = Listener::register(settings.peer_listener, registry, Source::PeerListener)?;
+        let client_listener = settings
+            .client_listener
+            .map(|socket| Listener::register(socket, registry, Source::ClientListener));
+        let host = RuntimeHost {
+            peers: Peers::new(
+                peer_listener,
+                settings.peer_address,
+                registry.try_clone()?,
+                security.clone(),
+                mailbox.clone(),
+            ),
+            clients: Clients::new(
+                client_listener.transpose()?,
+                registry.try_clone()?,
+                security,
+                settings.max_clients,
+            ),
+            lanes: Lanes::new(storage, &mailbox, &disk_faults),
+            counters: Counters::default(),
+            should_flush_peers_first: false,
+            outcome: None,
+        };
+        Ok(Self {
+            poll,
+            events: Events::with_capacity(MAX_POLL_EVENTS),
+            mailbox,
+            messages: Vec::new(),
+            peer_buffers: ReadBuffers::new(PEER_READ_BYTES),
+            client_buffers: ReadBuffers::new(CLIENT_READ_BYTES),
+            host,
+            shutdown_deadline: Instant::NEVER,
+        })
+    }
+
+    /// Returns a handle for other threads.
+    pub fn get_handle(&self) -> DriverHandle {
+        DriverHandle(self.mailbox.clone())
+    }
+
+    /// Runs `node` until it stops. `describe_node` adds the node's readiness and metrics to a report.
+    pub fn run_node<N: Node>(
+        mut self,
+        node: &mut N,
+        describe_node: fn(&N, &mut Report),
+    ) -> anyhow::Result<()> {
+        let mut node_deadline = Instant::ZERO;
+        loop {
+            self.wait_for_events(node_deadline)?;
+            let start_time = read_clock();
+            self.handle_messages(node, describe_node);
+            self.serve_peers(node, start_time);
+            self.serve_clients(node);
+            self.host.should_flush_peers_first = true;
+            node_deadline = node.finish_turn(&mut self.host);
+            self.host.should_flush_peers_first = false;
+            self.host.peers.flush_connections(&mut self.host.counters);
+            self.record_turn(read_clock() - start_time);
+            if let Some(outcome) = self.host.outcome.take() {
+                return outcome.map_err(|message| anyhow!(message));
+            }
+            if start_time >= self.shutdown_deadline {
+                bail!("stopped before the hand-over was complete");
+            }
+        }
+    }
+
+    fn record_turn(&mut self, duration: Duration) {
+        self.host.counters.turn_durations.record_duration(duration);
+        if duration > SLOW_TURN_THRESHOLD {
+            self.host.count_event("runtime_slow_turn");
+            tracing::warn!(duration_ms = duration.as_millis() as u64, "an event loop turn was slow");
+        }
+    }
+
+    fn wait_for_events(&mut self, node_deadline: Instant) -> io::Result<()> {
+        let RuntimeHost { peers, clients, .. } = &mut self.host;
+        let deadline =
+            node_deadline.min(peers.get_deadline()).min(clients.get_deadline()).min(self.shutdown_deadline);
+        let mut timeout = deadline - read_clock();
+        if !timeout.is_zero() && !self.mailbox.begin_sleep() {
+            timeout = Duration::ZERO;
+        }
+        let mut timeout = (deadline != Instant::NEVER || timeout.is_zero()).then_some(timeout);
+        // A process that resumes after SIGSTOP gets EINTR. It must see what arrived before its timers run.
+        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
+            if error.kind() != ErrorKind::Interrupted {
+                return Err(error);
+            }
+            timeout = Some(Duration::ZERO);
+        }
+        for event in &self.events {
+            match Source::from(event.token()) {
+                Source::Mailbox => {}
+                Source::PeerListener => peers.listener.is_ready = true,
+                Source::ClientListener => {
+                    clients.listener.iter_mut().for_each(|listener| listener.is_ready = true)
+                }
+                Source::Peer(id) => peers.record_event(id, event),
+                Source::Client(id) => clients.record_event(id, event),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_messages<N: Node>(&mut self, node: &mut N, describe_node: fn(&N, &mut Report)) {
+        let host = &mut self.host;
+        self.mailbox.take_messages(&mut self.messages);
+        for message in self.messages.drain(..) {
+            match message {
+                Message::JobFinished(output) => node.handle_event(host, Event::JobFinished(output)),
+                Message::AddressResolved(link, addresses) => host.peers.dial_address(link, addresses),
+                Message::FaultsChanged(faults) => host.peers.faults = faults,
+                Message::ReportRequested(sender) => {
+                    let mut report = host.counters.build_report(&host.peers, &host.clients);
+                    describe_node(node, &mut report);
+                    report.is_ready &= self.shutdown_deadline == Instant::NEVER;
+                    sender.try_send(report).ok();
+                }
+                Message::ShutdownRequested if self.shutdown_deadline == Instant::NEVER => {
+                    tracing::info!("shutdown requested");
+                    self.shutdown_deadline = read_clock() + SHUTDOWN_TIMEOUT;
+                    node.handle_event(host, Event::ShutdownRequested);
+                }
+                Message::ShutdownRequested => self.shutdown_deadline = Instant::ZERO,
+            }
+        }
+    }
+
+    fn serve_peers(&mut self, node: &mut impl Node, now: Instant) {
+        let host = &mut self.host;
+        host.peers.accept_connections();
+        for _ in 0..host.peers.get_ready_count() {
+            if let Some(mut input) = host.peers.read_input(&mut self.peer_buffers, &mut host.counters) {
+                let result = input.visit_frames(|frame| node.handle_event(host, Event::Frame(frame)));
+                host.peers.finish_input(input, result);
+            }
+        }
+        host.peers.run_timers(now);
+        while let Some(address) = host.peers.take_unreachable_address() {
+            node.handle_event(host, Event::PeerUnreachable(&address));
+        }
+    }
+
+    fn serve_clients(&mut self, node: &mut impl Node) {
+        let host = &mut self.host;
+        let start_time = read_clock();
+        host.clients.run_timers(start_time);
+        for _ in 0..CLIENT_ACCEPTS_PER_TURN {
+            let Some((id, address)) = host.clients.accept_client(&mut host.counters) else { break };
+            node.handle_event(host, Event::ClientConnected(id, &address));
+        }
+        let mut byte_count = 0;
+        for _ in 0..host.clients.get_ready_count() {
+            if let Some(event) = host.clients.poll_client(&mut self.client_buffers, &mut host.counters) {
+                if let Event::ClientData(_, bytes) = event {
+                    byte_count += bytes.len();
+                }
+                node.handle_event(host, event);
+            }
+            if byte_count >= CLIENT_BYTES_PER_TURN || read_clock() - start_time >= CLIENT_TIME_PER_TURN {
+                break;
+            }
+        }
+        host.counters.client_received_bytes += byte_count as u64;
+    }
+}

@@ -1,0 +1,137 @@
+//! The worker threads that run jobs. Threads start on demand, so an idle node has few.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+
+use rushkv_types::driver::{Job, JobLane};
+use rushkv_types::storage::{Disk, Engine, Storage};
+
+use crate::faults::DiskFaults;
+use crate::mailbox::{Mailbox, Message};
+use crate::system::{lower_thread_priority, spawn_thread};
+
+/// The storage that all lanes of a node share.
+#[derive(Clone)]
+pub struct SharedStorage {
+    /// The log directory.
+    pub disk: Arc<dyn Disk + Send + Sync>,
+    /// The key-value engine.
+    pub engine: Arc<dyn Engine + Send + Sync>,
+}
+
+impl SharedStorage {
+    /// Borrows the storage in the form that nodes and jobs take.
+    pub fn borrow_storage(&self) -> Storage<'_> {
+        Storage { disk: &*self.disk, engine: &*self.engine }
+    }
+}
+
+struct LaneSettings {
+    lane: JobLane,
+    thread_name: &'static str,
+    max_threads: usize,
+    /// Background lanes get a smaller share of a contended core. Unlike `SCHED_IDLE`, a nice value does not
+    /// starve them: 5 leaves a quarter of the core against one busy thread, and 10 leaves a tenth.
+    nice_increment: i32,
+}
+
+static LANE_SETTINGS: [LaneSettings; 4] = [
+    LaneSettings { lane: JobLane::Log, thread_name: "log", max_threads: 1, nice_increment: 0 },
+    LaneSettings {
+        lane: JobLane::EngineWrite,
+        thread_name: "engine-write",
+        max_threads: 1,
+        nice_increment: 5,
+    },
+    LaneSettings { lane: JobLane::Read, thread_name: "read", max_threads: 8, nice_increment: 0 },
+    LaneSettings { lane: JobLane::Bulk, thread_name: "bulk", max_threads: 3, nice_increment: 10 },
+];
+
+/// The node bounds the number of jobs that it has outstanding.
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    thread_count: usize,
+    idle_count: usize,
+    is_closed: bool,
+}
+
+struct Lane {
+    settings: &'static LaneSettings,
+    queue: Mutex<Queue>,
+    job_available: Condvar,
+    storage: SharedStorage,
+    mailbox: Arc<Mailbox>,
+    faults: Arc<DiskFaults>,
+}
+
+impl Lane {
+    fn lock_queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn wait_for_job(&self) -> Option<Job> {
+        let mut queue = self.lock_queue();
+        while !queue.is_closed {
+            if let Some(job) = queue.jobs.pop_front() {
+                return Some(job);
+            }
+            queue.idle_count += 1;
+            queue = self.job_available.wait(queue).unwrap_or_else(PoisonError::into_inner);
+            queue.idle_count -= 1;
+        }
+        None
+    }
+
+    fn run_worker(&self) {
+        lower_thread_priority(self.settings.nice_increment);
+        while let Some(job) = self.wait_for_job() {
+            self.faults.delay_job(self.settings.lane);
+            self.mailbox.post_message(Message::JobFinished(job(self.storage.borrow_storage())));
+        }
+    }
+}
+
+/// Dropping the lanes discards the queued jobs; running jobs finish in the background.
+pub(crate) struct Lanes([Arc<Lane>; 4]);
+
+impl Lanes {
+    pub fn new(storage: &SharedStorage, mailbox: &Arc<Mailbox>, faults: &Arc<DiskFaults>) -> Self {
+        Self(LANE_SETTINGS.each_ref().map(|settings| {
+            Arc::new(Lane {
+                settings,
+                queue: Mutex::default(),
+                job_available: Condvar::new(),
+                storage: storage.clone(),
+                mailbox: mailbox.clone(),
+                faults: faults.clone(),
+            })
+        }))
+    }
+
+    pub fn submit_job(&self, lane: JobLane, job: Job) {
+        let lane =
+            self.0.iter().find(|candidate| candidate.settings.lane == lane).expect("every lane has settings");
+        let mut queue = lane.lock_queue();
+        queue.jobs.push_back(job);
+        if queue.jobs.len() <= queue.idle_count {
+            drop(queue);
+            lane.job_available.notify_one();
+        } else if queue.thread_count < lane.settings.max_threads {
+            let worker = lane.clone();
+            match spawn_thread(lane.settings.thread_name, move || worker.run_worker()) {
+                Ok(()) => queue.thread_count += 1,
+                Err(error) => assert!(queue.thread_count > 0, "cannot start a worker thread: {error}"),
+            }
+        }
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        for lane in &self.0 {
+            lane.lock_queue().is_closed = true;
+            lane.job_available.notify_all();
+        }
+    }
+}

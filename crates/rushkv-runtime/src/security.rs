@@ -1,0 +1,105 @@
+//! How a node authenticates its peers and encrypts its connections.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use ring::hmac;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+
+/// The DNS name that every node certificate holds, and that nodes and native clients verify.
+pub const NODE_CERTIFICATE_NAME: &str = "rushkv";
+/// The file that holds the certificate authority's certificate.
+pub const AUTHORITY_FILE: &str = "ca.pem";
+/// The file that holds the node's certificate chain.
+pub const CERTIFICATE_FILE: &str = "node.pem";
+/// The file that holds the node's private key.
+pub const PRIVATE_KEY_FILE: &str = "node.key";
+/// The file that holds the secret that all nodes share.
+pub const PEER_SECRET_FILE: &str = "peer.secret";
+const MIN_PEER_SECRET_BYTES: usize = 32;
+
+struct TlsConfigurations {
+    server: Arc<ServerConfig>,
+    client: Arc<ClientConfig>,
+}
+
+/// A node's peer secret and TLS configuration. The default has neither, and suits only loopback.
+pub struct Security {
+    peer_key: hmac::Key,
+    tls: Option<TlsConfigurations>,
+}
+
+impl Default for Security {
+    fn default() -> Self {
+        Self { peer_key: hmac::Key::new(hmac::HMAC_SHA256, &[]), tls: None }
+    }
+}
+
+impl Security {
+    /// Reads the peer secret from `directory`, and the certificates and key if `uses_tls` is set.
+    pub fn load(directory: &Path, uses_tls: bool) -> anyhow::Result<Self> {
+        let path = directory.join(PEER_SECRET_FILE);
+        let secret = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let secret = secret.trim_ascii();
+        ensure!(
+            secret.len() >= MIN_PEER_SECRET_BYTES,
+            "{} holds {} bytes, expected at least {MIN_PEER_SECRET_BYTES}",
+            path.display(),
+            secret.len()
+        );
+        let tls = uses_tls.then(|| load_tls(directory)).transpose()?;
+        Ok(Self { peer_key: hmac::Key::new(hmac::HMAC_SHA256, secret), tls })
+    }
+
+    pub(crate) fn get_peer_key(&self) -> &hmac::Key {
+        &self.peer_key
+    }
+
+    /// Returns the TLS state for an accepted connection, or `None` for plaintext.
+    pub(crate) fn accept_tls(&self) -> io::Result<Option<rustls::Connection>> {
+        let connection = self.tls.as_ref().map(|tls| ServerConnection::new(tls.server.clone()));
+        Ok(connection.transpose().map_err(io::Error::other)?.map(Into::into))
+    }
+
+    /// Returns the TLS state for a connection to another node, or `None` for plaintext.
+    pub(crate) fn dial_tls(&self) -> io::Result<Option<rustls::Connection>> {
+        let name = ServerName::try_from(NODE_CERTIFICATE_NAME).map_err(io::Error::other)?;
+        let connection = self.tls.as_ref().map(|tls| ClientConnection::new(tls.client.clone(), name));
+        Ok(connection.transpose().map_err(io::Error::other)?.map(Into::into))
+    }
+}
+
+fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
+    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
+    Ok(certificates)
+}
+
+fn load_tls(directory: &Path) -> anyhow::Result<TlsConfigurations> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(&directory.join(AUTHORITY_FILE))? {
+        roots.add(certificate).with_context(|| format!("{AUTHORITY_FILE} holds an invalid certificate"))?;
+    }
+    let key_path = directory.join(PRIVATE_KEY_FILE);
+    // The parser's error may quote the file, so it is not reported.
+    let key = PrivateKeyDer::from_pem_file(&key_path).ok();
+    let key = key.with_context(|| format!("cannot read a PEM private key from {}", key_path.display()))?;
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange; clients use it too")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let server = ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(read_certificates(&directory.join(CERTIFICATE_FILE))?, key)
+        .with_context(|| format!("cannot use {CERTIFICATE_FILE} with {PRIVATE_KEY_FILE}"))?;
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(TlsConfigurations { server: Arc::new(server), client: Arc::new(client) })
+}

@@ -1,0 +1,163 @@
+//! A non-blocking TCP stream with optional TLS, for edge-triggered polling.
+//!
+//! A read that returns less than it asked for has emptied the socket, and new data raises a new event. The
+//! stream therefore never makes the extra call that would only return `EAGAIN`. Writes work the same way.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use socket2::{SockRef, TcpKeepalive};
+
+/// The most ciphertext that a stream holds while its socket is full.
+const TLS_SEND_BUFFER_BYTES: usize = 64 << 10;
+
+/// Buffers that all connections share, so that an idle connection holds none.
+pub(crate) struct ReadBuffers {
+    socket_bytes: Box<[u8]>,
+    plaintext: Vec<u8>,
+}
+
+impl ReadBuffers {
+    /// Creates buffers for reads of up to `max_read_bytes`.
+    pub fn new(max_read_bytes: usize) -> Self {
+        Self { socket_bytes: vec![0; max_read_bytes].into(), plaintext: Vec::new() }
+    }
+}
+
+pub(crate) struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    is_readable: bool,
+    is_writable: bool,
+    /// The end of the input or an error has been signalled, and no further event will repeat that.
+    is_read_closed: bool,
+}
+
+impl Stream {
+    /// Registers `socket`. An idle connection is probed after `keepalive_time`, which finds vanished peers.
+    pub fn register(
+        mut socket: TcpStream,
+        tls: Option<rustls::Connection>,
+        keepalive_time: Duration,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        let keepalive =
+            TcpKeepalive::new().with_time(keepalive_time).with_interval(keepalive_time / 3).with_retries(3);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        let mut tls = tls.map(Box::new);
+        tls.iter_mut().for_each(|tls| tls.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES)));
+        Ok(Self { socket, tls, is_readable: false, is_writable: true, is_read_closed: false })
+    }
+
+    pub fn get_socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    pub fn record_event(&mut self, event: &Event) {
+        self.is_read_closed |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_read_closed;
+        self.is_writable |= event.is_writable() || event.is_write_closed();
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.is_readable
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.is_writable
+    }
+
+    /// Makes one read call and returns the plaintext, which may be empty. The end of the input is an error.
+    pub fn read_bytes<'a>(&mut self, buffers: &'a mut ReadBuffers) -> io::Result<&'a [u8]> {
+        let byte_count = match self.socket.read(&mut buffers.socket_bytes) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(byte_count) => byte_count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error),
+        };
+        self.is_readable =
+            byte_count == buffers.socket_bytes.len() || (self.is_read_closed && byte_count > 0);
+        let received = &buffers.socket_bytes[..byte_count];
+        let Some(tls) = &mut self.tls else { return Ok(received) };
+        let result = decrypt_records(tls, received, &mut buffers.plaintext);
+        // Sends handshake messages, or the alert that explains an error.
+        result.and(self.flush_tls())?;
+        Ok(&buffers.plaintext)
+    }
+
+    /// Writes a prefix of `bytes` and returns its length. After a short write, the stream is not writable.
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut written_count = 0;
+        self.flush_tls()?;
+        while self.is_writable && written_count < bytes.len() {
+            let remainder = &bytes[written_count..];
+            if let Some(tls) = &mut self.tls {
+                let accepted_count = tls.writer().write(remainder)?;
+                written_count += accepted_count;
+                // Nothing is accepted only while the handshake is incomplete, and that ends with an event.
+                self.is_writable = accepted_count > 0;
+                self.flush_tls()?;
+            } else {
+                written_count += ignore_would_block(self.socket.write(remainder))?;
+                self.is_writable = written_count == bytes.len();
+            }
+        }
+        Ok(written_count)
+    }
+
+    /// Writes the ciphertext that is waiting for space in the socket.
+    pub fn flush_tls(&mut self) -> io::Result<()> {
+        while let Some(tls) = &mut self.tls
+            && self.is_writable
+            && tls.wants_write()
+        {
+            self.is_writable = ignore_would_block(tls.write_tls(&mut self.socket))? > 0;
+        }
+        Ok(())
+    }
+
+    /// Returns true if bytes that [`Self::write_bytes`] accepted have not reached the socket.
+    pub fn has_unsent_bytes(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// Ends the output once everything accepted has reached the socket. Call it again after each event.
+    pub fn finish_output(&mut self) -> io::Result<()> {
+        self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
+        self.flush_tls()?;
+        if self.has_unsent_bytes() { Ok(()) } else { self.socket.shutdown(Shutdown::Write) }
+    }
+}
+
+fn ignore_would_block(result: io::Result<usize>) -> io::Result<usize> {
+    result.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}
+
+fn decrypt_records(
+    tls: &mut rustls::Connection,
+    mut ciphertext: &[u8],
+    plaintext: &mut Vec<u8>,
+) -> io::Result<()> {
+    plaintext.clear();
+    // `read_tls` consumes nothing after the peer's close_notify alert.
+    while !ciphertext.is_empty() && tls.read_tls(&mut ciphertext)? > 0 {
+        let state =
+            tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+        let expected_length = plaintext.len() + state.plaintext_bytes_to_read();
+        let mut reader = tls.reader();
+        while plaintext.len() < expected_length {
+            let chunk = reader.fill_buf()?;
+            plaintext.extend_from_slice(chunk);
+            let chunk_length = chunk.len();
+            reader.consume(chunk_length);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! Clocks, random numbers and process settings from the operating system.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use ring::rand::{SecureRandom, SystemRandom};
+use rushkv_types::{Instant, WallTime};
+
+/// Reads `CLOCK_BOOTTIME`, which unlike `CLOCK_MONOTONIC` advances while the machine is suspended.
+#[inline]
+pub fn read_clock() -> Instant {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is a valid destination.
+    let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
+    assert_eq!(status, 0, "CLOCK_BOOTTIME is unavailable");
+    Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}
+
+#[inline]
+pub(crate) fn read_wall_clock() -> WallTime {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// Returns cryptographically secure random bytes.
+pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    SystemRandom::new().fill(&mut bytes).expect("the system random number generator is unavailable");
+    bytes
+}
+
+/// Raises the soft limit on open files to the hard limit, and returns the limit in effect.
+pub fn raise_file_limit() -> u64 {
+    let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
+    // SAFETY: both calls receive a pointer to a valid `rlimit`.
+    unsafe {
+        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
+        let raised = libc::rlimit { rlim_cur: limit.rlim_max, ..limit };
+        if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised.rlim_cur } else { limit.rlim_cur }
+    }
+}
+
+/// Adds `increment` to the nice value of the calling thread. On Linux, other threads are unaffected.
+pub(crate) fn lower_thread_priority(increment: i32) {
+    // SAFETY: `nice` has no memory effects. A failure leaves the priority unchanged.
+    unsafe { libc::nice(increment) };
+}
+
+/// Starts a named thread.
+pub(crate) fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    std::thread::Builder::new().name(name.to_owned()).spawn(body).map(drop)
+}

@@ -1,0 +1,191 @@
+//! `rushkv dev`: a whole cluster on one machine, each node in its own child process.
+
+mod children;
+mod layout;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rushkv_client::{ClientConfig, ConnectionPool};
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_runtime::DataDirectory;
+use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::children::Children;
+use self::layout::{Layout, NodeEntry};
+use crate::credentials::get_admin_directory;
+use crate::size::parse_size;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The options of `rushkv dev`.
+#[derive(clap::Args)]
+pub struct DevOptions {
+    /// The directory for all data and logs. An existing cluster in it is reopened with its own sizes and ports.
+    #[arg(long, value_name = "DIR", default_value = "rushkv-data")]
+    data_dir: PathBuf,
+    /// The number of servers [default: 6].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..=1000))]
+    servers: Option<u32>,
+    /// The number of managers [default: 3].
+    #[arg(long, value_name = "COUNT")]
+    managers: Option<u32>,
+    /// The number of partitions [default: 2048].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=16_384))]
+    partitions: Option<u32>,
+    /// Server i listens for clients on this port plus i [default: 7000].
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u32).range(1..=65_535))]
+    base_port: Option<u32>,
+    /// The memory of each server, such as 512MiB.
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// Use the directory made by `rushkv credentials create`.
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Give each node a fault file, DIR/NAME.faults, for tests.
+    #[arg(long)]
+    faults: bool,
+    /// An option for every server, without its leading dashes. May be repeated.
+    #[arg(long = "server-option", value_name = "NAME=VALUE")]
+    server_options: Vec<String>,
+    /// An option for every manager, without its leading dashes. May be repeated.
+    #[arg(long = "manager-option", value_name = "NAME=VALUE")]
+    manager_options: Vec<String>,
+    /// When the cluster serves, print the contents of cluster.json on one line instead of usage hints.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct ClusterFile<'a> {
+    managers: Vec<String>,
+    nodes: &'a [NodeEntry],
+}
+
+fn write_json_file(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    fs::write(&temporary_path, serde_json::to_string_pretty(value)? + "\n")
+        .and_then(|()| fs::File::open(&temporary_path)?.sync_all())
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Runs a cluster until SIGINT or SIGTERM.
+pub fn run_dev(options: &DevOptions) -> anyhow::Result<()> {
+    let directory = std::path::absolute(&options.data_dir)?;
+    let _lock = DataDirectory::open(&directory, "dev")?;
+    let cluster_path = directory.join("cluster.json");
+    if cluster_path.exists() {
+        fs::remove_file(&cluster_path)?;
+    }
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (mut interrupts, mut terminations) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            biased;
+            _ = interrupts.recv() => Ok(()),
+            _ = terminations.recv() => Ok(()),
+            result = run_cluster(options, &directory, &cluster_path) => result,
+        }
+    })
+}
+
+async fn run_cluster(options: &DevOptions, directory: &Path, cluster_path: &Path) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    let layout = Layout::resolve(options, directory)?;
+    let mut config = ClientConfig::new(layout.list_servers());
+    if let Some(credentials) = &options.credentials {
+        config.load_credentials(&get_admin_directory(credentials))?;
+    }
+    let mut nodes = layout.plan_nodes(options, directory)?;
+    let mut children = Children::start_nodes(&mut nodes)?;
+    tokio::select! {
+        result = start_service(config, &layout, directory) => result?,
+        description = wait_for_exit(&mut children, &nodes) => bail!("{description}"),
+    }
+    let cluster = ClusterFile { managers: layout.list_managers(), nodes: &nodes };
+    write_json_file(cluster_path, &cluster)?;
+    if options.json {
+        println!("{}", serde_json::to_string(&cluster)?);
+    } else {
+        print_usage(options, &layout, start_time.elapsed());
+    }
+    loop {
+        eprintln!("{}", wait_for_exit(&mut children, &nodes).await);
+    }
+}
+
+async fn wait_for_exit(children: &mut Children, nodes: &[NodeEntry]) -> String {
+    loop {
+        if let Some(description) = children.reap_child(nodes) {
+            return description;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Creates the cluster if it does not exist, and waits until every partition serves.
+async fn start_service(config: ClientConfig, layout: &Layout, directory: &Path) -> anyhow::Result<()> {
+    let mut pool = ConnectionPool::new(config);
+    let mut request =
+        AdminRequest::Init { partition_count: layout.partition_count, server_count: layout.server_count };
+    let mut progress_time = Instant::now() + PROGRESS_INTERVAL;
+    loop {
+        let progress = match send_request(&mut pool, &request).await {
+            Ok(AdminReply::Done { .. }) => {
+                layout.store_layout(directory)?;
+                request = AdminRequest::Status;
+                continue;
+            }
+            Ok(AdminReply::Status(status)) => {
+                let serving_count = status.partitions.iter().filter(|partition| partition.is_serving).count();
+                if serving_count == layout.partition_count as usize {
+                    return Ok(());
+                }
+                format!("{serving_count} of {} partitions serve", layout.partition_count)
+            }
+            Ok(AdminReply::Pending { message }) => message,
+            Ok(AdminReply::Error { message }) => bail!("cannot create the cluster: {message}"),
+            Ok(reply) => bail!("unexpected reply {reply:?}"),
+            Err(error) => format!("{error:#}"),
+        };
+        if Instant::now() >= progress_time {
+            eprintln!("waiting for the cluster: {progress}");
+            progress_time += PROGRESS_INTERVAL;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn send_request(pool: &mut ConnectionPool, request: &AdminRequest) -> anyhow::Result<AdminReply> {
+    match pool.execute_on_any(&[&b"RKV.ADMIN"[..], &serde_json::to_vec(request)?]).await? {
+        rushkv_resp::Reply::Bulk(json) => Ok(serde_json::from_slice(&json)?),
+        reply => bail!("{reply:?}"),
+    }
+}
+
+fn print_usage(options: &DevOptions, layout: &Layout, elapsed: Duration) {
+    let Layout { server_count, manager_count, partition_count, base_port } = layout;
+    let executable = std::env::args().next().unwrap_or_default();
+    let mut target = format!("--address 127.0.0.1:{base_port}");
+    println!(
+        "RushKV is serving after {:.1} s: {server_count} servers, {manager_count} managers, {partition_count} partitions.\n",
+        elapsed.as_secs_f64()
+    );
+    match &options.credentials {
+        Some(credentials) => {
+            target += &format!(" --credentials {}", get_admin_directory(credentials).display())
+        }
+        None => println!("  Any Redis Cluster client:  valkey-cli -c -p {base_port} SET greeting hello"),
+    }
+    println!("  Cluster status:            {executable} admin {target} status");
+    println!(
+        "  Load test:                 {executable} bench {target} --workload workloads/peak.json --rate 20000"
+    );
+    println!("  Nodes, data and logs:      {}\n", options.data_dir.join("cluster.json").display());
+    println!("Press Ctrl-C to stop. The data is kept.");
+}

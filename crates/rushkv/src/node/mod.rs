@@ -1,0 +1,171 @@
+//! The `server` and `manager` subcommands: options, start-up and exit of one node process.
+
+pub mod config_file;
+pub mod manager;
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use rushkv_runtime::security::Security;
+use rushkv_runtime::{
+    DataDirectory, Driver, DriverSettings, FileDisk, LogWriter, Report, SharedStorage, bind_listener,
+    generate_random_bytes, raise_file_limit, serve_monitoring,
+};
+use rushkv_types::driver::Node;
+use rushkv_types::storage::{Engine, Storage, StorageResult};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+/// Descriptors that client connections may not use, so that peers and storage never run out.
+const RESERVED_DESCRIPTORS: u64 = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+/// The options that servers and managers share.
+#[derive(clap::Args)]
+struct NodeOptions {
+    /// A TOML file whose keys are the names of these options. The command line takes precedence.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The directory for this node's data. It is created if necessary.
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The addresses of all managers.
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true, value_parser = parse_address)]
+    managers: Vec<String>,
+    /// The `node` directory made by `rushkv credentials create`. Required unless the node listens on
+    /// loopback only.
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Authenticate clients and peers, but do not use TLS.
+    #[arg(long)]
+    plaintext: bool,
+    /// Serve /metrics, /health and /ready over HTTP at this address, without authentication.
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    metrics_listen: Option<String>,
+    /// The format of the log on standard error.
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// The lowest level to log (error, warn, info, debug), or per-module directives.
+    #[arg(long, value_name = "LEVEL", env = "RUSHKV_LOG", default_value = "info")]
+    log_level: String,
+    /// For tests: a file that lists faults to inject, such as `stall-disk` or `block ADDR`.
+    #[arg(long, value_name = "FILE")]
+    fault_file: Option<PathBuf>,
+}
+
+/// Validates a `host:port` address without resolving it.
+fn parse_address(text: &str) -> Result<String, String> {
+    match text.rsplit_once(':') {
+        Some((host, port))
+            if (1..=255).contains(&host.len()) && port.parse::<u16>().is_ok_and(|port| port > 0) =>
+        {
+            Ok(text.to_owned())
+        }
+        _ => Err("expected HOST:PORT, with a port from 1 to 65535".to_owned()),
+    }
+}
+
+fn resolve_address(address: &str) -> anyhow::Result<SocketAddr> {
+    let candidates = address.to_socket_addrs().with_context(|| format!("cannot resolve {address}"))?;
+    // Peers also try IPv4 first.
+    candidates.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no IP address"))
+}
+
+/// An address on which a node listens, and the name by which others reach it.
+struct Endpoint {
+    socket_address: SocketAddr,
+    advertised: String,
+}
+
+impl Endpoint {
+    fn resolve(listen: &str, advertise: Option<&str>, advertise_option: &str) -> anyhow::Result<Self> {
+        let socket_address = resolve_address(listen)?;
+        let advertised = advertise.unwrap_or(listen).to_owned();
+        if advertised.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
+            bail!(
+                "others cannot connect to {advertised}; set {advertise_option} to this machine's HOST:PORT"
+            );
+        }
+        Ok(Self { socket_address, advertised })
+    }
+}
+
+/// A node whose sockets are bound and whose data directory is locked.
+struct NodeProcess<'a> {
+    options: &'a NodeOptions,
+    log_writer: LogWriter,
+    directory: DataDirectory,
+    driver_settings: DriverSettings,
+}
+
+impl<'a> NodeProcess<'a> {
+    fn prepare(
+        options: &'a NodeOptions,
+        role: &str,
+        peers: &Endpoint,
+        clients: Option<&Endpoint>,
+    ) -> anyhow::Result<Self> {
+        for Endpoint { socket_address, .. } in clients.into_iter().chain([peers]) {
+            ensure!(
+                options.credentials.is_some() || socket_address.ip().to_canonical().is_loopback(),
+                "listening on {socket_address}, which is not a loopback address, requires authentication: \
+                 run `rushkv credentials create DIR` and pass --credentials DIR/node"
+            );
+        }
+        let security =
+            options.credentials.as_ref().map(|directory| Security::load(directory, !options.plaintext));
+        let security = security.transpose()?.unwrap_or_default();
+        let log_writer = LogWriter::install(&options.log_level, options.log_format == LogFormat::Json)?;
+        let file_limit = raise_file_limit();
+        let directory = DataDirectory::open(&options.data_dir, role)?;
+        let driver_settings = DriverSettings {
+            peer_listener: bind_listener(peers.socket_address)?,
+            peer_address: peers.advertised.clone(),
+            client_listener: clients.map(|endpoint| bind_listener(endpoint.socket_address)).transpose()?,
+            max_clients: file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(file_limit / 2) as usize,
+            security,
+            fault_file: options.fault_file.clone(),
+        };
+        Ok(Self { options, log_writer, directory, driver_settings })
+    }
+
+    /// Opens the node and runs it. Returns only if it cannot start; otherwise it ends the process.
+    fn run_node<N: Node>(
+        self,
+        engine: Arc<dyn Engine + Send + Sync>,
+        open_node: impl FnOnce(Storage<'_>, u64) -> StorageResult<N>,
+        describe_node: fn(&N, &mut Report),
+    ) -> anyhow::Result<()> {
+        let disk = Arc::new(FileDisk::new(&self.directory.create_subdirectory("log")?));
+        let storage = SharedStorage { disk, engine };
+        let peer_address = self.driver_settings.peer_address.clone();
+        let driver = Driver::new(self.driver_settings, &storage)?;
+        if let Some(address) = &self.options.metrics_listen {
+            serve_monitoring(bind_listener(resolve_address(address)?)?, &driver.get_handle())?;
+        }
+        let mut node = open_node(storage.borrow_storage(), u64::from_le_bytes(generate_random_bytes()))
+            .inspect_err(|_| self.log_writer.wait_until_written())
+            .with_context(|| format!("cannot open {}", self.options.data_dir.display()))?;
+        let (mut signals, handle) =
+            (signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?, driver.get_handle());
+        std::thread::Builder::new()
+            .name("signals".to_owned())
+            .spawn(move || signals.forever().for_each(|_| handle.request_shutdown()))?;
+        tracing::info!(version = env!("CARGO_PKG_VERSION"), peer_address, "node started");
+        let result = driver.run_node(&mut node, describe_node);
+        match &result {
+            Ok(()) => tracing::info!("node stopped"),
+            Err(error) => tracing::error!("node failed: {error:#}"),
+        }
+        self.log_writer.wait_until_written();
+        // SAFETY: `_exit` has no preconditions. Unlike `exit`, it runs no static destructors of RocksDB, whose
+        // threads may still be running, and it does not wait for a stalled disk. Storage is crash-safe.
+        unsafe { libc::_exit(i32::from(result.is_err())) }
+    }
+}
