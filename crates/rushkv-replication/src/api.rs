@@ -1,0 +1,125 @@
+//! The values that a [`crate::Replicator`] exchanges with the server around it.
+
+use rushkv_types::{EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
+
+use crate::EntryRange;
+
+/// What to do with a request for a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// Execute it. A reply that logs nothing also needs [`crate::Replicator::has_lease`] afterwards.
+    Serve,
+    /// Keep it until [`Notification::RouteChanged`] or [`Notification::MapChanged`].
+    Hold,
+    /// Send the client to this store, which is never the local one.
+    Redirect(StoreId),
+}
+
+/// The fate of an entry that this server appended before it was demoted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteOutcome {
+    /// Not known yet.
+    Pending,
+    /// The entry committed.
+    Committed,
+    /// The entry can never commit.
+    Discarded,
+    /// This server no longer has the information.
+    Unknown,
+}
+
+/// The digests of all members of a partition at one version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verification {
+    /// The version at which the digests were taken.
+    pub version: Version,
+    /// One digest per member.
+    pub digests: Vec<(StoreId, u64)>,
+}
+
+/// A change that the server must process, in order, before it executes another request.
+#[derive(Debug)]
+pub enum Notification {
+    /// This server has reconciled the partition as its primary.
+    Promoted {
+        /// The partition.
+        partition: PartitionId,
+        /// The replica whose engine keys hold the data.
+        replica: ReplicaId,
+        /// The engine holds at least the entries up to this version.
+        applied_version: Version,
+        /// All later entries. They are committed. Some payloads are empty.
+        entries: EntryRange,
+    },
+    /// A promoted partition committed all entries up to `version`.
+    Committed {
+        /// The partition.
+        partition: PartitionId,
+        /// The new commit point.
+        version: Version,
+    },
+    /// The engine durably holds a promoted partition's entries up to `version`.
+    Persisted {
+        /// The partition.
+        partition: PartitionId,
+        /// The new applied version.
+        version: Version,
+    },
+    /// A promoted partition has another primary. See [`crate::Replicator::get_write_outcome`].
+    Demoted(PartitionId),
+    /// The partition's route, its capacity for writes or the outcome of an earlier write may have changed.
+    RouteChanged(PartitionId),
+    /// The map changed.
+    MapChanged {
+        /// The partitions that have a new epoch.
+        partitions: Vec<PartitionId>,
+        /// Whether any store record changed.
+        has_store_changes: bool,
+    },
+    /// The answer to [`crate::Replicator::send_admin_request`].
+    AdminReply {
+        /// The id that the call returned.
+        request_id: u64,
+        /// The JSON reply, or `None` if no manager answered in time.
+        body: Option<String>,
+    },
+    /// The answer to [`crate::Replicator::start_verification`], or to a background comparison.
+    Verified {
+        /// The partition.
+        partition: PartitionId,
+        /// The digests, or `None` if the comparison was interrupted and can be retried.
+        verification: Option<Verification>,
+    },
+}
+
+/// The part that a replica plays in its partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplicaRole {
+    /// The primary.
+    Primary,
+    /// A verified backup.
+    Backup,
+    /// A target that is catching up.
+    Learner,
+    /// A replica that only keeps its data.
+    Detached,
+}
+
+/// A summary of one replica, for monitoring and for invariant checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    /// The replica whose engine keys hold the data.
+    pub replica: ReplicaId,
+    /// The role.
+    pub role: ReplicaRole,
+    /// The epoch in this server's map, or 0.
+    pub epoch: Epoch,
+    /// The last entry in the log.
+    pub last_entry: EntryId,
+    /// The last version that is synced locally.
+    pub durable_version: Version,
+    /// The last version known to be committed.
+    pub commit_version: Version,
+    /// The last version that the engine holds.
+    pub applied_version: Version,
+}

@@ -1,0 +1,66 @@
+//! The engine records that describe the store and its replicas. Checkpoints write them with the data.
+
+use rushkv_log::LogPosition;
+use rushkv_types::frame::{append_value, take_value};
+use rushkv_types::storage::{StorageError, StorageResult};
+use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+/// The version of the catalog and of the log records. It is the first byte of every catalog value.
+const FORMAT_VERSION: u8 = 1;
+
+/// Prefixes the replica records. It sorts before [`STORE_KEY`].
+pub(crate) const REPLICA_KEY_PREFIX: &[u8] = b"\0r";
+pub(crate) const STORE_KEY: &[u8] = b"\0s";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StoreRecord {
+    pub store: StoreId,
+    pub cluster: Option<ClusterId>,
+    /// Replay starts here. The replica records include everything logged earlier.
+    pub log_position: LogPosition,
+    pub is_damaged: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ReplicaRecord {
+    /// The replica's keys are part of a snapshot. Recovery deletes them unless the log installs them.
+    Staging,
+    Installed {
+        partition: PartitionId,
+        applied: EntryId,
+        recovery_epoch: Epoch,
+        /// The entries after `applied`. Keeping them here means that no partition pins the log.
+        tail: Vec<(Epoch, ByteBuf)>,
+    },
+}
+
+pub(crate) fn build_replica_key(replica: ReplicaId) -> Vec<u8> {
+    [REPLICA_KEY_PREFIX, &replica.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn parse_replica_key(key: &[u8]) -> StorageResult<ReplicaId> {
+    let bytes = key[REPLICA_KEY_PREFIX.len()..].try_into();
+    let bytes =
+        bytes.map_err(|_| StorageError::Corrupt(format!("catalog key {key:?} has the wrong length")))?;
+    Ok(ReplicaId(u64::from_be_bytes(bytes)))
+}
+
+pub(crate) fn encode_record<T: Serialize>(record: &T) -> Vec<u8> {
+    let mut bytes = vec![FORMAT_VERSION];
+    append_value(&mut bytes, record);
+    bytes
+}
+
+pub(crate) fn decode_record<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> StorageResult<T> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, mut body)) => {
+            take_value(&mut body).map_err(|error| StorageError::Corrupt(format!("catalog record: {error}")))
+        }
+        other => Err(StorageError::Corrupt(format!(
+            "the catalog has format version {}; this build supports version {FORMAT_VERSION}",
+            other.map_or(0, |(&version, _)| version)
+        ))),
+    }
+}

@@ -1,0 +1,301 @@
+//! Checkpoints: one atomic engine write that applies the committed entries of all replicas, updates the
+//! catalog and deletes retired replicas, after which the shared log is trimmed.
+
+use rushkv_log::{BatchNumber, LogPosition};
+use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::storage::{
+    ApplyPayloads, Engine, SnapshotId, StorageError, StorageResult, WriteBatch, get_replica_range,
+};
+use rushkv_types::{ClusterId, Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
+use serde_bytes::ByteBuf;
+
+use crate::catalog::{ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record};
+use crate::clock::RunTime;
+use crate::jobs::Completion;
+use crate::primary::Stream;
+use crate::replica::{Replica, Role};
+use crate::roles::is_fully_replicated;
+use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
+
+const NO_SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long the space of a retired replica may stay in use, so that many retirements share one write.
+const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
+
+struct ReplicaUpdate {
+    partition: PartitionId,
+    replica: ReplicaId,
+    recovery_epoch: Epoch,
+    applied: EntryId,
+    committed_entries: EntryRange,
+    tail: EntryRange,
+    needs_digest: bool,
+}
+
+pub(crate) struct Checkpoint {
+    store_record: StoreRecord,
+    /// Sorted by replica id.
+    updates: Vec<ReplicaUpdate>,
+    retired: Vec<ReplicaId>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Waiting for a log batch to be synced and for a time.
+    Waiting(Box<Checkpoint>, BatchNumber, RunTime),
+    Writing,
+}
+
+#[derive(Default)]
+pub(crate) struct CheckpointState {
+    pub cluster: Option<ClusterId>,
+    pub stored_cluster: Option<ClusterId>,
+    /// The bytes logged since the last checkpoint was captured.
+    pub logged_bytes: u64,
+    /// The bytes that the checkpoint in progress covers.
+    captured_bytes: u64,
+    pub has_changes: bool,
+    pub is_requested: bool,
+    pub is_out_of_space: bool,
+    /// A stored position before which the log has not been trimmed yet.
+    stored_position: Option<LogPosition>,
+    retired: Vec<ReplicaId>,
+    captured_at: RunTime,
+    stage: Stage,
+}
+
+impl CheckpointState {
+    pub fn retire_replica(&mut self, replica: ReplicaId) {
+        self.retired.push(replica);
+    }
+
+    #[inline]
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.logged_bytes + self.captured_bytes
+    }
+
+    /// Returns whether the engine is so far behind that the server must stop accepting entries.
+    #[inline]
+    pub fn is_overfull(&self, settings: &ReplicationSettings) -> bool {
+        self.get_unapplied_bytes() > settings.checkpoint_bytes * 4 + (64 << 20)
+    }
+
+    fn is_due(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        let age = now - self.captured_at;
+        self.is_requested
+            || self.logged_bytes >= settings.checkpoint_bytes
+            || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
+            || ((self.has_changes || self.logged_bytes > 0) && age >= settings.checkpoint_interval)
+    }
+}
+
+impl Checkpoint {
+    /// Writes the checkpoint, and opens a snapshot for each digest that it serves.
+    pub fn write_to(
+        &self,
+        engine: &dyn Engine,
+        apply_payloads: ApplyPayloads,
+    ) -> StorageResult<Vec<SnapshotId>> {
+        let mut batch = WriteBatch::default();
+        let mut records: Vec<(ReplicaId, Option<Vec<u8>>)> = Vec::new();
+        for &replica in &self.retired {
+            batch.delete_range(get_replica_range(replica));
+            records.push((replica, None));
+        }
+        for update in &self.updates {
+            let tail =
+                update.tail.iter_entries().map(|(entry, payload)| (entry.epoch, ByteBuf::from(payload)));
+            let record = ReplicaRecord::Installed {
+                partition: update.partition,
+                applied: update.applied,
+                recovery_epoch: update.recovery_epoch,
+                tail: tail.collect(),
+            };
+            records.push((update.replica, Some(encode_record(&record))));
+        }
+        records.sort();
+        for (replica, value) in records {
+            batch.push_operation(&[&build_replica_key(replica)], value.as_deref());
+        }
+        batch.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)));
+        let mut payloads = Vec::new();
+        for update in &self.updates {
+            payloads.clear();
+            payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
+            apply_payloads(engine, update.replica, &payloads, &mut batch)?;
+        }
+        engine.write_batch(&batch)?;
+        Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
+    }
+}
+
+impl Replica {
+    fn capture_update(&mut self) -> Option<ReplicaUpdate> {
+        let digest_version = self.digest.take_due_version(self.commit_version);
+        if !self.is_dirty && digest_version.is_none() {
+            return None;
+        }
+        let version = digest_version.unwrap_or(self.commit_version);
+        self.is_dirty = version < self.commit_version;
+        self.applying_version = version;
+        Some(ReplicaUpdate {
+            partition: self.partition,
+            replica: self.id,
+            recovery_epoch: self.recovery_epoch,
+            applied: self.log.get_id(version).expect("unapplied entries are in the log"),
+            committed_entries: self.log.get_range(self.applied_version, version),
+            tail: self.log.get_range(version, self.log.get_last().version),
+            needs_digest: digest_version.is_some(),
+        })
+    }
+
+    /// Returns the version through which the log can be freed without forcing a new snapshot on a
+    /// learner that is catching up.
+    fn get_learner_floor(&self) -> Version {
+        let Role::Primary(primary) = &self.role else { return Version::MAX };
+        let floors = primary.followers.iter().filter(|follower| !follower.is_required());
+        let floors = floors.filter_map(|learner| match &learner.stream {
+            Stream::Copying(copy) => Some(copy.get_snapshot_version()),
+            Stream::Replicating | Stream::Probing => Some(learner.acknowledged.matched_version),
+            Stream::AwaitingSnapshot => None,
+        });
+        floors.min().unwrap_or(Version::MAX)
+    }
+}
+
+impl Replicator {
+    pub(crate) fn capture_checkpoint(&mut self, log_position: LogPosition) -> Box<Checkpoint> {
+        let (mut updates, mut has_changes) = (Vec::new(), false);
+        self.replicas.visit_all(|replica| {
+            updates.extend(replica.capture_update());
+            has_changes |= replica.is_dirty;
+        });
+        updates.sort_by_key(|update: &ReplicaUpdate| update.replica);
+        let context = &mut self.context;
+        let state = &mut context.checkpoint;
+        state.captured_bytes = std::mem::take(&mut state.logged_bytes);
+        state.captured_at = context.clock.run_time;
+        state.has_changes = has_changes;
+        state.is_requested = false;
+        let (store, is_damaged) = (context.member.store, context.health.is_damaged);
+        let store_record = StoreRecord { store, cluster: state.cluster, log_position, is_damaged };
+        Box::new(Checkpoint { store_record, updates, retired: std::mem::take(&mut state.retired) })
+    }
+
+    /// Starts a checkpoint if one is due, and submits it once the log has reached its position.
+    pub(crate) fn advance_checkpoint(&mut self, host: &mut dyn Host) {
+        let now = self.context.get_run_time();
+        if self.context.health.failure.is_some() {
+            return;
+        }
+        let state = &mut self.context.checkpoint;
+        if let Some(log_position) = state.stored_position.take() {
+            self.context.log.file.trim_segments(host, log_position);
+        }
+        if matches!(state.stage, Stage::Idle) && state.is_due(now, &self.context.settings) {
+            let (log_position, batch) = self.context.log.file.mark_position();
+            self.context.checkpoint.stage = Stage::Waiting(self.capture_checkpoint(log_position), batch, now);
+        }
+        let context = &mut self.context;
+        let synced_batch = context.log.file.get_synced_batch();
+        context.checkpoint.stage = match std::mem::take(&mut context.checkpoint.stage) {
+            Stage::Waiting(checkpoint, batch, start_at) if batch <= synced_batch && now >= start_at => {
+                let apply_payloads = self.apply_payloads;
+                context.submit_job(JobLane::EngineWrite, move |storage| {
+                    let result = checkpoint.write_to(storage.engine, apply_payloads);
+                    Completion::Checkpoint(checkpoint, result)
+                });
+                Stage::Writing
+            }
+            stage => stage,
+        };
+    }
+
+    pub(crate) fn handle_checkpoint_result(
+        &mut self,
+        checkpoint: Box<Checkpoint>,
+        result: StorageResult<Vec<SnapshotId>>,
+    ) {
+        let context = &mut self.context;
+        context.checkpoint.is_out_of_space = result == Err(StorageError::NoSpace);
+        match result {
+            Ok(snapshots) => self.finish_checkpoint(checkpoint, snapshots),
+            Err(StorageError::NoSpace) => {
+                context.count_event("replication_checkpoint_no_space");
+                let retry_at = context.get_run_time() + NO_SPACE_RETRY_DELAY;
+                context.checkpoint.stage = Stage::Waiting(checkpoint, 0, retry_at);
+            }
+            Err(error) => context.fail_store(error),
+        }
+    }
+
+    pub(crate) fn finish_checkpoint(&mut self, checkpoint: Box<Checkpoint>, snapshots: Vec<SnapshotId>) {
+        let context = &mut self.context;
+        context.checkpoint.stage = Stage::Idle;
+        context.checkpoint.captured_bytes = 0;
+        context.checkpoint.stored_cluster = checkpoint.store_record.cluster;
+        context.checkpoint.stored_position = Some(checkpoint.store_record.log_position);
+        let mut snapshots = snapshots.into_iter();
+        for &ReplicaUpdate { partition, replica: id, applied, needs_digest, .. } in &checkpoint.updates {
+            let version = applied.version;
+            if needs_digest {
+                let snapshot = snapshots.next().expect("each digest has a snapshot");
+                context.submit_digest_job(partition, id, version, snapshot);
+            }
+            let Some(replica) = self.replicas.get_mut(partition).filter(|replica| replica.id == id) else {
+                continue;
+            };
+            replica.applied_version = version;
+            if matches!(&replica.role, Role::Primary(primary) if primary.is_reconciled) {
+                context.notify_server(Notification::Persisted { partition, version });
+            }
+        }
+        self.trim_entries();
+        self.estimate_sizes();
+        // The checkpoint now holds the last reference to most entries, and freeing them takes time.
+        self.context.submit_job(JobLane::Bulk, move |_| {
+            drop(checkpoint);
+            Completion::Released
+        });
+    }
+
+    /// Frees applied entries, except those that an absent or lagging replica may still need.
+    pub(crate) fn trim_entries(&mut self) {
+        let context = &self.context;
+        let mut retained_bytes = 0;
+        self.replicas.visit_all(|replica| {
+            let Some(configuration) = context.map.partitions.get(replica.partition as usize) else { return };
+            if is_fully_replicated(context, configuration) {
+                replica.log.trim_through(replica.applied_version.min(replica.get_learner_floor()));
+            }
+            retained_bytes += replica.log.get_bytes_through(replica.applied_version);
+        });
+        // Over budget, entries go in the order: unused by a responsive learner, then all.
+        for is_last_resort in [false, true] {
+            self.replicas.visit_all(|replica| {
+                if retained_bytes > context.settings.retained_log_bytes {
+                    let floor = if is_last_resort || !replica.has_responsive_learner(context) {
+                        Version::MAX
+                    } else {
+                        replica.get_learner_floor()
+                    };
+                    retained_bytes -= replica.log.get_bytes_through(replica.applied_version);
+                    replica.log.trim_through(replica.applied_version.min(floor));
+                    retained_bytes += replica.log.get_bytes_through(replica.applied_version);
+                }
+            });
+        }
+    }
+
+    fn estimate_sizes(&mut self) {
+        let replicas: Vec<_> = self.replicas.iter().map(|replica| (replica.partition, replica.id)).collect();
+        self.context.submit_job(JobLane::Bulk, move |storage| {
+            let estimate_size = |(partition, replica)| {
+                let range = get_replica_range(replica);
+                (partition, storage.engine.estimate_size(&range.start, &range.end))
+            };
+            Completion::SizesEstimated(replicas.into_iter().map(estimate_size).collect())
+        });
+    }
+}

@@ -1,0 +1,131 @@
+//! The clocks of one server, and a decaying maximum of latency samples.
+
+use rushkv_types::{Duration, Instant, WallTime};
+
+/// A reading of the run clock, which stops while the process is frozen or starved.
+///
+/// All accusations use this clock, so a server does not blame its peers for its own pause. It never runs
+/// faster than the monotonic clock, so a grace period measured on it is also safe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RunTime(Duration);
+
+impl std::ops::Add<Duration> for RunTime {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0 + duration)
+    }
+}
+
+impl std::ops::Sub for RunTime {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Clock {
+    /// The latest reading of the monotonic clock.
+    pub now: Instant,
+    pub run_time: RunTime,
+    /// The local wall clock minus the monotonic clock, in milliseconds.
+    local_wall_offset: i64,
+    /// The same for the wall clock that the peers corroborate.
+    trusted_wall_offset: Option<i64>,
+}
+
+impl Clock {
+    /// Takes a reading. Time beyond `deadline`, or beyond the previous reading if that is later, counts
+    /// as run time only up to `tolerance`.
+    pub fn advance_to(&mut self, now: Instant, deadline: Instant, tolerance: Duration) {
+        self.run_time = self.run_time + (now - self.now).min((deadline - self.now) + tolerance);
+        self.now = now;
+    }
+
+    /// Returns `wall_time` minus the monotonic clock, in milliseconds.
+    pub fn compute_wall_offset(&self, wall_time: WallTime) -> i64 {
+        (wall_time as i64).wrapping_sub(get_milliseconds(self.now))
+    }
+
+    pub fn set_local_wall_time(&mut self, wall_time: WallTime) {
+        self.local_wall_offset = self.compute_wall_offset(wall_time);
+    }
+
+    /// Trusts the median of the local offset and `offsets`. Of two middle values, it takes the one
+    /// nearer to the previous result, or the earlier time, so one clock that jumps moves nothing.
+    pub fn update_trusted_offset(&mut self, mut offsets: Vec<i64>) {
+        if offsets.is_empty() {
+            return;
+        }
+        offsets.push(self.local_wall_offset);
+        offsets.sort();
+        let (lower, upper) = (offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]);
+        let is_upper_nearer = |previous: i64| upper.abs_diff(previous) < lower.abs_diff(previous);
+        let prefers_upper = self.trusted_wall_offset.is_some_and(is_upper_nearer);
+        self.trusted_wall_offset = Some(if prefers_upper { upper } else { lower });
+    }
+
+    pub fn get_local_wall_time(&self) -> WallTime {
+        add_offset(self.now, self.local_wall_offset)
+    }
+
+    pub fn get_trusted_wall_time(&self, now: Instant) -> WallTime {
+        add_offset(now, self.trusted_wall_offset.unwrap_or(self.local_wall_offset))
+    }
+}
+
+fn get_milliseconds(instant: Instant) -> i64 {
+    (instant.0 / 1_000_000) as i64
+}
+
+fn add_offset(instant: Instant, offset: i64) -> WallTime {
+    get_milliseconds(instant).saturating_add(offset).max(0) as WallTime
+}
+
+/// The largest recent latency. It halves every two seconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LatencyPeak {
+    latency: Duration,
+    recorded_at: RunTime,
+}
+
+impl LatencyPeak {
+    pub fn get_latency(&self, now: RunTime) -> Duration {
+        self.latency / (1 << ((now - self.recorded_at).as_secs() / 2).min(31))
+    }
+
+    pub fn record_latency(&mut self, latency: Duration, now: RunTime) {
+        if latency >= self.get_latency(now) {
+            *self = Self { latency, recorded_at: now };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_time_excludes_a_freeze() {
+        let mut clock = Clock::default();
+        let deadline = Instant::ZERO + Duration::from_millis(25);
+        clock.advance_to(Instant::ZERO + Duration::from_secs(3), deadline, Duration::from_millis(5));
+        assert_eq!(clock.run_time - RunTime::default(), Duration::from_millis(30));
+    }
+
+    #[test]
+    fn one_jumping_wall_clock_is_ignored() {
+        let mut clock = Clock::default();
+        clock.set_local_wall_time(9_000_000);
+        clock.update_trusted_offset(vec![5000]);
+        assert_eq!(clock.get_trusted_wall_time(Instant::ZERO), 5000);
+        clock.set_local_wall_time(10);
+        clock.update_trusted_offset(vec![5001]);
+        assert_eq!(clock.get_trusted_wall_time(Instant::ZERO), 5001);
+        clock.set_local_wall_time(5002);
+        clock.update_trusted_offset(vec![5003, 9_000_000]);
+        assert_eq!(clock.get_trusted_wall_time(Instant::ZERO), 5003);
+    }
+}

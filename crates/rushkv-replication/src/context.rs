@@ -1,0 +1,112 @@
+//! The state that all replicas of a server share.
+
+use std::collections::VecDeque;
+
+use rushkv_types::driver::{Job, JobLane};
+use rushkv_types::storage::{Storage, StorageError};
+use rushkv_types::{ClusterMap, Duration, Member, PartitionId, Random};
+
+use crate::checkpoint::CheckpointState;
+use crate::clock::{Clock, RunTime};
+use crate::copy_pacing::CopyScheduler;
+use crate::copy_receiver::PieceQueue;
+use crate::jobs::Completion;
+use crate::manager_link::ManagerLink;
+use crate::peers::Peers;
+use crate::shared_log::SharedLog;
+use crate::{Notification, ReplicationSettings};
+
+pub(crate) struct Context {
+    pub settings: ReplicationSettings,
+    /// The incarnation is 0 until the server has registered.
+    pub member: Member,
+    pub map: ClusterMap,
+    pub clock: Clock,
+    pub random: Random,
+    pub peers: Peers,
+    pub log: SharedLog,
+    pub manager: ManagerLink,
+    pub checkpoint: CheckpointState,
+    pub copies: CopyScheduler,
+    pub pieces: PieceQueue,
+    pub health: Health,
+    /// The partitions that the next tick visits. All others cost nothing per tick.
+    pub watched: Vec<PartitionId>,
+    /// The log bytes that may still be sent to learners before the next tick.
+    pub catch_up_budget: u64,
+    pub notifications: VecDeque<Notification>,
+    pub jobs: Vec<(JobLane, Job)>,
+    pub events: Vec<&'static str>,
+}
+
+/// Whether this server should be a member of anything.
+#[derive(Default)]
+pub(crate) struct Health {
+    /// Since when the server has been stopping, failed, or waiting for its disk.
+    pub unfit_since: Option<RunTime>,
+    pub is_stopping: bool,
+    /// The error that took the store out of service, and its time.
+    pub failure: Option<(StorageError, RunTime)>,
+    /// Recovery found damage, and some partition that it may have affected is still unverified.
+    pub is_damaged: bool,
+    /// When a primary last needed a reconfiguration in order to make progress.
+    pub blocked_at: Option<RunTime>,
+}
+
+impl Context {
+    pub fn new(settings: ReplicationSettings, member: Member, log: SharedLog, random: Random) -> Self {
+        Self {
+            settings,
+            member,
+            map: ClusterMap::default(),
+            clock: Clock::default(),
+            random,
+            peers: Peers::default(),
+            log,
+            manager: ManagerLink::default(),
+            checkpoint: CheckpointState::default(),
+            copies: CopyScheduler::default(),
+            pieces: PieceQueue::default(),
+            health: Health::default(),
+            watched: Vec::new(),
+            catch_up_budget: 0,
+            notifications: VecDeque::new(),
+            jobs: Vec::new(),
+            events: Vec::new(),
+        }
+    }
+
+    pub fn get_run_time(&self) -> RunTime {
+        self.clock.run_time
+    }
+
+    pub fn count_event(&mut self, name: &'static str) {
+        self.events.push(name);
+    }
+
+    pub fn notify_server(&mut self, notification: Notification) {
+        self.notifications.push_back(notification);
+    }
+
+    pub fn submit_job(
+        &mut self,
+        lane: JobLane,
+        job: impl FnOnce(Storage<'_>) -> Completion + Send + 'static,
+    ) {
+        self.jobs.push((lane, Box::new(|storage| Box::new(job(storage)))));
+    }
+
+    /// Takes the store out of service for good.
+    pub fn fail_store(&mut self, error: StorageError) {
+        if self.health.failure.is_none() {
+            tracing::error!(%error, "store failed; handing over its partitions");
+            self.count_event("replication_store_failed");
+            self.health.failure = Some((error, self.get_run_time()));
+        }
+    }
+
+    /// Returns how long a member whose recent latency peaked at `peak` may lag behind all others.
+    pub fn compute_lag_timeout(&self, peak: Duration) -> Duration {
+        (peak * 3 / 2).clamp(self.settings.min_eviction_timeout, self.settings.max_eviction_timeout)
+    }
+}

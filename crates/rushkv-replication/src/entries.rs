@@ -1,0 +1,219 @@
+//! The in-memory log of one replica.
+//!
+//! Payloads are stored back to back in reference-counted blocks, so an append does not allocate and a
+//! checkpoint takes its share of the log without touching each entry.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rushkv_types::{EntryId, Epoch, Version};
+
+const BLOCK_BYTES: usize = 128 << 10;
+
+/// Consecutive entries of one epoch. A block is never empty.
+#[derive(Clone, Debug)]
+struct Block {
+    epoch: Epoch,
+    first_version: Version,
+    /// The total size of all earlier payloads.
+    start_offset: u64,
+    bytes: Vec<u8>,
+    ends: Vec<u32>,
+}
+
+impl Block {
+    fn get_last_version(&self) -> Version {
+        self.first_version + self.ends.len() as u64 - 1
+    }
+
+    fn get_end(&self, version: Version) -> usize {
+        version.checked_sub(self.first_version).map_or(0, |index| self.ends[index as usize] as usize)
+    }
+
+    fn get_payload(&self, version: Version) -> &[u8] {
+        &self.bytes[self.get_end(version - 1)..self.get_end(version)]
+    }
+}
+
+/// An immutable run of consecutive entries.
+#[derive(Clone, Debug, Default)]
+pub struct EntryRange {
+    blocks: Vec<Arc<Block>>,
+    after: Version,
+    last: Version,
+}
+
+impl EntryRange {
+    /// Iterates over the entries in version order.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (EntryId, &[u8])> {
+        self.blocks.iter().flat_map(|block| {
+            let versions = block.first_version.max(self.after + 1)..=block.get_last_version().min(self.last);
+            versions.map(|version| (EntryId { epoch: block.epoch, version }, block.get_payload(version)))
+        })
+    }
+}
+
+/// The entries that follow `base`.
+#[derive(Debug, Default)]
+pub(crate) struct EntryLog {
+    base: EntryId,
+    last: EntryId,
+    base_offset: u64,
+    end_offset: u64,
+    blocks: VecDeque<Arc<Block>>,
+}
+
+impl EntryLog {
+    pub fn new(base: EntryId) -> Self {
+        Self { base, last: base, ..Self::default() }
+    }
+
+    /// Returns the last entry that is no longer in memory.
+    pub fn get_base(&self) -> EntryId {
+        self.base
+    }
+
+    pub fn get_last(&self) -> EntryId {
+        self.last
+    }
+
+    /// Returns the size of the payloads up to `version` that are still in memory.
+    pub fn get_bytes_through(&self, version: Version) -> u64 {
+        if version >= self.last.version {
+            return self.end_offset - self.base_offset;
+        }
+        let block = self.find_block(version);
+        block.map_or(0, |block| block.start_offset + block.get_end(version) as u64 - self.base_offset)
+    }
+
+    /// Returns the size of the payloads after `version`.
+    pub fn get_bytes_after(&self, version: Version) -> u64 {
+        self.end_offset - self.base_offset - self.get_bytes_through(version)
+    }
+
+    /// Returns the id of the entry at `version`, if it is the base or in memory.
+    pub fn get_id(&self, version: Version) -> Option<EntryId> {
+        if version == self.last.version {
+            Some(self.last)
+        } else if version == self.base.version {
+            Some(self.base)
+        } else {
+            self.find_block(version).map(|block| EntryId { epoch: block.epoch, version })
+        }
+    }
+
+    pub fn get_entry(&self, version: Version) -> Option<(Epoch, &[u8])> {
+        self.find_block(version).map(|block| (block.epoch, block.get_payload(version)))
+    }
+
+    /// Returns the entries in `after + 1..=last`.
+    pub fn get_range(&self, after: Version, last: Version) -> EntryRange {
+        assert!(self.base.version <= after && last <= self.last.version, "range is outside the log");
+        let overlaps = |block: &&Arc<Block>| block.get_last_version() > after && block.first_version <= last;
+        let blocks = self.blocks.iter().filter(|_| after < last).filter(overlaps).cloned().collect();
+        EntryRange { blocks, after, last }
+    }
+
+    pub fn push_entry(&mut self, epoch: Epoch, payload: &[u8]) -> EntryId {
+        assert!(epoch >= self.last.epoch, "epoch {epoch} follows entry {:?}", self.last);
+        self.last = EntryId { epoch, version: self.last.version + 1 };
+        match self.blocks.back_mut().and_then(Arc::get_mut) {
+            Some(block) if block.epoch == epoch && block.bytes.len() + payload.len() <= BLOCK_BYTES => {
+                if block.bytes.capacity() - block.bytes.len() < payload.len() {
+                    let capacity = (block.bytes.len() + payload.len()).next_power_of_two();
+                    block.bytes.reserve_exact(capacity - block.bytes.len());
+                }
+                block.bytes.extend_from_slice(payload);
+                block.ends.push(block.bytes.len() as u32);
+            }
+            _ => self.blocks.push_back(Arc::new(Block {
+                epoch,
+                first_version: self.last.version,
+                start_offset: self.end_offset,
+                bytes: payload.to_vec(),
+                ends: vec![payload.len() as u32],
+            })),
+        }
+        self.end_offset += payload.len() as u64;
+        self.last
+    }
+
+    /// Removes the entries after `version`.
+    pub fn truncate_after(&mut self, version: Version) {
+        let last = self.get_id(version).expect("truncation point is in the log");
+        self.end_offset = self.base_offset + self.get_bytes_through(version);
+        self.last = last;
+        while self.blocks.pop_back_if(|block| block.first_version > version).is_some() {}
+        if let Some(block) = self.blocks.back_mut().map(Arc::make_mut) {
+            block.bytes.truncate(block.get_end(version));
+            block.ends.truncate((version + 1 - block.first_version) as usize);
+        }
+    }
+
+    /// Frees the blocks that end at or before `version`.
+    pub fn trim_through(&mut self, version: Version) {
+        while let Some(block) = self.blocks.pop_front_if(|block| block.get_last_version() <= version) {
+            self.base = EntryId { epoch: block.epoch, version: block.get_last_version() };
+            self.base_offset += block.bytes.len() as u64;
+        }
+    }
+
+    fn find_block(&self, version: Version) -> Option<&Block> {
+        if version <= self.base.version || version > self.last.version {
+            return None;
+        }
+        let newest = self.blocks.back().filter(|block| block.first_version <= version);
+        let block = newest.unwrap_or_else(|| {
+            &self.blocks[self.blocks.partition_point(|block| block.first_version <= version) - 1]
+        });
+        Some(block)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::Random;
+
+    use super::*;
+
+    #[test]
+    fn random_operations_match_a_vector() {
+        let mut random = Random::new(1);
+        let mut log = EntryLog::default();
+        let mut model: Vec<(Epoch, Vec<u8>)> = Vec::new();
+        let mut held_range = EntryRange::default();
+        let mut held_entries = Vec::new();
+        let mut epoch = 1;
+        for step in 0..20_000_u64 {
+            let version = random.draw_between(log.get_base().version, model.len() as u64);
+            match random.draw_below(20) {
+                0 => {
+                    log.truncate_after(version);
+                    model.truncate(version as usize);
+                    epoch += 1;
+                }
+                1 => log.trim_through(version),
+                2 => {
+                    let entries = held_range.iter_entries().map(|(id, payload)| (id.epoch, payload.to_vec()));
+                    assert_eq!(entries.collect::<Vec<_>>(), held_entries);
+                    held_range = log.get_range(version, model.len() as u64);
+                    held_entries = model[version as usize..].to_vec();
+                }
+                3 => {
+                    let expected: usize = model[version as usize..].iter().map(|entry| entry.1.len()).sum();
+                    assert_eq!(log.get_bytes_after(version), expected as u64);
+                }
+                _ => {
+                    let payload = vec![step as u8; random.draw_below(3) as usize * 9000];
+                    log.push_entry(epoch, &payload);
+                    model.push((epoch, payload));
+                }
+            }
+            assert_eq!(log.get_last().version, model.len() as u64);
+            if version > log.get_base().version {
+                let expected = &model[version as usize - 1];
+                assert_eq!(log.get_entry(version), Some((expected.0, &expected.1[..])));
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! The results of the replicator's storage jobs.
+
+use rushkv_types::storage::{SnapshotId, StorageResult};
+use rushkv_types::{PartitionId, ReplicaId, Version};
+
+use crate::checkpoint::Checkpoint;
+use crate::copy_sender::Chunk;
+
+pub(crate) enum Completion {
+    /// On success, one snapshot for each of the checkpoint's digests.
+    Checkpoint(Box<Checkpoint>, StorageResult<Vec<SnapshotId>>),
+    SnapshotOpened {
+        partition: PartitionId,
+        attempt: u64,
+        snapshot: SnapshotId,
+        size_bytes: u64,
+    },
+    ChunkRead {
+        partition: PartitionId,
+        attempt: u64,
+        result: StorageResult<Chunk>,
+    },
+    /// For each piece: its replica, and whether its chunks were valid.
+    PiecesWritten(Vec<(PartitionId, ReplicaId, bool)>, StorageResult<()>),
+    DigestComputed {
+        partition: PartitionId,
+        replica: ReplicaId,
+        version: Version,
+        result: StorageResult<u64>,
+    },
+    SizesEstimated(Vec<(PartitionId, u64)>),
+    /// The job only freed a resource.
+    Released,
+}

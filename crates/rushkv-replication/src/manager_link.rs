@@ -1,0 +1,159 @@
+//! The server's conversation with the managers: heartbeats, proposals and administrative requests.
+
+use std::collections::BTreeMap;
+
+use rushkv_types::control::{ManagerRequest, Proposal, ToManager};
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::frame::{FrameKind, encode_frame};
+use rushkv_types::{Address, Duration};
+
+use crate::ReplicationSettings;
+use crate::clock::RunTime;
+
+/// The interval of retransmissions, and of heartbeats while the server needs a manager.
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(15);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A proposal whose outcome is unknown.
+pub(crate) struct OpenProposal {
+    pub proposal: Proposal,
+    opened_at: RunTime,
+    sent_at: RunTime,
+}
+
+struct AdminRequest {
+    body: String,
+    opened_at: RunTime,
+    sent_at: Option<RunTime>,
+}
+
+#[derive(Default)]
+pub(crate) struct ManagerLink {
+    /// The manager that last answered a heartbeat.
+    leader: Option<Address>,
+    answered_at: Option<RunTime>,
+    /// The send time of the first heartbeat after the last answer.
+    unanswered_since: Option<RunTime>,
+    heartbeat_sent_at: Option<RunTime>,
+    needs_contact: bool,
+    needs_report: bool,
+    pub reported_at: RunTime,
+    proposals: Vec<Proposal>,
+    has_retransmission: bool,
+    admin_requests: BTreeMap<u64, AdminRequest>,
+}
+
+/// Returns the interval between attempts of something that has been unanswered for `age`.
+fn compute_retry_interval(age: Duration) -> Duration {
+    (age / 16).clamp(RETRY_INTERVAL, MAX_RETRY_INTERVAL)
+}
+
+impl ManagerLink {
+    pub fn record_answer(&mut self, leader: Address, now: RunTime) {
+        self.leader = Some(leader);
+        self.answered_at = Some(now);
+        self.unanswered_since = None;
+    }
+
+    pub fn has_answered_within(&self, period: Duration, now: RunTime) -> bool {
+        self.answered_at.is_some_and(|answered_at| now - answered_at <= period)
+    }
+
+    pub fn is_responsive(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        self.has_answered_within(settings.heartbeat_interval + settings.lease_period, now)
+    }
+
+    /// Brings the next heartbeat forward.
+    pub fn request_contact(&mut self) {
+        self.needs_contact = true;
+    }
+
+    /// Adds a report to the next heartbeat.
+    pub fn request_report(&mut self) {
+        self.needs_report = true;
+    }
+
+    /// Returns whether a heartbeat is due and, if so, whether it carries a report.
+    pub fn poll_heartbeat(&mut self, now: RunTime, settings: &ReplicationSettings) -> Option<bool> {
+        let interval = match self.unanswered_since {
+            _ if !self.needs_contact => settings.heartbeat_interval,
+            Some(since) => compute_retry_interval(now - since),
+            None => RETRY_INTERVAL,
+        };
+        if self.heartbeat_sent_at.is_some_and(|sent_at| now - sent_at < interval) {
+            return None;
+        }
+        self.heartbeat_sent_at = Some(now);
+        self.unanswered_since.get_or_insert(now);
+        self.needs_contact = false;
+        Some(std::mem::take(&mut self.needs_report) || now - self.reported_at >= REPORT_INTERVAL)
+    }
+
+    pub fn open_proposal(&mut self, proposal: Proposal, now: RunTime) -> OpenProposal {
+        self.proposals.push(proposal.clone());
+        OpenProposal { proposal, opened_at: now, sent_at: now }
+    }
+
+    pub fn retransmit_proposal(&mut self, open: &mut OpenProposal, now: RunTime) {
+        if now - open.sent_at >= compute_retry_interval(now - open.opened_at) {
+            open.sent_at = now;
+            self.proposals.push(open.proposal.clone());
+            self.has_retransmission = true;
+        }
+    }
+
+    pub fn add_admin_request(&mut self, request_id: u64, body: String, now: RunTime) {
+        self.admin_requests.insert(request_id, AdminRequest { body, opened_at: now, sent_at: None });
+    }
+
+    /// Returns whether the request was open.
+    pub fn finish_admin_request(&mut self, request_id: u64) -> bool {
+        self.admin_requests.remove(&request_id).is_some()
+    }
+
+    pub fn take_expired_admin_requests(&mut self, now: RunTime) -> Vec<u64> {
+        let expired =
+            self.admin_requests.extract_if(.., |_, request| now - request.opened_at > ADMIN_TIMEOUT);
+        expired.map(|(request_id, _)| request_id).collect()
+    }
+
+    /// Returns the requests that are due, each with whether it goes to all managers.
+    pub fn take_requests(&mut self, now: RunTime) -> Vec<(ManagerRequest, bool)> {
+        let mut requests = Vec::new();
+        if !self.proposals.is_empty() {
+            let is_broadcast = std::mem::take(&mut self.has_retransmission);
+            requests.push((ManagerRequest::Propose(std::mem::take(&mut self.proposals)), is_broadcast));
+        }
+        for (&request_id, request) in &mut self.admin_requests {
+            if request.sent_at.is_none_or(|sent_at| now - sent_at >= MAX_RETRY_INTERVAL) {
+                let is_broadcast = request.sent_at.replace(now).is_some();
+                requests
+                    .push((ManagerRequest::Admin { request_id, body: request.body.clone() }, is_broadcast));
+            }
+        }
+        requests
+    }
+
+    /// Sends to the leader, and also to all other managers if `is_broadcast` or the leader is late.
+    pub fn send_message(
+        &self,
+        host: &mut dyn Host,
+        message: &ToManager,
+        is_broadcast: bool,
+        managers: &[Address],
+        now: RunTime,
+    ) {
+        let frame = encode_frame(FrameKind::ToManager, message);
+        let is_late = self.unanswered_since.is_some_and(|since| now - since >= RETRY_INTERVAL);
+        if let Some(leader) = &self.leader {
+            host.send_frame(leader, FrameLane::Control, &frame);
+        }
+        if is_broadcast || is_late || self.leader.is_none() {
+            for address in managers.iter().filter(|&address| Some(address) != self.leader.as_ref()) {
+                host.send_frame(address, FrameLane::Control, &frame);
+            }
+        }
+    }
+}

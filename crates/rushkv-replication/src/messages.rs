@@ -1,0 +1,127 @@
+//! The body of a peer frame: one [`FrameHeader`], then any number of [`Envelope`]s.
+
+use rushkv_types::{EntryId, Epoch, Instant, Member, PartitionId, Version, WallTime};
+use serde::{Deserialize, Serialize};
+
+/// The per-pair state that every frame carries. A frame with no messages is a beacon.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FrameHeader {
+    pub sender: Member,
+    pub receiver: Member,
+    /// The sender's clock, read before the frame was sent.
+    pub sent_at: Instant,
+    /// The latest `sent_at` that the sender has received from the receiver.
+    pub echo: Instant,
+    /// The sender's lease generation for the receiver.
+    pub generation: u64,
+    /// The receiver may count a lease from `echo`.
+    pub is_granting: bool,
+    /// The sender is stopping, or its disk is stalled or failed.
+    pub is_unfit: bool,
+    /// The sender needs a reconfiguration and reaches no manager.
+    pub is_isolated: bool,
+    pub wall_time: WallTime,
+}
+
+/// A message between the primary appointed at `primary_epoch` and one of its followers.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope<'a> {
+    pub partition: PartitionId,
+    pub primary_epoch: Epoch,
+    #[serde(borrow)]
+    pub message: Message<'a>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message<'a> {
+    /// The entry that follows `previous`.
+    Prepare {
+        previous: EntryId,
+        commit_version: Version,
+        epoch: Epoch,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// Asks whether the follower has `previous`, and spreads the commit point.
+    Probe {
+        previous: EntryId,
+        commit_version: Version,
+    },
+    Acknowledge(Acknowledgement),
+    Position(Position),
+    SnapshotOffer(SnapshotOffer),
+    SnapshotRequest(SnapshotRequest),
+    #[serde(borrow)]
+    SnapshotChunk(SnapshotChunk<'a>),
+    DigestRequest {
+        version: Version,
+    },
+    /// `digest` is absent if the follower has already applied a later version.
+    DigestReply {
+        version: Version,
+        digest: Option<u64>,
+    },
+}
+
+/// A follower's progress. It also ties the partition to the lease generation of the frame.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Acknowledgement {
+    /// The epoch in the follower's map. The follower keeps its data at least until it sees a later one.
+    pub epoch: Epoch,
+    /// The follower's log equals the primary's up to this version.
+    pub matched_version: Version,
+    /// The synced part of the matched prefix.
+    pub durable_version: Version,
+    pub commit_version: Version,
+}
+
+/// Where a follower's log ends. Sent to a new primary, and when a message does not connect to the log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub last_entry: EntryId,
+    pub commit_version: Version,
+    /// The `previous` version of the message that did not connect.
+    pub rejected_version: Option<Version>,
+    /// The replica predates a recovery with data loss, so even its committed entries may differ.
+    pub is_obsolete: bool,
+}
+
+/// Announces a snapshot that holds all entries up to `last_entry`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotOffer {
+    /// Increases with each snapshot that the primary opens.
+    pub attempt: u64,
+    pub last_entry: EntryId,
+    pub size_bytes: u64,
+    /// The partition cannot serve until the copy ends.
+    pub is_urgent: bool,
+}
+
+/// Confirms the chunks before `next_index`, and allows those before `limit_index`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotRequest {
+    pub attempt: u64,
+    pub next_index: u64,
+    pub limit_index: u64,
+    /// The chunks from `next_index` on must be sent again.
+    pub is_retry: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk<'a> {
+    pub attempt: u64,
+    pub index: u64,
+    pub is_last: bool,
+    pub checksum: u64,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+/// One key, without its replica prefix, and its value. A snapshot chunk is a sequence of these.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotRecord<'a> {
+    #[serde(with = "serde_bytes")]
+    pub key_suffix: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
+}

@@ -1,0 +1,355 @@
+//! Per-pair state: batched output, leases in both directions, and failure suspicion.
+//!
+//! Two linked servers send each other a frame at least once per beacon interval. Each frame echoes the
+//! latest send time received from the other side. The echo is a promise: its sender will not propose to
+//! replace the receiver as primary, in any partition that it has acknowledged under the frame's
+//! generation, until a grace period after it received the echoed frame. A backup starts a new generation
+//! before it proposes itself, so beacons that resume afterwards revive no partition by themselves.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::frame::{FrameKind, append_frame, append_value};
+use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, PartitionId, Version};
+
+use crate::ReplicationSettings;
+use crate::clock::{Clock, LatencyPeak, RunTime};
+use crate::messages::{Envelope, FrameHeader};
+
+/// A peer that has stayed admitted this long is no longer considered to be flapping.
+const FLAP_RESET_PERIOD: Duration = Duration::from_secs(15);
+const MAX_READMISSION_DELAY: Duration = Duration::from_secs(32);
+/// Output buffers above this capacity are released after use.
+const RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+/// A late peer that does not acknowledge the entry in question is reassessed after this period.
+const LATENESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) type PeerIndex = usize;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TimedEntry {
+    pub partition: PartitionId,
+    pub version: Version,
+    pub time: RunTime,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    pub member: Member,
+    pub address: Address,
+    /// Some local replica follows this peer or is followed by it.
+    pub is_linked: bool,
+    /// The map names this incarnation as the latest of a usable store.
+    pub is_current: bool,
+    pub last_sent_at: Instant,
+    output: Vec<u8>,
+    is_queued: bool,
+
+    /// The latest `sent_at` received, on the peer's clock.
+    peer_sent_at: Instant,
+    /// When this server last received a frame for which it granted a lease.
+    pub granted_at: RunTime,
+    granted_generation: u64,
+    /// Since when the peer has been unable to act as a primary although its frames arrive.
+    ineffective_since: Option<RunTime>,
+    is_refusing: bool,
+    /// Half of the grace period has passed since `granted_at`.
+    is_lapsing: bool,
+
+    /// The peer's latest lease generation for this server.
+    pub held_generation: u64,
+    pub lease_deadline: Instant,
+    latest_echo: Instant,
+    /// When a frame last proved that both directions work.
+    answered_at: RunTime,
+
+    pub is_suspect: bool,
+    is_unreachable: bool,
+    /// An entry that the peer alone failed to sync in time, and when that was last observed.
+    pub late_entry: Option<TimedEntry>,
+    is_unfit: bool,
+    is_isolated: bool,
+    flap_count: u32,
+    pub readmit_at: RunTime,
+    /// One prepare whose acknowledgement is being timed.
+    pub latency_sample: Option<TimedEntry>,
+    pub latency_peak: LatencyPeak,
+    pub wall_offset: Option<i64>,
+}
+
+/// What a frame header changed.
+#[derive(Default)]
+pub(crate) struct HeaderChanges {
+    pub has_new_generation: bool,
+    pub has_wall_clock_step: bool,
+    pub has_become_unfit: bool,
+}
+
+impl Peer {
+    pub fn handle_header(&mut self, header: &FrameHeader, clock: &Clock, lease: Duration) -> HeaderChanges {
+        let mut changes = HeaderChanges::default();
+        self.is_unreachable = false;
+        if header.sent_at > self.peer_sent_at {
+            self.peer_sent_at = header.sent_at;
+            changes.has_become_unfit = header.is_unfit && !self.is_unfit;
+            self.is_unfit = header.is_unfit;
+            self.is_isolated = header.is_isolated;
+            if !self.is_refusing {
+                self.granted_at = clock.run_time;
+            }
+        }
+        if header.echo > self.latest_echo {
+            self.latest_echo = header.echo;
+            self.answered_at = self.answered_at.max(clock.run_time);
+            // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
+            if clock.now - header.echo < lease {
+                let offset = clock.compute_wall_offset(header.wall_time);
+                let previous = self.wall_offset.replace(offset);
+                changes.has_wall_clock_step = previous.is_none_or(|previous| previous.abs_diff(offset) > 100);
+            }
+        }
+        if header.generation > self.held_generation {
+            self.held_generation = header.generation;
+            self.lease_deadline = Instant::ZERO;
+            changes.has_new_generation = true;
+        }
+        if header.generation == self.held_generation && header.is_granting && header.echo > Instant::ZERO {
+            self.lease_deadline = self.lease_deadline.max(header.echo + lease);
+        }
+        changes
+    }
+
+    /// Notes that the peer has synced `partition` up to `version`.
+    #[inline]
+    pub fn record_progress(&mut self, partition: PartitionId, version: Version, now: RunTime) {
+        let is_covered = |entry: &mut TimedEntry| entry.partition == partition && entry.version <= version;
+        self.late_entry.take_if(is_covered);
+        if let Some(sample) = self.latency_sample.take_if(is_covered) {
+            self.latency_peak.record_latency(now - sample.time, now);
+        }
+    }
+
+    /// Returns the time since a frame last proved that both directions work.
+    pub fn get_silence(&self, now: RunTime) -> Duration {
+        now - self.answered_at
+    }
+
+    pub fn is_silent(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        self.get_silence(now) > settings.get_silence_timeout()
+    }
+
+    /// Returns whether the peer has answered as recently as two unsynchronized beacon timers allow.
+    pub fn is_prompt(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        self.get_silence(now) + settings.beacon_interval + settings.get_tick_interval()
+            < settings.get_silence_timeout()
+    }
+
+    /// Reassesses the peer, and returns whether anything changed that replicas act on.
+    pub fn update_suspicion(&mut self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        self.late_entry.take_if(|entry| now - entry.time > LATENESS_TIMEOUT);
+        self.latency_sample.take_if(|sample| now - sample.time > settings.max_eviction_timeout);
+        let is_lapsing = now - self.granted_at > settings.grace_period / 2;
+        let has_started_lapsing = !std::mem::replace(&mut self.is_lapsing, is_lapsing) && is_lapsing;
+        let is_suspect = !self.is_current
+            || self.is_unfit
+            || self.is_unreachable
+            || self.late_entry.is_some()
+            || self.is_silent(now, settings);
+        if is_suspect == self.is_suspect {
+            return has_started_lapsing;
+        }
+        self.is_suspect = is_suspect;
+        if is_suspect {
+            if now - self.readmit_at > FLAP_RESET_PERIOD {
+                self.flap_count = 0;
+            }
+        } else {
+            let exponent = self.flap_count.checked_sub(3);
+            let delay = exponent.map_or(Duration::ZERO, |exponent| Duration::from_secs(1 << exponent.min(8)));
+            self.readmit_at = self.readmit_at.max(now + delay.min(MAX_READMISSION_DELAY));
+        }
+        true
+    }
+
+    /// Counts an eviction toward the readmission delay. Evictions in quick succession count once.
+    pub fn record_eviction(&mut self, now: RunTime) {
+        if now >= self.readmit_at {
+            self.flap_count += 1;
+            self.readmit_at = now + Duration::from_millis(100);
+        }
+    }
+
+    /// Stops granting leases to a peer whose frames arrive but which cannot serve: it does not hear this
+    /// server, or it needs a manager that only this server reaches. Its backups then take over.
+    pub fn update_refusal(&mut self, now: RunTime, has_manager: bool, settings: &ReplicationSettings) {
+        let is_ineffective = self.is_isolated || self.get_silence(now) > settings.grace_period;
+        let since = self.ineffective_since.unwrap_or(now);
+        self.ineffective_since = (is_ineffective && has_manager).then_some(since);
+        let is_refusing = self.ineffective_since.is_some() && now - since > settings.grace_period * 3;
+        if self.is_refusing && !is_refusing {
+            // The next frame grants a lease for a send time that was received during the refusal.
+            self.granted_at = now;
+        }
+        self.is_refusing = is_refusing;
+    }
+}
+
+/// The local flags that every frame carries.
+#[derive(Clone, Copy)]
+pub(crate) struct LocalState {
+    pub member: Member,
+    pub is_unfit: bool,
+    pub is_isolated: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers {
+    peers: Vec<Peer>,
+    indexes: BTreeMap<Member, PeerIndex>,
+    free_indexes: Vec<PeerIndex>,
+    pub linked: Vec<PeerIndex>,
+    queued: Vec<PeerIndex>,
+    bulk_output: Vec<(PeerIndex, Vec<u8>)>,
+    last_generation: u64,
+    frame: Vec<u8>,
+}
+
+impl Peers {
+    pub fn find_peer(&self, member: Member) -> Option<PeerIndex> {
+        self.indexes.get(&member).copied()
+    }
+
+    pub fn ensure_peer(&mut self, member: Member, map: &ClusterMap, now: RunTime) -> PeerIndex {
+        if let Some(index) = self.find_peer(member) {
+            return index;
+        }
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
+            self.peers.push(Peer::default());
+            self.peers.len() - 1
+        });
+        self.last_generation += 1;
+        let is_current = map.is_current(member);
+        self.peers[index] = Peer {
+            member,
+            address: map.stores[&member.store].info.peer_address.clone(),
+            is_current,
+            is_suspect: !is_current,
+            granted_at: now,
+            granted_generation: self.last_generation,
+            ..Peer::default()
+        };
+        self.indexes.insert(member, index);
+        index
+    }
+
+    /// Links exactly the peers in `linked`, and forgets unlinked peers that can never return.
+    pub fn set_links(&mut self, mut linked: Vec<PeerIndex>, map: &ClusterMap, first_answer_at: RunTime) {
+        linked.sort();
+        linked.dedup();
+        self.indexes.retain(|&member, &mut index| {
+            let peer = &mut self.peers[index];
+            let is_linked = linked.binary_search(&index).is_ok();
+            if is_linked && !peer.is_linked {
+                peer.answered_at = first_answer_at;
+                peer.ineffective_since = None;
+                peer.is_unreachable = false;
+                peer.is_unfit = false;
+            }
+            peer.is_linked = is_linked;
+            peer.is_current = map.is_current(member);
+            let is_retained = is_linked || peer.is_current;
+            if !is_retained {
+                self.free_indexes.push(index);
+            }
+            is_retained
+        });
+        self.queued.retain(|index| !self.free_indexes.contains(index));
+        self.bulk_output.retain(|(index, _)| !self.free_indexes.contains(index));
+        self.linked = linked;
+    }
+
+    /// Voids every lease granted to the peer. Queued acknowledgements are dropped, because they would
+    /// otherwise travel under the new generation.
+    pub fn start_generation(&mut self, index: PeerIndex) {
+        self.last_generation += 1;
+        self.peers[index].granted_generation = self.last_generation;
+        self.peers[index].output.clear();
+    }
+
+    /// Marks the linked peers at `address` as unreachable, and returns whether that is new for any.
+    pub fn mark_unreachable(&mut self, address: &str) -> bool {
+        let peers = self.peers.iter_mut().filter(|peer| peer.is_linked && peer.address == address);
+        peers
+            .fold(false, |has_changes, peer| has_changes | !std::mem::replace(&mut peer.is_unreachable, true))
+    }
+
+    pub fn queue_beacon(&mut self, index: PeerIndex) {
+        if !std::mem::replace(&mut self.peers[index].is_queued, true) {
+            self.queued.push(index);
+        }
+    }
+
+    #[inline]
+    pub fn queue_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {
+        append_value(&mut self.peers[index].output, envelope);
+        self.queue_beacon(index);
+    }
+
+    pub fn queue_bulk_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {
+        let mut output = Vec::new();
+        append_value(&mut output, envelope);
+        self.bulk_output.push((index, output));
+    }
+
+    /// Sends one frame to each peer with queued output, and one frame per bulk message.
+    pub fn flush_output(&mut self, host: &mut dyn Host, clock: &Clock, local: LocalState) {
+        let mut send_frame = |peer: &Peer, lane: FrameLane, messages: &[u8]| {
+            let header = FrameHeader {
+                sender: local.member,
+                receiver: peer.member,
+                sent_at: clock.now,
+                echo: peer.peer_sent_at,
+                generation: peer.granted_generation,
+                is_granting: !peer.is_refusing,
+                is_unfit: local.is_unfit,
+                is_isolated: local.is_isolated,
+                wall_time: clock.get_local_wall_time(),
+            };
+            self.frame.clear();
+            append_frame(&mut self.frame, FrameKind::Peer, &header);
+            self.frame.extend_from_slice(messages);
+            host.send_frame(&peer.address, lane, &self.frame);
+        };
+        for index in self.queued.drain(..) {
+            let peer = &mut self.peers[index];
+            if peer.is_current {
+                send_frame(peer, FrameLane::Control, &peer.output);
+            }
+            peer.output.clear();
+            peer.output.shrink_to(RETAINED_BUFFER_BYTES);
+            peer.is_queued = false;
+            peer.last_sent_at = clock.now;
+        }
+        for (index, output) in self.bulk_output.drain(..) {
+            send_frame(&self.peers[index], FrameLane::Bulk, &output);
+        }
+        self.frame.clear();
+        self.frame.shrink_to(RETAINED_BUFFER_BYTES);
+    }
+}
+
+impl Index<PeerIndex> for Peers {
+    type Output = Peer;
+
+    fn index(&self, index: PeerIndex) -> &Peer {
+        &self.peers[index]
+    }
+}
+
+impl IndexMut<PeerIndex> for Peers {
+    fn index_mut(&mut self, index: PeerIndex) -> &mut Peer {
+        &mut self.peers[index]
+    }
+}

@@ -1,0 +1,120 @@
+//! Reading a store back after a restart: the catalog, then the shared log.
+
+use std::collections::BTreeMap;
+
+use rushkv_log::{LogPosition, replay_log};
+use rushkv_types::frame::take_value;
+use rushkv_types::storage::{Scan, Storage, StorageError, StorageResult};
+use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
+
+use crate::EntryRange;
+use crate::catalog::{
+    REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, decode_record, parse_replica_key,
+};
+use crate::entries::EntryLog;
+use crate::shared_log::LogRecord;
+
+pub(crate) struct RecoveredReplica {
+    pub id: ReplicaId,
+    /// The base is the applied entry.
+    pub log: EntryLog,
+    pub commit_version: Version,
+    pub recovery_epoch: Epoch,
+}
+
+impl RecoveredReplica {
+    fn new(id: ReplicaId, applied: EntryId, recovery_epoch: Epoch) -> Self {
+        Self { id, log: EntryLog::new(applied), commit_version: applied.version, recovery_epoch }
+    }
+}
+
+/// The durable state of a store.
+#[derive(Default)]
+pub struct RecoveredStore {
+    /// The store id, or `None` for an empty data directory.
+    pub store: Option<StoreId>,
+    /// The cluster that the store has joined.
+    pub cluster: Option<ClusterId>,
+    /// Synced log data was lost, so replicas may lack entries that they acknowledged.
+    pub is_damaged: bool,
+    pub(crate) log_position: Option<LogPosition>,
+    pub(crate) replicas: BTreeMap<PartitionId, RecoveredReplica>,
+    pub(crate) retired: Vec<ReplicaId>,
+}
+
+impl RecoveredStore {
+    /// Returns the last applied entry of the replica of `partition`, and the entries after it.
+    pub fn get_entries(&self, partition: PartitionId) -> Option<(EntryId, EntryRange)> {
+        let log = &self.replicas.get(&partition)?.log;
+        Some((log.get_base(), log.get_range(log.get_base().version, log.get_last().version)))
+    }
+
+    fn load_catalog_record(&mut self, key: &[u8], value: &[u8]) -> StorageResult<()> {
+        let id = parse_replica_key(key)?;
+        match decode_record(value)? {
+            ReplicaRecord::Staging => self.retired.push(id),
+            ReplicaRecord::Installed { partition, applied, recovery_epoch, tail } => {
+                let mut replica = RecoveredReplica::new(id, applied, recovery_epoch);
+                for (epoch, payload) in tail {
+                    replica.log.push_entry(epoch, &payload);
+                }
+                self.replicas.insert(partition, replica);
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_record(&mut self, mut bytes: &[u8]) -> StorageResult<()> {
+        let record =
+            take_value(&mut bytes).map_err(|error| StorageError::Corrupt(format!("log record: {error}")))?;
+        match record {
+            LogRecord::Install { partition, replica: id, applied, recovery_epoch } => {
+                self.retired.retain(|&retired| retired != id);
+                let replaced =
+                    self.replicas.insert(partition, RecoveredReplica::new(id, applied, recovery_epoch));
+                self.retired.extend(replaced.map(|replica| replica.id));
+            }
+            LogRecord::Append { partition, entry, commit_version } => {
+                let is_connected = |replica: &&mut RecoveredReplica| {
+                    (replica.commit_version + 1..=replica.log.get_last().version + 1).contains(&entry.version)
+                };
+                let Some(replica) = self.replicas.get_mut(&partition).filter(is_connected) else {
+                    let message = format!("log entry {entry:?} of partition {partition} has no predecessor");
+                    return Err(StorageError::Corrupt(message));
+                };
+                if entry.version <= replica.log.get_last().version {
+                    replica.log.truncate_after(entry.version - 1);
+                }
+                replica.log.push_entry(entry.epoch, bytes);
+                replica.commit_version = replica.commit_version.max(commit_version);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the durable state of a store without changing it.
+pub fn read_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
+    let Some(value) = storage.engine.get_value(STORE_KEY)? else { return Ok(RecoveredStore::default()) };
+    let record: StoreRecord = decode_record(&value)?;
+    let mut recovered = RecoveredStore {
+        store: Some(record.store),
+        cluster: record.cluster,
+        log_position: Some(record.log_position),
+        ..RecoveredStore::default()
+    };
+    let mut result = Ok(());
+    let scan = Scan { start: REPLICA_KEY_PREFIX, end: STORE_KEY, is_reverse: false, snapshot: None };
+    storage.engine.scan_range(scan, &mut |key, value| {
+        result = recovered.load_catalog_record(key, value);
+        result.is_ok()
+    })?;
+    let replay = replay_log(storage.disk, recovered.log_position, &mut |bytes| {
+        if result.is_ok() {
+            result = recovered.replay_record(bytes);
+        }
+    })?;
+    result?;
+    recovered.is_damaged = record.is_damaged || replay.is_damaged;
+    Ok(recovered)
+}

@@ -1,0 +1,205 @@
+//! Joining the cluster, following the map, and reporting to the manager.
+//!
+//! A server first stores the cluster id, then asks for a new incarnation. It takes part in replication
+//! only once its map shows that incarnation, so its map is at least as new as anything that its previous
+//! run can have seen.
+
+use rushkv_types::control::{
+    FromManager, Heartbeat, ManagerReply, ManagerRequest, PrimaryReport, ReplicaPosition, StoreReport,
+    ToManager,
+};
+use rushkv_types::driver::Host;
+use rushkv_types::{MapDelta, PartitionId, StoreState};
+
+use crate::clock::RunTime;
+use crate::primary::Stream;
+use crate::replica::Role;
+use crate::{Notification, Replicator};
+
+impl Replicator {
+    pub(crate) fn is_registered(&self) -> bool {
+        self.context.member.incarnation != 0
+    }
+
+    pub(crate) fn handle_manager_message(&mut self, host: &mut dyn Host, message: FromManager) {
+        let checkpoint = &mut self.context.checkpoint;
+        match (checkpoint.cluster, message.cluster) {
+            (Some(local), Some(remote)) if local != remote => {
+                if !self.is_registered() {
+                    host.stop_node(Err(format!(
+                        "the data directory belongs to cluster {local}, but manager {} serves cluster {remote}",
+                        message.sender
+                    )));
+                }
+                return;
+            }
+            (None, Some(remote)) => {
+                checkpoint.cluster = Some(remote);
+                checkpoint.is_requested = true;
+            }
+            _ => {}
+        }
+        match message.reply {
+            ManagerReply::Heartbeat { .. } if message.cluster.is_some() => {
+                self.context.manager.record_answer(message.sender, self.context.clock.run_time);
+            }
+            ManagerReply::Heartbeat { .. } => {}
+            ManagerReply::Map(delta) => self.handle_map_delta(host, delta),
+            ManagerReply::Admin { request_id, body } => {
+                if self.context.manager.finish_admin_request(request_id) {
+                    self.context.notify_server(Notification::AdminReply { request_id, body: Some(body) });
+                }
+            }
+        }
+    }
+
+    fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
+        let context = &mut self.context;
+        let has_store_changes = !delta.stores.is_empty();
+        if delta.base_revision > context.map.revision {
+            context.count_event("replication_map_gap");
+            context.manager.request_contact();
+        }
+        let Some(partitions) = context.map.apply_delta(delta) else { return };
+        let was_registered = context.member.incarnation != 0;
+        let store = context.member.store;
+        match context.map.stores.get(&store) {
+            Some(record) if record.state == StoreState::Removed => {
+                host.stop_node(Err(format!(
+                    "store {store} was removed from the cluster; start with an empty data directory"
+                )));
+            }
+            Some(record) if record.boot_id == self.boot_id && context.map.is_current(record.member) => {
+                context.member = record.member;
+            }
+            _ if was_registered => {
+                host.stop_node(Err(format!(
+                    "another process has registered with the id or the address of store {store}"
+                )));
+            }
+            _ => {}
+        }
+        if was_registered && !has_store_changes {
+            self.apply_configurations(partitions.iter().copied());
+        } else if was_registered {
+            let held_partitions: Vec<PartitionId> = self.iter_partitions().collect();
+            self.apply_configurations(held_partitions.into_iter().chain(partitions.iter().copied()));
+        } else if self.is_registered() {
+            tracing::info!(member = ?self.context.member, "registered");
+            self.apply_configurations(0..self.context.map.partitions.len() as PartitionId);
+        }
+        self.context.notify_server(Notification::MapChanged { partitions, has_store_changes });
+        self.request_immediate_tick(has_store_changes);
+    }
+
+    pub(crate) fn send_heartbeat(&mut self, host: &mut dyn Host) {
+        let now = self.context.get_run_time();
+        if !self.is_registered() {
+            self.context.manager.request_contact();
+        }
+        let Some(has_report) = self.context.manager.poll_heartbeat(now, &self.context.settings) else {
+            return;
+        };
+        let heartbeat = Heartbeat {
+            sent_at: self.context.clock.now,
+            is_unfit: self.context.health.unfit_since.is_some(),
+            report: has_report.then(|| self.build_report()),
+            positions: self.collect_positions(),
+        };
+        self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
+        let context = &self.context;
+        if !self.is_registered() && context.checkpoint.stored_cluster.is_some() {
+            let record = context.map.stores.get(&context.member.store);
+            let request = ManagerRequest::Register {
+                info: context.settings.info.clone(),
+                boot_id: self.boot_id,
+                previous_incarnation: record.map_or(0, |record| record.member.incarnation),
+            };
+            self.send_to_manager(host, request, false);
+        }
+    }
+
+    pub(crate) fn send_to_manager(&self, host: &mut dyn Host, request: ManagerRequest, is_broadcast: bool) {
+        let context = &self.context;
+        let message = ToManager {
+            cluster: context.checkpoint.stored_cluster,
+            sender: context.member,
+            reply_address: context.settings.info.peer_address.clone(),
+            map_revision: context.map.revision,
+            request,
+        };
+        context.manager.send_message(
+            host,
+            &message,
+            is_broadcast,
+            &context.settings.managers,
+            context.get_run_time(),
+        );
+    }
+
+    fn build_report(&mut self) -> StoreReport {
+        let context = &mut self.context;
+        let now = context.get_run_time();
+        let elapsed_milliseconds =
+            (now - std::mem::replace(&mut context.manager.reported_at, now)).as_millis();
+        let take_rate = |count: &mut u64| {
+            u32::try_from(u128::from(std::mem::take(count)) * 1000 / elapsed_milliseconds.max(1))
+                .unwrap_or(u32::MAX)
+        };
+        let mut primaries = Vec::new();
+        self.replicas.visit_all(|replica| {
+            let is_serving = replica.has_lease(context, context.clock.now);
+            let Role::Primary(primary) = &mut replica.role else { return };
+            let copies = primary.followers.iter().filter_map(|follower| match &follower.stream {
+                Stream::Copying(copy) => Some((context.peers[follower.peer].member.store, copy.sent_bytes)),
+                _ => None,
+            });
+            primaries.push(PrimaryReport {
+                partition: replica.partition,
+                epoch: replica.epoch,
+                is_serving,
+                copies: copies.collect(),
+                read_rate: take_rate(&mut primary.read_count),
+                write_rate: take_rate(&mut primary.write_count),
+                size_bytes: replica.size_bytes,
+                has_digest_mismatch: primary.has_digest_mismatch,
+            });
+        });
+        StoreReport { primaries, replaced_replica_count: context.copies.replaced_replica_count }
+    }
+
+    fn collect_positions(&mut self) -> Vec<ReplicaPosition> {
+        let context = &self.context;
+        // A lease that the previous run granted may last for a grace period after this run started.
+        if !self.is_registered()
+            || context.get_run_time() - RunTime::default() < context.settings.grace_period
+        {
+            return Vec::new();
+        }
+        let (mut positions, mut has_unverified_replica) = (Vec::new(), false);
+        for replica in self.replicas.iter() {
+            let Some(configuration) = context.map.partitions.get(replica.partition as usize) else {
+                continue;
+            };
+            if configuration.iter_members().any(|member| member == context.member) {
+                continue;
+            }
+            let is_unverified = configuration.contains_store(context.member.store);
+            has_unverified_replica |= is_unverified;
+            let last_entry = replica.log.get_last();
+            if replica.durable_version == last_entry.version && (is_unverified || last_entry.version > 0) {
+                let is_damaged = context.health.is_damaged || replica.is_obsolete(context);
+                positions.push(ReplicaPosition {
+                    partition: replica.partition,
+                    epoch: replica.epoch,
+                    last_entry,
+                    is_damaged,
+                });
+            }
+        }
+        if !has_unverified_replica && std::mem::take(&mut self.context.health.is_damaged) {
+            self.context.checkpoint.is_requested = true;
+        }
+        positions
+    }
+}

@@ -1,0 +1,144 @@
+//! The calls that the server makes on behalf of client requests.
+
+use rushkv_types::{ClusterMap, EntryId, Instant, Member, PartitionId, Version, WallTime};
+
+use crate::replica::Role;
+use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
+
+impl Replicator {
+    /// Returns the next notification. The server drains them after every event and timer call.
+    #[inline]
+    pub fn poll_notification(&mut self) -> Option<Notification> {
+        self.context.notifications.pop_front()
+    }
+
+    /// Returns this server's copy of the map.
+    #[inline]
+    pub fn get_map(&self) -> &ClusterMap {
+        &self.context.map
+    }
+
+    /// Returns this server's identity. The incarnation is 0 until it has registered.
+    pub fn get_member(&self) -> Member {
+        self.context.member
+    }
+
+    /// Returns the wall time at `now` that the peers' clocks corroborate.
+    #[inline]
+    pub fn get_wall_time(&self, now: Instant) -> WallTime {
+        self.context.clock.get_trusted_wall_time(now)
+    }
+
+    /// Decides what to do with a request. `partition` must be in the map.
+    #[inline]
+    pub fn get_route(&mut self, partition: PartitionId, now: Instant) -> Route {
+        let context = &mut self.context;
+        if let Some(replica) = self.replicas.get_mut(partition) {
+            if replica.refresh_lease(context, now) {
+                return Route::Serve;
+            }
+            if matches!(replica.role, Role::Primary(_)) || replica.is_primary_silent(context) {
+                replica.register_waiter(context);
+                return Route::Hold;
+            }
+        }
+        let primary = context.map.partitions[partition as usize].primary.store;
+        if primary == context.member.store { Route::Hold } else { Route::Redirect(primary) }
+    }
+
+    /// Returns whether a value obtained before the clock reading `now` may be returned to a client.
+    #[inline]
+    pub fn has_lease(&self, partition: PartitionId, now: Instant) -> bool {
+        self.replicas.get(partition).is_some_and(|replica| replica.has_lease(&self.context, now))
+    }
+
+    /// Counts one read toward the partition's load report.
+    #[inline]
+    pub fn record_read(&mut self, partition: PartitionId) {
+        if let Some(Role::Primary(primary)) =
+            self.replicas.get_mut(partition).map(|replica| &mut replica.role)
+        {
+            primary.read_count += 1;
+        }
+    }
+
+    /// Returns the version of the next write of a partition whose route is [`Route::Serve`]. Returns
+    /// `None` under backpressure, and [`Notification::RouteChanged`] follows when that ends.
+    #[inline]
+    pub fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
+        let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
+        if replica.has_write_capacity(&self.context) {
+            return Some(replica.log.get_last().version + 1);
+        }
+        self.context.count_event("replication_write_backpressure");
+        replica.register_waiter(&mut self.context);
+        None
+    }
+
+    /// Logs and replicates `payload` at the version that [`Self::get_next_version`] returned.
+    #[inline]
+    pub fn append_entry(&mut self, partition: PartitionId, payload: &[u8]) -> EntryId {
+        let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
+        replica.append_as_primary(&mut self.context, payload)
+    }
+
+    /// Returns the fate of an entry that was uncommitted at [`Notification::Demoted`].
+    pub fn get_write_outcome(&self, partition: PartitionId, entry: EntryId) -> WriteOutcome {
+        let Some(replica) = self.replicas.get(partition) else { return WriteOutcome::Unknown };
+        match replica.log.get_id(entry.version.min(replica.commit_version)) {
+            None => WriteOutcome::Unknown,
+            Some(committed) if committed == entry => WriteOutcome::Committed,
+            Some(committed) if committed.version == entry.version || committed.epoch > entry.epoch => {
+                WriteOutcome::Discarded
+            }
+            Some(_) => WriteOutcome::Pending,
+        }
+    }
+
+    /// Forwards a JSON request to the managers. [`Notification::AdminReply`] carries the returned id.
+    pub fn send_admin_request(&mut self, body: String) -> u64 {
+        let request_id = self.context.random.draw_u64();
+        self.context.manager.add_admin_request(request_id, body, self.context.clock.run_time);
+        request_id
+    }
+
+    /// Starts or joins a digest comparison of a partition whose route is [`Route::Serve`].
+    /// [`Notification::Verified`] follows.
+    pub fn start_verification(&mut self, partition: PartitionId) {
+        let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
+        replica.start_comparison(&mut self.context);
+    }
+
+    /// Iterates over the partitions of which this server holds a replica.
+    pub fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> + '_ {
+        self.replicas.iter().map(|replica| replica.partition)
+    }
+
+    /// Returns a summary of the local replica of `partition`.
+    pub fn inspect_replica(&self, partition: PartitionId) -> Option<ReplicaStatus> {
+        let replica = self.replicas.get(partition)?;
+        let configuration = self.context.map.partitions.get(partition as usize);
+        let role = match &replica.role {
+            Role::Primary(_) => ReplicaRole::Primary,
+            Role::Follower(follower) if follower.succession_index.is_some() => ReplicaRole::Backup,
+            Role::Follower(_) => ReplicaRole::Learner,
+            Role::Detached => ReplicaRole::Detached,
+        };
+        Some(ReplicaStatus {
+            replica: replica.id,
+            role,
+            epoch: configuration.map_or(0, |configuration| configuration.epoch),
+            last_entry: replica.log.get_last(),
+            durable_version: replica.durable_version,
+            commit_version: replica.commit_version,
+            applied_version: replica.applied_version,
+        })
+    }
+
+    /// Returns the entries after `version` that the local replica of `partition` has in memory.
+    pub fn inspect_entries(&self, partition: PartitionId, version: Version) -> EntryRange {
+        self.replicas.get(partition).map_or_else(EntryRange::default, |replica| {
+            replica.log.get_range(version.max(replica.log.get_base().version), replica.log.get_last().version)
+        })
+    }
+}

@@ -1,0 +1,153 @@
+//! The periodic work of a server: health, beacons, suspicion, and the ticks of watched replicas.
+
+use rushkv_types::driver::Host;
+use rushkv_types::{Duration, PartitionId};
+
+use crate::{Notification, Replicator};
+
+/// The log bytes per tick that all learners of this server may receive together.
+const CATCH_UP_BYTES_PER_TICK: u64 = 512 << 10;
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a failed store keeps running in order to hand over its partitions.
+const FAILURE_EXIT_DELAY: Duration = Duration::from_secs(1);
+
+impl Replicator {
+    /// Reads the clock and runs the timers that are due. Call it once per turn, after the events.
+    pub fn run_timers(&mut self, host: &mut dyn Host) {
+        self.read_clock(host);
+        if self.context.clock.now < self.next_tick_at {
+            return;
+        }
+        let context = &mut self.context;
+        let now = context.get_run_time();
+        self.ticked_at = context.clock.now;
+        context.clock.set_local_wall_time(host.read_wall_clock());
+        context.catch_up_budget = CATCH_UP_BYTES_PER_TICK;
+        context.copies.refill_balance(now, &context.settings);
+        if now >= self.next_housekeeping_at {
+            self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
+            self.run_housekeeping();
+        }
+        self.update_health();
+        self.tick_replicas();
+        // The replicas may have found a lagging peer or disk, which all partitions act on at once.
+        if self.update_health() {
+            self.tick_replicas();
+        }
+        self.send_heartbeat(host);
+        self.schedule_beacons();
+        if let Some((error, failed_at)) = &self.context.health.failure
+            && (now - *failed_at > FAILURE_EXIT_DELAY || self.is_shutdown_complete())
+        {
+            host.stop_node(Err(error.to_string()));
+        }
+    }
+
+    /// Runs the timers in this turn, for the watched replicas or for all of them.
+    pub(crate) fn request_immediate_tick(&mut self, includes_all_replicas: bool) {
+        self.next_tick_at = self.context.clock.now;
+        if includes_all_replicas {
+            self.watch_all_replicas();
+        }
+    }
+
+    fn watch_all_replicas(&mut self) {
+        self.replicas.visit_all(|replica| replica.request_tick(&mut self.context));
+    }
+
+    fn tick_replicas(&mut self) {
+        let context = &mut self.context;
+        let mut watched = std::mem::take(&mut context.watched);
+        watched.retain(|&partition| {
+            self.replicas.get_mut(partition).is_some_and(|replica| {
+                replica.is_watched = replica.run_tick(context);
+                replica.is_watched
+            })
+        });
+        watched.append(&mut context.watched);
+        context.watched = watched;
+    }
+
+    /// Reassesses this server and its peers. On a change, it watches all replicas and returns true.
+    fn update_health(&mut self) -> bool {
+        let context = &mut self.context;
+        let (now, settings) = (context.clock.run_time, &context.settings);
+        let is_stalled = context.log.get_oldest_unsynced().is_some_and(|(batch, started_at)| {
+            batch <= context.log.late_batch || now - started_at > settings.max_eviction_timeout * 2
+        });
+        let is_unfit = is_stalled
+            || context.health.is_stopping
+            || context.health.failure.is_some()
+            || context.checkpoint.is_out_of_space
+            || context.checkpoint.is_overfull(settings);
+        let mut has_changes = is_unfit != context.health.unfit_since.is_some();
+        if has_changes {
+            tracing::info!(is_unfit, is_stalled, "fitness changed");
+            context.health.unfit_since = is_unfit.then_some(now);
+        }
+        let has_manager = context.manager.is_responsive(now, settings);
+        for position in 0..context.peers.linked.len() {
+            let index = context.peers.linked[position];
+            let peer = &mut context.peers[index];
+            peer.update_refusal(now, has_manager, settings);
+
+            has_changes |= peer.update_suspicion(now, settings);
+        }
+        if has_changes {
+            self.watch_all_replicas();
+        }
+        has_changes
+    }
+
+    /// Queues the beacons that are due, and sets the time of the next tick.
+    fn schedule_beacons(&mut self) {
+        let context = &mut self.context;
+        let (now, settings) = (context.clock.now, &context.settings);
+        let (tick, is_unfit) = (settings.get_tick_interval(), context.health.unfit_since.is_some());
+        let has_news = std::mem::replace(&mut self.announced_unfit, is_unfit) != is_unfit;
+        self.next_tick_at = now + settings.beacon_interval;
+        for position in 0..context.peers.linked.len() {
+            let index = context.peers.linked[position];
+            let peer = &context.peers[index];
+            let due_at = peer.last_sent_at + settings.beacon_interval;
+            if !peer.is_suspect && !peer.is_prompt(context.clock.run_time, settings) {
+                self.next_tick_at = now + tick;
+            }
+            if has_news || due_at <= now + tick {
+                context.peers.queue_beacon(index);
+            } else {
+                self.next_tick_at = self.next_tick_at.min(due_at);
+            }
+        }
+    }
+
+    fn run_housekeeping(&mut self) {
+        self.update_wall_clock();
+        self.trim_entries();
+        self.watch_all_replicas();
+        let context = &mut self.context;
+        let now = context.get_run_time();
+        for request_id in context.manager.take_expired_admin_requests(now) {
+            context.notify_server(Notification::AdminReply { request_id, body: None });
+        }
+        if now - self.compared_at >= context.settings.digest_interval {
+            self.compared_at = now;
+            let is_serving = |&partition: &PartitionId| self.has_lease(partition, self.context.clock.now);
+            let serving: Vec<PartitionId> = self.iter_partitions().filter(is_serving).collect();
+            let next = serving.iter().find(|&&partition| partition > self.compared_partition);
+            if let Some(&partition) = next.or(serving.first()) {
+                self.compared_partition = partition;
+                self.start_verification(partition);
+            }
+        }
+    }
+
+    pub(crate) fn update_wall_clock(&mut self) {
+        let context = &mut self.context;
+        let peers = context.peers.linked.iter().map(|&index| &context.peers[index]);
+        let recent_peers =
+            peers.filter(|peer| peer.get_silence(context.clock.run_time) < HOUSEKEEPING_INTERVAL);
+        let offsets = recent_peers.filter_map(|peer| peer.wall_offset).collect();
+        context.clock.update_trusted_offset(offsets);
+    }
+}
