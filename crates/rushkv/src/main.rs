@@ -1,5 +1,6 @@
 //! The RushKV command line.
 
+mod bench;
 mod credentials;
 mod dev;
 mod node;
@@ -26,6 +27,8 @@ enum Command {
     Dev(dev::DevOptions),
     /// Runs one manager.
     Manager(node::manager::ManagerOptions),
+    /// Generates open-loop load, validates every reply, and reports latency and outages.
+    Bench(Box<bench::BenchArguments>),
     /// Generates certificates, secrets and users.
     #[command(subcommand)]
     Credentials(credentials::CredentialsCommand),
@@ -35,6 +38,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(options) => dev::run_dev(&options),
         Command::Manager(options) => node::manager::run_manager(&options),
+        Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Credentials(command) => credentials::run_credentials(command),
     }
 }

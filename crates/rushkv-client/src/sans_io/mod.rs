@@ -214,6 +214,11 @@ impl<Token> ClientCore<Token> {
         &self.links[server as usize].address
     }
 
+    /// Returns the most recent connection failure or retryable error.
+    pub fn get_last_obstacle(&self) -> &str {
+        if self.last_obstacle.is_empty() { "no server has sent a route" } else { &self.last_obstacle }
+    }
+
     /// Returns the counts of rare events.
     pub fn get_counters(&self) -> ClientCounters {
         self.counters

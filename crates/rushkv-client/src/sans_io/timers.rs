@@ -58,8 +58,7 @@ impl<Token> ClientCore<Token> {
             let call = self.calls.get_call(index);
             let description = match call.phase {
                 Phase::Sent(_) => format!("no reply from {}", self.get_server_address(call.server)),
-                _ if self.last_obstacle.is_empty() => "no server has sent a route".to_owned(),
-                _ => self.last_obstacle.clone(),
+                _ => self.get_last_obstacle().to_owned(),
             };
             self.fail_call(index, Cause::TimedOut(description), complete);
         }
