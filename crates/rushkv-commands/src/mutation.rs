@@ -1,0 +1,264 @@
+//! Physical mutations, and their encoding.
+//!
+//! Commands encode mutations as they produce them, so that the same bytes go to the log and to the backups.
+//! A mutation is a tag byte, the key unless the tag says that it repeats, and the operands. Integers and the
+//! lengths of byte strings are LEB128. A container of these bytes stores [`MUTATION_FORMAT_VERSION`].
+
+use std::ops::Range;
+
+use crate::view::{Header, Key, Keyspace, ObjectType};
+
+/// The version of the encoding of mutations and headers, and of the layout of elements.
+pub const MUTATION_FORMAT_VERSION: u8 = 1;
+
+const TAG_PUT_HEADER: u8 = 1;
+const TAG_DELETE_HEADER: u8 = 2;
+const TAG_PUT_ELEMENT: u8 = 3;
+const TAG_DELETE_ELEMENT: u8 = 4;
+const TAG_CLEAR_ELEMENTS: u8 = 5;
+const FLAG_HIDDEN: u8 = 0x40;
+const FLAG_REPEATED_KEY: u8 = 0x80;
+
+/// A change to one key. Applying it needs no read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change<'a> {
+    /// Creates or replaces the header, and leaves the elements. Every write to a key that survives the
+    /// command has one, which may come before or after the changes to its elements.
+    PutHeader(Header<'a>),
+    /// Deletes the header, which exists. Earlier changes have removed all elements.
+    DeleteHeader,
+    /// Creates or replaces an element.
+    PutElement {
+        /// The element's name.
+        element: &'a [u8],
+        /// The element's value.
+        value: &'a [u8],
+    },
+    /// Deletes an element, which exists.
+    DeleteElement {
+        /// The element's name.
+        element: &'a [u8],
+    },
+    /// Deletes all elements.
+    ClearElements {
+        /// The number of elements that are deleted.
+        element_count: u64,
+    },
+}
+
+/// A change and its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mutation<'a> {
+    /// The object that changes.
+    pub key: Key<'a>,
+    /// The change.
+    pub change: Change<'a>,
+}
+
+/// Bytes that are not a valid encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed encoding of a mutation or header")]
+pub struct DecodeError;
+
+impl<'a> Header<'a> {
+    /// Appends the encoded header to `output`.
+    #[inline]
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        output.push(self.object_type as u8);
+        write_varint(output, self.expires_at.map_or(0, |expires_at| expires_at.saturating_add(1)));
+        write_varint(output, self.version);
+        match self.object_type {
+            ObjectType::String => write_bytes(output, self.value),
+            _ => write_varint(output, self.member_count),
+        }
+    }
+
+    /// Decodes the output of [`Header::encode_into`].
+    #[inline]
+    pub fn decode_from(mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        read_header(&mut bytes).filter(|_| bytes.is_empty()).ok_or(DecodeError)
+    }
+}
+
+/// The encoded mutations of one request, in order. Reusing a buffer avoids allocation.
+#[derive(Clone, Debug, Default)]
+pub struct MutationBuffer {
+    bytes: Vec<u8>,
+    /// The position in `bytes` of the name of the last key, if the next mutation may refer to it.
+    last_name: Option<Range<usize>>,
+}
+
+impl MutationBuffer {
+    /// Returns the encoding, for [`decode_mutations`].
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Returns true if there is no mutation.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Removes all mutations.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.truncate(0);
+    }
+
+    /// Returns the mutations.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Mutation<'_>> {
+        self.iter_from(0)
+    }
+
+    /// Appends `change` of `key`.
+    #[inline]
+    pub fn push_change(&mut self, key: Key<'_>, change: Change<'_>) {
+        let tag = match change {
+            Change::PutHeader(_) => TAG_PUT_HEADER,
+            Change::DeleteHeader => TAG_DELETE_HEADER,
+            Change::PutElement { .. } => TAG_PUT_ELEMENT,
+            Change::DeleteElement { .. } => TAG_DELETE_ELEMENT,
+            Change::ClearElements { .. } => TAG_CLEAR_ELEMENTS,
+        };
+        self.write_tag_and_key(tag, key);
+        match change {
+            Change::PutHeader(header) => header.encode_into(&mut self.bytes),
+            Change::DeleteHeader => {}
+            Change::PutElement { element, value } => {
+                write_bytes(&mut self.bytes, element);
+                write_bytes(&mut self.bytes, value);
+            }
+            Change::DeleteElement { element } => write_bytes(&mut self.bytes, element),
+            Change::ClearElements { element_count } => write_varint(&mut self.bytes, element_count),
+        }
+    }
+
+    /// Appends the deletion of the elements of `key`, if its current `header` has any.
+    #[inline]
+    pub fn push_element_deletion(&mut self, key: Key<'_>, header: &Header<'_>) {
+        if header.member_count > 0 {
+            self.push_change(key, Change::ClearElements { element_count: header.get_element_count() });
+        }
+    }
+
+    /// Appends the deletion of `key`, whose current header is `header`.
+    pub fn push_key_deletion(&mut self, key: Key<'_>, header: &Header<'_>) {
+        self.push_element_deletion(key, header);
+        self.push_change(key, Change::DeleteHeader);
+    }
+
+    /// Returns an offset for `truncate` and `iter_from`.
+    #[inline]
+    pub(crate) fn mark_offset(&mut self) -> usize {
+        self.last_name = None;
+        self.bytes.len()
+    }
+
+    #[inline]
+    pub(crate) fn truncate(&mut self, offset: usize) {
+        self.bytes.truncate(offset);
+        self.last_name = None;
+    }
+
+    #[inline]
+    pub(crate) fn iter_from(&self, offset: usize) -> impl Iterator<Item = Mutation<'_>> {
+        decode_mutations(&self.bytes[offset..])
+            .map(|mutation| mutation.expect("the buffer holds its own encoding"))
+    }
+
+    #[inline]
+    fn write_tag_and_key(&mut self, tag: u8, key: Key<'_>) {
+        let tag = if key.keyspace == Keyspace::Hidden { tag | FLAG_HIDDEN } else { tag };
+        if self.last_name.clone().is_some_and(|range| &self.bytes[range] == key.name) {
+            self.bytes.push(tag | FLAG_REPEATED_KEY);
+        } else {
+            self.bytes.push(tag);
+            write_bytes(&mut self.bytes, key.name);
+            self.last_name = Some(self.bytes.len() - key.name.len()..self.bytes.len());
+        }
+    }
+}
+
+/// Decodes the bytes of a [`MutationBuffer`]. The iterator ends after an error.
+#[inline]
+pub fn decode_mutations(mut bytes: &[u8]) -> impl Iterator<Item = Result<Mutation<'_>, DecodeError>> {
+    let mut last_name = None;
+    std::iter::from_fn(move || {
+        let tag = *bytes.split_off_first()?;
+        let mutation = read_mutation(tag, &mut bytes, &mut last_name);
+        if mutation.is_none() {
+            bytes = &[];
+        }
+        Some(mutation.ok_or(DecodeError))
+    })
+}
+
+#[inline]
+fn read_mutation<'a>(
+    tag: u8,
+    input: &mut &'a [u8],
+    last_name: &mut Option<&'a [u8]>,
+) -> Option<Mutation<'a>> {
+    if tag & FLAG_REPEATED_KEY == 0 {
+        *last_name = Some(read_bytes(input)?);
+    }
+    let keyspace = if tag & FLAG_HIDDEN == 0 { Keyspace::User } else { Keyspace::Hidden };
+    let change = match tag & !(FLAG_HIDDEN | FLAG_REPEATED_KEY) {
+        TAG_PUT_HEADER => Change::PutHeader(read_header(input)?),
+        TAG_DELETE_HEADER => Change::DeleteHeader,
+        TAG_PUT_ELEMENT => Change::PutElement { element: read_bytes(input)?, value: read_bytes(input)? },
+        TAG_DELETE_ELEMENT => Change::DeleteElement { element: read_bytes(input)? },
+        TAG_CLEAR_ELEMENTS => Change::ClearElements { element_count: read_varint(input)? },
+        _ => return None,
+    };
+    Some(Mutation { key: Key { keyspace, name: (*last_name)? }, change })
+}
+
+#[inline]
+fn read_header<'a>(input: &mut &'a [u8]) -> Option<Header<'a>> {
+    let object_type = ObjectType::from_byte(*input.split_off_first()?)?;
+    let expires_at = read_varint(input)?.checked_sub(1);
+    let version = read_varint(input)?;
+    let (member_count, value) = match object_type {
+        ObjectType::String => (0, read_bytes(input)?),
+        _ => (read_varint(input)?, &[][..]),
+    };
+    Some(Header { object_type, expires_at, version, member_count, value })
+}
+
+#[inline]
+pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+#[inline]
+pub(crate) fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    write_varint(output, bytes.len() as u64);
+    output.extend_from_slice(bytes);
+}
+
+#[inline]
+pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+#[inline]
+pub(crate) fn read_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::try_from(read_varint(input)?).ok()?;
+    input.split_off(..length)
+}

@@ -1,0 +1,141 @@
+//! The object model that commands read.
+//!
+//! Each key has a [`Header`]. A collection also has *elements*: an ordered map from bytes to bytes, whose
+//! contents are opaque to the view. A key that is absent, or that holds a string, has no elements.
+
+use rushkv_types::{Version, WallTime};
+
+/// Separates the keys of users from the records of exactly-once requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Keyspace {
+    /// Keys that commands name.
+    User = 0,
+    /// Exactly-once records. They are strings with an expiry. They belong to the partition that executes the
+    /// request, whatever the slot of their names, and key counts, key scans and flushes skip them.
+    Hidden = 1,
+}
+
+/// The identity of an object within one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key<'a> {
+    /// The namespace of `name`.
+    pub keyspace: Keyspace,
+    /// Arbitrary bytes.
+    pub name: &'a [u8],
+}
+
+impl<'a> Key<'a> {
+    /// Returns the user key `name`.
+    #[inline]
+    pub fn from_user(name: &'a [u8]) -> Self {
+        Self { keyspace: Keyspace::User, name }
+    }
+
+    /// Returns the hidden key `name`.
+    #[inline]
+    pub fn from_hidden(name: &'a [u8]) -> Self {
+        Self { keyspace: Keyspace::Hidden, name }
+    }
+}
+
+/// The type of an object. The discriminants are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum ObjectType {
+    /// A string, held in the header.
+    String = 0,
+    /// A hash, with one element per field.
+    Hash = 1,
+    /// A set, with one element per member.
+    Set = 2,
+    /// A sorted set, with two elements per member. The highest scores are the last elements.
+    SortedSet = 3,
+}
+
+impl ObjectType {
+    /// Returns the type whose discriminant is `byte`.
+    #[inline]
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        [Self::String, Self::Hash, Self::Set, Self::SortedSet].get(usize::from(byte)).copied()
+    }
+
+    /// Returns the name that `TYPE` reports.
+    pub fn get_name(self) -> &'static str {
+        ["string", "hash", "set", "zset"][self as usize]
+    }
+}
+
+/// What is stored for every key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header<'a> {
+    /// The type.
+    pub object_type: ObjectType,
+    /// The first partition time at which the key is expired.
+    pub expires_at: Option<WallTime>,
+    /// The version of the last write.
+    pub version: Version,
+    /// The number of fields or members of a collection, at least 1. It is 0 for a string.
+    pub member_count: u64,
+    /// The value of a string. It is empty for a collection.
+    pub value: &'a [u8],
+}
+
+impl Header<'_> {
+    /// Returns true if the key is expired at `time`.
+    #[inline]
+    pub fn is_expired(&self, time: WallTime) -> bool {
+        self.expires_at.is_some_and(|expires_at| expires_at <= time)
+    }
+
+    /// Returns the number of elements.
+    #[inline]
+    pub fn get_element_count(&self) -> u64 {
+        self.member_count.saturating_mul(if self.object_type == ObjectType::SortedSet { 2 } else { 1 })
+    }
+}
+
+/// The view does not hold the requested data in memory.
+///
+/// The view records what was missing. A request may go on to make further reads, so that one round of loads
+/// covers all its keys and elements. It is then abandoned, and runs again after the loads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Miss;
+
+/// A scan over the elements in `start..end`. It always has `start < end` and `limit > 0`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ElementScan<'a> {
+    /// The inclusive lower bound.
+    pub start: &'a [u8],
+    /// The exclusive upper bound.
+    pub end: &'a [u8],
+    /// Whether the scan descends from `end`.
+    pub is_reverse: bool,
+    /// The maximum number of elements to visit.
+    pub limit: u64,
+}
+
+/// Receives the name and the value of an element. It returns false to stop the scan.
+pub type ElementVisitor<'v, 'a> = &'v mut dyn FnMut(&'a [u8], &'a [u8]) -> bool;
+
+/// Read access to one partition at one version. It returns expired keys like any others.
+pub trait View {
+    /// Returns the header of `key`.
+    fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss>;
+
+    /// Returns the value of `element`. It is called only if the header of `key` is that of a collection.
+    fn get_element(&self, key: Key<'_>, element: &[u8]) -> Result<Option<&[u8]>, Miss>;
+
+    /// Calls `visit` for the elements of `scan`, in order. It is called only if the header of `key` is that
+    /// of a collection. It may return [`Miss`] after some calls of `visit`.
+    fn scan_elements<'a>(
+        &'a self,
+        key: Key<'_>,
+        scan: ElementScan<'_>,
+        visit: ElementVisitor<'_, 'a>,
+    ) -> Result<(), Miss>;
+
+    /// Returns an upper bound of the version at which the absent `key` was last deleted. It detects that a
+    /// watched key was created and deleted again. A loose bound only aborts transactions needlessly.
+    fn get_deletion_version(&self, key: Key<'_>) -> Version;
+}
