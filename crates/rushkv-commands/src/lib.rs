@@ -1,9 +1,40 @@
 //! The data model: a command and a view produce a reply and mutations.
+//!
+//! [`resolve_command`] finds a request's entry in the command table, which says how to route it.
+//! [`execute_request`] then runs one command or one transaction against a [`View`] of the partition. Execution
+//! changes nothing: it yields the reply and a list of physical mutations, which the caller logs, replicates
+//! and applies. So a request that meets a [`Miss`] is simply run again once the data is in memory, and
+//! backups never execute commands.
+//!
+//! Execution is deterministic. The time, the version and the random seed come from an [`Environment`].
 
+mod arguments;
+mod collection;
+mod command;
+mod context;
+mod decimal;
+mod error;
+mod execute;
+mod glob;
+mod handlers;
 mod mutation;
+mod once;
+mod overlay;
+mod scan;
+mod spec;
+mod table;
 mod view;
 
+pub use command::{Command, resolve_command};
+pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
+pub use error::CommandError;
+pub use execute::{Outcome, Request, RequestBody, Watch, execute_keyless_command, execute_request};
+pub use glob::match_glob;
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };
+pub use once::ONCE_RETENTION_MS;
+pub use scan::ScanOptions;
+pub use spec::CommandSpec;
+pub use table::{COMMAND_COUNT, find_command, get_commands};
 pub use view::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, ObjectType, View};

@@ -1,0 +1,114 @@
+//! What a handler reads and writes.
+//!
+//! A handler does not see its own mutations. One that may name a key or member twice tracks that itself.
+
+use rushkv_resp::ReplyWriter;
+use rushkv_resp::limits::check_limit;
+use rushkv_types::{Version, WallTime};
+
+use crate::command::Command;
+use crate::error::{Failure, Result, WRONG_TYPE, fail_with};
+use crate::mutation::{Change, MutationBuffer};
+use crate::view::{Header, Key, ObjectType, View};
+
+/// The maximum size of the reply to one request.
+pub const MAX_REPLY_BYTES: usize = 64 << 20;
+
+/// The maximum encoded size of the mutations of one request.
+pub const MAX_MUTATION_BYTES: usize = 48 << 20;
+
+/// The inputs of an execution, other than the request and the data.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Environment {
+    /// The current time, at least `partition_time`. If the request yields mutations, their log entry must
+    /// advance partition time to it.
+    pub now: WallTime,
+    /// The partition time of the view.
+    pub partition_time: WallTime,
+    /// The version that the request gets if it yields mutations.
+    pub next_version: Version,
+    /// The seed for commands that choose at random.
+    pub seed: u64,
+}
+
+pub(crate) struct Context<'a> {
+    pub(crate) view: &'a dyn View,
+    pub(crate) environment: Environment,
+    pub(crate) reply: ReplyWriter<'a>,
+    /// The offset in the reply buffer at which the reply of the request starts.
+    pub(crate) reply_offset: usize,
+    pub(crate) mutations: &'a mut MutationBuffer,
+    pub(crate) is_write: bool,
+}
+
+impl<'a> Context<'a> {
+    /// Runs the handler of `command`.
+    #[inline]
+    pub(crate) fn run_handler(&mut self, command: Command<'_>) -> Result {
+        match command.spec.handler {
+            Some(handler) => handler(self, command.arguments),
+            None => fail_with("ERR Command not allowed inside a transaction"),
+        }
+    }
+
+    /// Returns the header of `key` unless it is absent or expired.
+    ///
+    /// An expired key is only treated as absent by a read, and only if partition time has passed its deadline.
+    /// Otherwise it has to be deleted first: that logs the time, and removes elements that a write would revive.
+    #[inline]
+    pub(crate) fn get_header(&self, key: &[u8]) -> Result<Option<Header<'a>>> {
+        match self.view.get_header(Key::from_user(key))? {
+            Some(header) if header.is_expired(self.environment.now) => {
+                let is_absent = !self.is_write && header.is_expired(self.environment.partition_time);
+                if is_absent { Ok(None) } else { Err(Failure::ExpiredKey) }
+            }
+            header => Ok(header),
+        }
+    }
+
+    /// Like `get_header`, but fails unless the key has the type `expected_type`.
+    #[inline]
+    pub(crate) fn get_typed_header(
+        &self,
+        key: &[u8],
+        expected_type: ObjectType,
+    ) -> Result<Option<Header<'a>>> {
+        match self.get_header(key)? {
+            Some(header) if header.object_type != expected_type => fail_with(WRONG_TYPE),
+            header => Ok(header),
+        }
+    }
+
+    /// Stores `header` with the version of this request.
+    #[inline]
+    pub(crate) fn put_header(&mut self, key: Key<'_>, header: Header<'_>) {
+        self.mutations
+            .push_change(key, Change::PutHeader(Header { version: self.environment.next_version, ..header }));
+    }
+
+    /// Stores a string in `key`, which must have no elements.
+    #[inline]
+    pub(crate) fn put_string(&mut self, key: Key<'_>, value: &[u8], expires_at: Option<WallTime>) {
+        self.put_header(
+            key,
+            Header { object_type: ObjectType::String, expires_at, version: 0, member_count: 0, value },
+        );
+    }
+
+    pub(crate) fn delete_key(&mut self, key: &[u8], header: &Header<'_>) {
+        self.mutations.push_key_deletion(Key::from_user(key), header);
+    }
+
+    /// Fails if the output of the request is over a limit. Every loop whose output is not bounded by the size
+    /// of the request calls it.
+    #[inline]
+    pub(crate) fn check_output_size(&self) -> Result {
+        check_output_size(&self.reply.buffer[self.reply_offset..], self.mutations)
+    }
+}
+
+#[inline]
+pub(crate) fn check_output_size(reply: &[u8], mutations: &MutationBuffer) -> Result {
+    check_limit("reply", reply.len(), MAX_REPLY_BYTES).map_err(Failure::Oversized)?;
+    check_limit("write", mutations.as_bytes().len(), MAX_MUTATION_BYTES).map_err(Failure::Oversized)
+}

@@ -1,0 +1,104 @@
+//! Error replies, and the other ways in which a command stops early.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use rushkv_resp::limits::LimitError;
+
+use crate::view::Miss;
+
+/// The text of an error reply, with its code.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CommandError(Cow<'static, str>);
+
+impl CommandError {
+    /// The keys of a request are in different slots.
+    pub const CROSS_SLOT: Self = Self(Cow::Borrowed("CROSSSLOT Keys in request don't hash to the same slot"));
+
+    /// Returns the message, for `ReplyWriter::write_error`.
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+
+    /// Returns the error for a wrong number of arguments to the command `name`.
+    pub fn from_arity(name: &str) -> Self {
+        format!("ERR wrong number of arguments for '{name}' command").into()
+    }
+}
+
+impl AsRef<[u8]> for CommandError {
+    fn as_ref(&self) -> &[u8] {
+        self.as_bytes()
+    }
+}
+
+impl fmt::Display for CommandError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for CommandError {}
+
+impl From<&'static str> for CommandError {
+    fn from(message: &'static str) -> Self {
+        Self(message.into())
+    }
+}
+
+impl From<String> for CommandError {
+    fn from(message: String) -> Self {
+        Self(message.into())
+    }
+}
+
+impl From<LimitError> for CommandError {
+    fn from(error: LimitError) -> Self {
+        format!("ERR {error}").into()
+    }
+}
+
+/// Why a handler stopped. The executor discards the reply and the mutations that it had produced.
+#[derive(Debug)]
+pub(crate) enum Failure {
+    /// The command is answered with an error. A transaction continues with its next command.
+    Error(CommandError),
+    /// The reply or the mutations of the request are too large. The whole request is refused.
+    Oversized(LimitError),
+    /// The view lacks data.
+    Miss,
+    /// A key has expired, and must be deleted before the command runs.
+    ExpiredKey,
+}
+
+pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;
+
+impl<T: Into<CommandError>> From<T> for Failure {
+    #[cold]
+    fn from(error: T) -> Self {
+        Self::Error(error.into())
+    }
+}
+
+impl From<Miss> for Failure {
+    fn from(_: Miss) -> Self {
+        Self::Miss
+    }
+}
+
+/// Returns an error reply with `message`.
+pub(crate) fn fail_with<T>(message: impl Into<CommandError>) -> Result<T> {
+    Err(Failure::Error(message.into()))
+}
+
+/// Returns a bounded prefix of `argument`, for an error message.
+pub(crate) fn quote_argument(argument: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&argument[..argument.len().min(128)])
+}
+
+pub(crate) const SYNTAX_ERROR: &str = "ERR syntax error";
+pub(crate) const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";
+pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
+pub(crate) const NOT_A_FLOAT: &str = "ERR value is not a valid float";
+pub(crate) const INTEGER_OVERFLOW: &str = "ERR increment or decrement would overflow";
+pub(crate) const CORRUPT_DATA: &str = "ERR stored data of the key is malformed";

@@ -1,0 +1,318 @@
+//! The execution of requests: single commands and transactions, with or without an exactly-once envelope.
+
+use rushkv_resp::limits::LimitError;
+use rushkv_resp::native::Envelope;
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::{Random, Version, WallTime};
+
+use crate::collection::encode_member_element;
+use crate::command::Command;
+use crate::context::{Context, Environment, check_output_size};
+use crate::error::{CommandError, Failure, Result};
+use crate::mutation::MutationBuffer;
+use crate::once::{Admission, SessionSlot};
+use crate::overlay::{EmptyView, Overlay};
+use crate::view::{Key, Miss, View};
+
+/// A condition of a transaction: `key` has not been written since it was watched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Watch<'a> {
+    /// The watched key.
+    pub key: &'a [u8],
+    /// The reply of `RKV.VERSION` at the time of the watch.
+    pub key_version: Version,
+    /// A committed version of the partition that is not later than that reply. If the key was absent, the
+    /// watch fails when it has been deleted after this version. `Version::MAX` disables that check.
+    pub partition_version: Version,
+}
+
+/// What a request runs.
+#[derive(Clone, Copy, Debug)]
+pub enum RequestBody<'a> {
+    /// One command.
+    Command(Command<'a>),
+    /// Commands that run atomically, with the reply of `EXEC`.
+    Transaction {
+        /// The commands between `MULTI` and `EXEC`.
+        commands: &'a [Command<'a>],
+        /// The conditions. If one fails, nothing runs and the reply is null.
+        watches: &'a [Watch<'a>],
+    },
+}
+
+/// A request whose keys are all in one slot.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    /// The commands.
+    pub body: RequestBody<'a>,
+    /// The identity of a write that may be retried.
+    pub envelope: Option<Envelope>,
+    /// The encoding of the reply.
+    pub protocol: Protocol,
+}
+
+impl Request<'_> {
+    /// Returns true if the request must run against the latest state, including uncommitted writes.
+    #[inline]
+    pub fn is_write(&self) -> bool {
+        self.envelope.is_some()
+            || match self.body {
+                RequestBody::Command(command) => command.is_write(),
+                RequestBody::Transaction { commands, .. } => commands.iter().any(Command::is_write),
+            }
+    }
+}
+
+/// The result of an execution, besides the reply and the mutations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// `next_version` if there are mutations, the original version if an enveloped write was repeated, else 0.
+    pub version: Version,
+}
+
+/// Executes `request`. Appends its reply to `reply`, and replaces the contents of `mutations`.
+///
+/// The request must be logged exactly if it yields mutations. A read yields mutations if it meets a key whose
+/// deadline is after `partition_time` but not after `now`; the caller then runs it again as a write.
+/// After a [`Miss`], `reply` is unchanged and `mutations` is empty.
+pub fn execute_request(
+    view: &dyn View,
+    request: &Request<'_>,
+    environment: &Environment,
+    reply: &mut Vec<u8>,
+    mutations: &mut MutationBuffer,
+) -> std::result::Result<Outcome, Miss> {
+    mutations.clear();
+    let mut execution = Execution {
+        overlay: Overlay::new(view),
+        environment: *environment,
+        reply_offset: reply.len(),
+        reply: ReplyWriter::new(reply, request.protocol),
+        mutations,
+    };
+    let result = match request.envelope {
+        None => execution.run_body(request.body).map(|()| None),
+        Some(envelope) => execution.run_enveloped_body(request.body, envelope),
+    };
+    let Ok(repeated_version) = result else {
+        execution.discard_output();
+        return Err(Miss);
+    };
+    let version = if mutations.is_empty() { repeated_version.unwrap_or(0) } else { environment.next_version };
+    Ok(Outcome { version })
+}
+
+/// Executes a command that is executable and has no keys, such as `PING` or `COMMAND`.
+pub fn execute_keyless_command(command: Command<'_>, now: WallTime, reply: &mut ReplyWriter<'_>) {
+    assert!(command.get_keys().is_empty(), "command {} has keys", command.spec.name);
+    let request = Request { body: RequestBody::Command(command), envelope: None, protocol: reply.protocol };
+    let environment = Environment { now, ..Environment::default() };
+    execute_request(&EmptyView, &request, &environment, reply.buffer, &mut MutationBuffer::default())
+        .expect("the empty view never misses");
+}
+
+/// A failure that ends the whole request.
+enum Abort {
+    Miss,
+    Oversized(LimitError),
+}
+
+impl From<Miss> for Abort {
+    fn from(_: Miss) -> Self {
+        Self::Miss
+    }
+}
+
+struct Execution<'a> {
+    /// The view, plus the mutations that later commands of the request must see.
+    overlay: Overlay<'a>,
+    environment: Environment,
+    reply: ReplyWriter<'a>,
+    reply_offset: usize,
+    mutations: &'a mut MutationBuffer,
+}
+
+impl Execution<'_> {
+    /// Returns the version of the original write if the request is a repetition.
+    fn run_enveloped_body(
+        &mut self,
+        body: RequestBody<'_>,
+        envelope: Envelope,
+    ) -> std::result::Result<Option<Version>, Miss> {
+        let session_slot = SessionSlot::new(envelope);
+        let Ok(admission) = session_slot.check_admission(self.overlay.get_base(), self.environment.now)
+        else {
+            // A dry run adds the misses of the commands to the same round of loads.
+            return self.run_body(body).and(Err(Miss));
+        };
+        match admission {
+            Admission::Repeat { version, reply } => {
+                self.reply.write_raw(reply);
+                return Ok(Some(version));
+            }
+            Admission::Refuse(error) => self.reply.write_error(error),
+            Admission::Execute { retain_until } => {
+                self.run_body(body)?;
+                let version = self.environment.next_version;
+                let reply = &self.reply.buffer[self.reply_offset..];
+                session_slot.put_record(self.mutations, version, retain_until, reply);
+                if let Err(Failure::Oversized(error)) = check_output_size(reply, self.mutations) {
+                    self.refuse_request(error);
+                    let reply = &self.reply.buffer[self.reply_offset..];
+                    session_slot.put_record(self.mutations, version, retain_until, reply);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    fn run_body(&mut self, body: RequestBody<'_>) -> std::result::Result<(), Miss> {
+        let result = match body {
+            RequestBody::Command(command) => self.run_command(command),
+            RequestBody::Transaction { commands, watches } => self.run_transaction(commands, watches),
+        };
+        match result {
+            Ok(()) => {}
+            Err(Abort::Oversized(error)) => self.refuse_request(error),
+            Err(Abort::Miss) => return Err(Miss),
+        }
+        Ok(())
+    }
+
+    /// After a miss, the remaining commands still run, so that the view learns their misses too.
+    fn run_transaction(
+        &mut self,
+        commands: &[Command<'_>],
+        watches: &[Watch<'_>],
+    ) -> std::result::Result<(), Abort> {
+        let mut is_missing = false;
+        let mut is_unchanged = true;
+        for watch in watches {
+            match self.check_watch(watch) {
+                Ok(is_satisfied) => is_unchanged &= is_satisfied,
+                Err(Miss) => is_missing = true,
+            }
+        }
+        if !is_unchanged {
+            self.mutations.clear();
+            self.reply.write_null_array();
+            return Ok(());
+        }
+        self.reply.write_array_header(commands.len());
+        let mut random = Random::new(self.environment.seed);
+        for &command in commands {
+            self.overlay.absorb_mutations(self.mutations);
+            self.environment.seed = random.draw_u64();
+            match self.run_command(command) {
+                Err(Abort::Miss) => is_missing = true,
+                Err(Abort::Oversized(_)) if is_missing => break,
+                result => result?,
+            }
+        }
+        if is_missing { Err(Abort::Miss) } else { Ok(()) }
+    }
+
+    fn check_watch(&mut self, watch: &Watch<'_>) -> std::result::Result<bool, Miss> {
+        let key = Key::from_user(watch.key);
+        let view = self.overlay.get_base();
+        let last_version = match view.get_header(key)? {
+            Some(header) if !header.is_expired(self.environment.now) => {
+                return Ok(header.version == watch.key_version);
+            }
+            Some(header) => {
+                self.delete_if_expired(key)?;
+                header.version
+            }
+            None => view.get_deletion_version(key),
+        };
+        Ok(watch.key_version == 0 && last_version <= watch.partition_version)
+    }
+
+    #[inline]
+    fn run_command(&mut self, command: Command<'_>) -> std::result::Result<(), Abort> {
+        loop {
+            let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
+            let Err(failure) = self.run_handler(command) else { return Ok(()) };
+            self.reply.buffer.truncate(reply_length);
+            self.mutations.truncate(mutation_offset);
+            match failure {
+                Failure::Error(error) => {
+                    self.reply.write_error(error);
+                    return Ok(());
+                }
+                Failure::Oversized(error) => return Err(Abort::Oversized(error)),
+                Failure::Miss => {
+                    self.probe_arguments(command);
+                    return Err(Abort::Miss);
+                }
+                Failure::ExpiredKey => self.delete_expired_keys(command)?,
+            }
+        }
+    }
+
+    #[inline]
+    fn run_handler(&mut self, command: Command<'_>) -> Result {
+        let mut context = Context {
+            view: self.overlay.get_view(),
+            environment: self.environment,
+            reply: ReplyWriter::new(self.reply.buffer, self.reply.protocol),
+            reply_offset: self.reply_offset,
+            mutations: self.mutations,
+            is_write: command.is_write(),
+        };
+        context.run_handler(command)?;
+        context.check_output_size()
+    }
+
+    /// Reads every key and member that `command` names, so that the view learns all its misses at once.
+    #[cold]
+    fn probe_arguments(&self, command: Command<'_>) {
+        let view = self.overlay.get_view();
+        for key in command.get_keys().into_iter().map(Key::from_user) {
+            if view.get_header(key).is_ok_and(|header| header.is_some_and(|header| header.member_count > 0)) {
+                for member in command.get_members() {
+                    let _ = view.get_element(key, &encode_member_element(member));
+                }
+            }
+        }
+        if let Some(inner_command) = command.get_inner_command() {
+            self.probe_arguments(inner_command);
+        }
+    }
+
+    #[cold]
+    fn delete_expired_keys(&mut self, command: Command<'_>) -> std::result::Result<(), Miss> {
+        let previous_bytes = self.mutations.as_bytes().len();
+        for key in command.get_keys() {
+            self.delete_if_expired(Key::from_user(key)).inspect_err(|_| self.probe_arguments(command))?;
+        }
+        assert!(
+            self.mutations.as_bytes().len() > previous_bytes,
+            "{:?} read a key that it does not declare",
+            command.spec
+        );
+        Ok(())
+    }
+
+    fn delete_if_expired(&mut self, key: Key<'_>) -> std::result::Result<(), Miss> {
+        if let Some(header) =
+            self.overlay.get_header(key)?.filter(|header| header.is_expired(self.environment.now))
+        {
+            self.mutations.push_key_deletion(key, &header);
+            self.overlay.absorb_mutations(self.mutations);
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn refuse_request(&mut self, error: LimitError) {
+        self.discard_output();
+        self.reply.write_error(CommandError::from(error));
+    }
+
+    fn discard_output(&mut self) {
+        self.reply.buffer.truncate(self.reply_offset);
+        self.mutations.clear();
+    }
+}

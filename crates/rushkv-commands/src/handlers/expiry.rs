@@ -1,0 +1,154 @@
+//! Commands that set and report expiry deadlines.
+
+use rushkv_types::WallTime;
+
+use crate::arguments::{Keyword, parse_i64};
+use crate::context::Context;
+use crate::error::{Result, fail_with, quote_argument};
+use crate::view::{Header, Key};
+
+/// The meaning of a time in an argument or a reply.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct TimeFormat {
+    unit_ms: i64,
+    is_relative: bool,
+}
+
+impl TimeFormat {
+    pub(super) const SECONDS: Self = Self { unit_ms: 1000, is_relative: true };
+    pub(super) const MILLISECONDS: Self = Self { unit_ms: 1, is_relative: true };
+    const UNIX_SECONDS: Self = Self { unit_ms: 1000, is_relative: false };
+    const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, is_relative: false };
+
+    #[inline]
+    pub(super) fn from_keyword(keyword: &[u8]) -> Option<Self> {
+        match keyword {
+            b"ex" => Some(Self::SECONDS),
+            b"px" => Some(Self::MILLISECONDS),
+            b"exat" => Some(Self::UNIX_SECONDS),
+            b"pxat" => Some(Self::UNIX_MILLISECONDS),
+            _ => None,
+        }
+    }
+
+    /// Returns the deadline that `amount` denotes, or `None` if it overflows.
+    #[inline]
+    pub(super) fn compute_deadline(self, amount: i64, now: WallTime) -> Option<i64> {
+        amount.checked_mul(self.unit_ms)?.checked_add_unsigned(self.get_origin(now))
+    }
+
+    #[inline]
+    fn get_origin(self, now: WallTime) -> WallTime {
+        if self.is_relative { now } else { 0 }
+    }
+}
+
+pub(super) fn describe_invalid_time(command_name: &str) -> String {
+    format!("ERR invalid expire time in '{command_name}' command")
+}
+
+/// Changes the deadline of `key`. A deadline that has passed deletes it.
+pub(super) fn set_deadline(
+    context: &mut Context<'_>,
+    key: &[u8],
+    header: Header<'_>,
+    expires_at: Option<WallTime>,
+) {
+    let header = Header { expires_at, ..header };
+    if header.is_expired(context.environment.now) {
+        context.delete_key(key, &header);
+    } else {
+        context.put_header(Key::from_user(key), header);
+    }
+}
+
+fn expire_key(
+    context: &mut Context<'_>,
+    arguments: &[&[u8]],
+    format: TimeFormat,
+    command_name: &str,
+) -> Result {
+    let (mut if_persistent, mut if_volatile, mut if_later, mut if_earlier) = (false, false, false, false);
+    for option in &arguments[3..] {
+        match Keyword::new(option).as_bytes() {
+            b"nx" => if_persistent = true,
+            b"xx" => if_volatile = true,
+            b"gt" => if_later = true,
+            b"lt" => if_earlier = true,
+            _ => return fail_with(format!("ERR Unsupported option {}", quote_argument(option))),
+        }
+    }
+    if if_persistent && (if_volatile || if_later || if_earlier) {
+        return fail_with("ERR NX and XX, GT or LT options at the same time are not compatible");
+    }
+    if if_later && if_earlier {
+        return fail_with("ERR GT and LT options at the same time are not compatible");
+    }
+    let deadline = format.compute_deadline(parse_i64(arguments[2])?, context.environment.now);
+    let deadline = deadline.ok_or_else(|| describe_invalid_time(command_name))?.max(0) as WallTime;
+    let header = context.get_header(arguments[1])?.filter(|header| match header.expires_at {
+        None => !if_volatile && !if_later,
+        Some(current) => {
+            !if_persistent && (!if_later || deadline > current) && (!if_earlier || deadline < current)
+        }
+    });
+    if let Some(header) = header {
+        set_deadline(context, arguments[1], header, Some(deadline));
+    }
+    context.reply.write_integer(header.is_some().into());
+    Ok(())
+}
+
+pub(crate) fn execute_expire(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    expire_key(context, arguments, TimeFormat::SECONDS, "expire")
+}
+
+pub(crate) fn execute_pexpire(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    expire_key(context, arguments, TimeFormat::MILLISECONDS, "pexpire")
+}
+
+pub(crate) fn execute_expireat(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    expire_key(context, arguments, TimeFormat::UNIX_SECONDS, "expireat")
+}
+
+pub(crate) fn execute_pexpireat(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    expire_key(context, arguments, TimeFormat::UNIX_MILLISECONDS, "pexpireat")
+}
+
+pub(crate) fn execute_persist(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let header = context.get_header(arguments[1])?.filter(|header| header.expires_at.is_some());
+    if let Some(header) = header {
+        set_deadline(context, arguments[1], header, None);
+    }
+    context.reply.write_integer(header.is_some().into());
+    Ok(())
+}
+
+fn write_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> Result {
+    match context.get_header(key)?.map(|header| header.expires_at) {
+        None => context.reply.write_integer(-2),
+        Some(None) => context.reply.write_integer(-1),
+        Some(Some(deadline)) => {
+            let unit_ms = format.unit_ms.unsigned_abs();
+            let milliseconds = deadline - format.get_origin(context.environment.now);
+            context.reply.write_unsigned(milliseconds.saturating_add(unit_ms / 2) / unit_ms);
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn execute_ttl(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    write_deadline(context, arguments[1], TimeFormat::SECONDS)
+}
+
+pub(crate) fn execute_pttl(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    write_deadline(context, arguments[1], TimeFormat::MILLISECONDS)
+}
+
+pub(crate) fn execute_expiretime(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    write_deadline(context, arguments[1], TimeFormat::UNIX_SECONDS)
+}
+
+pub(crate) fn execute_pexpiretime(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    write_deadline(context, arguments[1], TimeFormat::UNIX_MILLISECONDS)
+}

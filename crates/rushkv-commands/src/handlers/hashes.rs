@@ -1,0 +1,161 @@
+//! Hash commands.
+
+use rushkv_resp::parse_integer;
+
+use crate::arguments::{ArgumentMap, parse_i64};
+use crate::collection::Collection;
+use crate::context::Context;
+use crate::decimal::Decimal;
+use crate::error::{CommandError, INTEGER_OVERFLOW, NOT_A_FLOAT, Result, fail_with};
+use crate::scan::scan_collection;
+use crate::view::ObjectType::Hash;
+
+/// Opens the hash in argument 1, and reads the field in argument 2.
+#[inline]
+fn read_field<'a, 'c: 'a>(
+    context: &Context<'c>,
+    arguments: &[&'a [u8]],
+) -> Result<(Collection<'a>, Option<&'a [u8]>)> {
+    let hash = context.open_collection(arguments[1], Hash)?;
+    Ok((hash, hash.get_value(arguments[2])?))
+}
+
+fn save_field(context: &mut Context<'_>, hash: &Collection<'_>, field: &[u8], value: &[u8], is_new: bool) {
+    context.put_member(hash.key, field, value);
+    context.save_collection(hash, hash.member_count + u64::from(is_new));
+}
+
+pub(crate) fn execute_hget(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let (_, value) = read_field(context, arguments)?;
+    context.reply.write_optional_bulk(value);
+    Ok(())
+}
+
+pub(crate) fn execute_hmget(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let hash = context.open_collection(arguments[1], Hash)?;
+    context.reply.write_array_header(arguments.len() - 2);
+    for field in &arguments[2..] {
+        context.reply.write_optional_bulk(hash.get_value(field)?);
+        context.check_output_size()?;
+    }
+    Ok(())
+}
+
+pub(crate) fn execute_hexists(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let (_, value) = read_field(context, arguments)?;
+    context.reply.write_integer(value.is_some().into());
+    Ok(())
+}
+
+pub(crate) fn execute_hstrlen(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let (_, value) = read_field(context, arguments)?;
+    context.reply.write_unsigned(value.map_or(0, |value| value.len() as u64));
+    Ok(())
+}
+
+pub(crate) fn execute_hlen(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    context.write_member_count(arguments[1], Hash)
+}
+
+pub(crate) fn execute_hgetall(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let hash = context.open_collection(arguments[1], Hash)?;
+    context.reply.write_map_header(hash.member_count as usize);
+    hash.visit_members(|field| {
+        context.reply.write_bulk(field.name);
+        context.reply.write_bulk(field.value);
+        context.check_output_size()
+    })
+}
+
+fn write_column(context: &mut Context<'_>, key: &[u8], is_values: bool) -> Result {
+    let hash = context.open_collection(key, Hash)?;
+    context.reply.write_array_header(hash.member_count as usize);
+    hash.visit_members(|field| {
+        context.reply.write_bulk(if is_values { field.value } else { field.name });
+        context.check_output_size()
+    })
+}
+
+pub(crate) fn execute_hkeys(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    write_column(context, arguments[1], false)
+}
+
+pub(crate) fn execute_hvals(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    write_column(context, arguments[1], true)
+}
+
+/// Sets the fields, and returns the number of new ones.
+#[inline]
+fn set_fields(context: &mut Context<'_>, arguments: &[&[u8]], command_name: &str) -> Result<u64> {
+    let (pairs, []) = arguments[2..].as_chunks() else {
+        return fail_with(CommandError::from_arity(command_name));
+    };
+    let hash = context.open_collection(arguments[1], Hash)?;
+    let mut added_fields = ArgumentMap::new();
+    let mut added_count = 0;
+    for &[field, value] in pairs {
+        added_count += u64::from(hash.get_value(field)?.is_none() && added_fields.insert_value(field, ()));
+        context.put_member(hash.key, field, value);
+    }
+    context.save_collection(&hash, hash.member_count + added_count);
+    Ok(added_count)
+}
+
+pub(crate) fn execute_hset(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let added_count = set_fields(context, arguments, "hset")?;
+    context.reply.write_unsigned(added_count);
+    Ok(())
+}
+
+pub(crate) fn execute_hmset(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    set_fields(context, arguments, "hmset")?;
+    context.reply.write_ok();
+    Ok(())
+}
+
+pub(crate) fn execute_hsetnx(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let (hash, old_value) = read_field(context, arguments)?;
+    if old_value.is_none() {
+        save_field(context, &hash, arguments[2], arguments[3], true);
+    }
+    context.reply.write_integer(old_value.is_none().into());
+    Ok(())
+}
+
+pub(crate) fn execute_hdel(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    context.remove_members(arguments, Hash)
+}
+
+pub(crate) fn execute_hincrby(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let increment = parse_i64(arguments[3])?;
+    let (hash, old_value) = read_field(context, arguments)?;
+    let old_number = old_value.map_or(Some(0), parse_integer).ok_or("ERR hash value is not an integer")?;
+    let new_number = old_number.checked_add(increment).ok_or(INTEGER_OVERFLOW)?;
+    save_field(
+        context,
+        &hash,
+        arguments[2],
+        itoa::Buffer::new().format(new_number).as_bytes(),
+        old_value.is_none(),
+    );
+    context.reply.write_integer(new_number);
+    Ok(())
+}
+
+pub(crate) fn execute_hincrbyfloat(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let increment = Decimal::parse_text(arguments[3]).ok_or(NOT_A_FLOAT)?;
+    if !increment.is_finite() {
+        return fail_with("ERR value is NaN or Infinity");
+    }
+    let (hash, old_value) = read_field(context, arguments)?;
+    let old_number =
+        old_value.map(|text| Decimal::parse_text(text).ok_or("ERR hash value is not a float")).transpose()?;
+    let new_value = increment.format_sum(old_number)?;
+    save_field(context, &hash, arguments[2], new_value.as_bytes(), old_value.is_none());
+    context.reply.write_bulk(new_value);
+    Ok(())
+}
+
+pub(crate) fn execute_hscan(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    scan_collection(context, arguments, Hash)
+}

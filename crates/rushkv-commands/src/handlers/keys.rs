@@ -1,0 +1,114 @@
+//! Commands on keys of any type.
+
+use super::keyless::describe_unknown_subcommand;
+use crate::arguments::{ArgumentMap, parse_i64};
+use crate::collection::{MEMBERS_START, SCORES_END};
+use crate::context::Context;
+use crate::error::{CommandError, Result, SYNTAX_ERROR, fail_with};
+use crate::mutation::Change;
+use crate::view::{ElementScan, Key};
+
+/// The assumed size of the prefix and bookkeeping of one header or element in the storage engine.
+const RECORD_OVERHEAD_BYTES: u64 = 24;
+
+pub(crate) fn execute_del(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let mut deleted_keys = ArgumentMap::new();
+    let mut deleted_count = 0;
+    for &key in &arguments[1..] {
+        if let Some(header) = context.get_header(key)?
+            && deleted_keys.insert_value(key, ())
+        {
+            context.delete_key(key, &header);
+            deleted_count += 1;
+        }
+    }
+    context.reply.write_unsigned(deleted_count);
+    Ok(())
+}
+
+pub(crate) fn execute_exists(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let mut existing_count = 0;
+    for key in &arguments[1..] {
+        existing_count += u64::from(context.get_header(key)?.is_some());
+    }
+    context.reply.write_unsigned(existing_count);
+    Ok(())
+}
+
+pub(crate) fn execute_type(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let type_name = context.get_header(arguments[1])?.map_or("none", |header| header.object_type.get_name());
+    context.reply.write_simple(type_name);
+    Ok(())
+}
+
+pub(crate) fn execute_rename(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    rename_key(context, arguments[1], arguments[2], true)?;
+    context.reply.write_ok();
+    Ok(())
+}
+
+pub(crate) fn execute_renamenx(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let is_renamed = rename_key(context, arguments[1], arguments[2], false)?;
+    context.reply.write_integer(is_renamed.into());
+    Ok(())
+}
+
+/// Copies `source` with all its elements, and deletes it. Returns false if nothing changed.
+fn rename_key(
+    context: &mut Context<'_>,
+    source: &[u8],
+    destination: &[u8],
+    may_replace: bool,
+) -> Result<bool> {
+    let header = context.get_header(source)?.ok_or("ERR no such key")?;
+    match context.get_header(destination)? {
+        Some(_) if !may_replace || source == destination => return Ok(false),
+        Some(replaced_header) => context.delete_key(destination, &replaced_header),
+        None => {}
+    }
+    let destination = Key::from_user(destination);
+    let scan = ElementScan {
+        start: MEMBERS_START,
+        end: SCORES_END,
+        is_reverse: false,
+        limit: header.get_element_count(),
+    };
+    context.open_collection(source, header.object_type)?.scan_elements(scan, |element, value| {
+        context.mutations.push_change(destination, Change::PutElement { element, value });
+        context.check_output_size()
+    })?;
+    context.put_header(destination, header);
+    context.delete_key(source, &header);
+    Ok(true)
+}
+
+/// `MEMORY USAGE` estimates the uncompressed size of one copy of a key from a sample of its members.
+pub(crate) fn execute_memory(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    if !arguments[1].eq_ignore_ascii_case(b"usage") {
+        return fail_with(describe_unknown_subcommand(arguments[1], "MEMORY"));
+    }
+    let key = *arguments.get(2).ok_or_else(|| CommandError::from_arity("memory|usage"))?;
+    let mut sample_count = 5;
+    for option in arguments[3..].chunks(2) {
+        sample_count = match option {
+            [name, count] if name.eq_ignore_ascii_case(b"samples") => match parse_i64(count)? {
+                0 => u64::MAX,
+                count => u64::try_from(count).map_err(|_| SYNTAX_ERROR)?,
+            },
+            _ => return fail_with(SYNTAX_ERROR),
+        };
+    }
+    let Some(header) = context.get_header(key)? else {
+        context.reply.write_null();
+        return Ok(());
+    };
+    let samples = context.open_collection(key, header.object_type)?.read_members(0, sample_count)?;
+    let sampled_bytes: usize = samples.iter().map(|member| member.name.len() + member.value.len()).sum();
+    let element_bytes = sampled_bytes / samples.len().max(1);
+    let record_bytes = RECORD_OVERHEAD_BYTES + key.len() as u64;
+    let header_bytes = record_bytes + header.value.len() as u64;
+    context
+        .reply
+        .write_unsigned(header_bytes + header.get_element_count() * (record_bytes + element_bytes as u64));
+    Ok(())
+}

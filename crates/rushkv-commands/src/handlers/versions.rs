@@ -1,0 +1,27 @@
+//! Commands that expose the version of a key.
+
+use rushkv_types::Version;
+
+use crate::arguments::parse_count;
+use crate::command::resolve_command;
+use crate::context::Context;
+use crate::error::{NOT_AN_INTEGER, Result, fail_with};
+
+fn get_key_version(context: &Context<'_>, key: &[u8]) -> Result<Version> {
+    Ok(context.get_header(key)?.map_or(0, |header| header.version))
+}
+
+pub(crate) fn execute_version(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let version = get_key_version(context, arguments[1])?;
+    context.reply.write_unsigned(version);
+    Ok(())
+}
+
+pub(crate) fn execute_ifversion(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let expected_version = parse_count(arguments[2], 0, NOT_AN_INTEGER)?;
+    let version = get_key_version(context, arguments[1])?;
+    if version != expected_version {
+        return fail_with(format!("CONFLICT key is at version {version}, expected {expected_version}"));
+    }
+    context.run_handler(resolve_command(&arguments[3..])?)
+}

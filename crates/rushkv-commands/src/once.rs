@@ -1,0 +1,152 @@
+//! Exactly-once execution.
+//!
+//! The reply of a write is stored in a hidden key by the same log entry as its mutations. Hidden keys are
+//! strings with an expiry, so caching, snapshots and sweeping treat them like any other key.
+//!
+//! | Record | Name | Value |
+//! |---|---|---|
+//! | session slot of a native client | `s`, client id, session slot | sequence, reply |
+//! | `RKV.ONCE` | `r`, key, request id | RESP2 reply, RESP3 reply (empty if equal) |
+
+use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
+use rushkv_resp::native::Envelope;
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::{Version, WallTime};
+use smallvec::SmallVec;
+
+use crate::command::{Command, resolve_command};
+use crate::context::Context;
+use crate::error::{CORRUPT_DATA, CommandError, Failure, Result};
+use crate::mutation::{Change, MutationBuffer, read_bytes, write_bytes};
+use crate::view::{Header, Key, Miss, ObjectType, View};
+
+/// How long `RKV.ONCE` remembers a request id, in milliseconds.
+pub const ONCE_RETENTION_MS: u64 = 10 * 60 * 1000;
+
+/// What to do with an enveloped write.
+pub(crate) enum Admission<'a> {
+    Execute { retain_until: WallTime },
+    Repeat { version: Version, reply: &'a [u8] },
+    Refuse(CommandError),
+}
+
+/// The record that an envelope refers to.
+pub(crate) struct SessionSlot {
+    envelope: Envelope,
+    name: [u8; 13],
+}
+
+impl SessionSlot {
+    pub(crate) fn new(envelope: Envelope) -> Self {
+        let mut name = [b's'; 13];
+        name[1..9].copy_from_slice(&envelope.client_id.to_be_bytes());
+        name[9..].copy_from_slice(&envelope.session_slot.to_be_bytes());
+        Self { envelope, name }
+    }
+
+    /// A record outlives the deadlines of all the writes that it has admitted. So once it has been deleted,
+    /// partition time refuses their retries.
+    pub(crate) fn check_admission<'a>(
+        &self,
+        view: &'a dyn View,
+        now: WallTime,
+    ) -> std::result::Result<Admission<'a>, Miss> {
+        let Envelope { sequence, expires_at, .. } = self.envelope;
+        let mut retain_until = expires_at;
+        if let Some(record) = view.get_header(Key::from_hidden(&self.name))? {
+            let Some((last_sequence, reply)) = record.value.split_first_chunk() else {
+                return Ok(Admission::Refuse("UNCERTAIN the exactly-once record is malformed".into()));
+            };
+            let last_sequence = u64::from_le_bytes(*last_sequence);
+            if sequence == last_sequence {
+                return Ok(Admission::Repeat { version: record.version, reply });
+            }
+            if sequence < last_sequence {
+                let message =
+                    format!("EXPIRED sequence {sequence} is below the last sequence {last_sequence}");
+                return Ok(Admission::Refuse(message.into()));
+            }
+            retain_until = retain_until.max(record.expires_at.unwrap_or(0));
+        }
+        if now >= expires_at {
+            return Ok(Admission::Refuse(
+                format!("EXPIRED deadline {expires_at} has passed at time {now}").into(),
+            ));
+        }
+        Ok(Admission::Execute { retain_until })
+    }
+
+    pub(crate) fn put_record(
+        &self,
+        mutations: &mut MutationBuffer,
+        version: Version,
+        retain_until: WallTime,
+        reply: &[u8],
+    ) {
+        let mut value = SmallVec::<[u8; 128]>::from_slice(&self.envelope.sequence.to_le_bytes());
+        value.extend_from_slice(reply);
+        let header = Header {
+            object_type: ObjectType::String,
+            expires_at: Some(retain_until),
+            version,
+            member_count: 0,
+            value: &value,
+        };
+        mutations.push_change(Key::from_hidden(&self.name), Change::PutHeader(header));
+    }
+}
+
+/// A retry may arrive on a connection with the other protocol version, and one encoding of a reply does not
+/// determine the other. So the first attempt runs the command once for each, and stores both replies.
+pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    check_limit("request id", arguments[2].len(), MAX_KEY_BYTES)?;
+    let mut name = vec![b'r'];
+    write_bytes(&mut name, arguments[1]);
+    name.extend_from_slice(arguments[2]);
+    let key = Key::from_hidden(&name);
+    let now = context.environment.now;
+    if let Some(record) = context.view.get_header(key)?.filter(|record| !record.is_expired(now)) {
+        return write_stored_reply(context, record.value);
+    }
+
+    let command = resolve_command(&arguments[3..])?;
+    let mutation_offset = context.mutations.mark_offset();
+    let resp2_reply = capture_reply(context, command, Protocol::Resp2)?;
+    context.mutations.truncate(mutation_offset);
+    let resp3_reply = capture_reply(context, command, Protocol::Resp3)?;
+    let mut value = Vec::new();
+    write_bytes(&mut value, &resp2_reply);
+    if resp3_reply != resp2_reply {
+        value.extend_from_slice(&resp3_reply);
+    }
+    context.put_string(key, &value, Some(now.saturating_add(ONCE_RETENTION_MS)));
+    write_stored_reply(context, &value)
+}
+
+/// Runs `command`, and returns its reply, which may be an error.
+fn capture_reply(context: &mut Context<'_>, command: Command<'_>, protocol: Protocol) -> Result<Vec<u8>> {
+    let mut reply = Vec::new();
+    let mutation_offset = context.mutations.mark_offset();
+    let mut inner_context = Context {
+        reply: ReplyWriter::new(&mut reply, protocol),
+        reply_offset: 0,
+        mutations: context.mutations,
+        ..*context
+    };
+    match inner_context.run_handler(command) {
+        Err(Failure::Error(error)) => {
+            inner_context.mutations.truncate(mutation_offset);
+            inner_context.reply.buffer.clear();
+            inner_context.reply.write_error(error);
+        }
+        result => result?,
+    }
+    Ok(reply)
+}
+
+fn write_stored_reply(context: &mut Context<'_>, mut value: &[u8]) -> Result {
+    let resp2_reply = read_bytes(&mut value).ok_or(CORRUPT_DATA)?;
+    let reply = if context.reply.is_resp3() && !value.is_empty() { value } else { resp2_reply };
+    context.reply.write_raw(reply);
+    Ok(())
+}
