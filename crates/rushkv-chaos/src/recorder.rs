@@ -1,0 +1,272 @@
+//! Sends generated requests from many clients, and records their history.
+//!
+//! Each client has one request in flight, and pauses between requests to approximate the configured rate. A
+//! client skips a request if too many others of its protocol are waiting on the same hash key. So a stalled
+//! partition never absorbs all clients, and the search for a linearization stays tractable.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use rushkv_check::history::{
+    GeneratorSettings, History, Operation, Outcome, Request, RequestGenerator, Timestamp, build_audit_requests,
+};
+use rushkv_client::{CallError, Client, ClientConfig};
+use rushkv_types::Random;
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+
+use crate::stock_client::{SlotMap, StockClient};
+
+const NATIVE_CLIENT_COUNT: u64 = 96;
+const STOCK_CLIENT_COUNT: u64 = 48;
+/// The native clients share this many sets of connections, routes and sessions.
+const NATIVE_INSTANCE_COUNT: usize = 4;
+/// The client ids of the recorder with index `i` start at `i` times this.
+const CLIENT_IDS_PER_RECORDER: u64 = 1000;
+const MAX_REQUESTS_PER_HASH_KEY: usize = 4;
+const MAX_UNCERTAIN_WRITES_PER_HASH_KEY: usize = 6;
+const MAX_CONCURRENT_AUDITS: usize = 64;
+const THREAD_COUNT: usize = 2;
+
+/// The load of a [`Recorder`].
+#[derive(Clone, Debug)]
+pub struct RecorderSettings {
+    /// The cluster.
+    pub client: ClientConfig,
+    /// The shape of the requests. Recorders with the same settings share their keys.
+    pub generator: GeneratorSettings,
+    /// Distinguishes recorders whose histories will be merged.
+    pub recorder_index: u64,
+    /// Determines the requests.
+    pub seed: u64,
+    /// The approximate number of requests per second.
+    pub rate: u64,
+}
+
+impl RecorderSettings {
+    /// Returns the settings for a recorder that starts now, on keys that no earlier recorder has used.
+    pub fn new(client: ClientConfig, seed: u64) -> Self {
+        let start_time = read_wall_clock();
+        let namespace = format!("chaos{:x}", start_time / 1_000_000);
+        let generator = GeneratorSettings { namespace, start_time, hash_key_count: 32, ..Default::default() };
+        Self { client, generator, recorder_index: 0, seed, rate: 4000 }
+    }
+}
+
+/// The result of a [`Recorder`].
+#[derive(Debug)]
+pub struct Recording {
+    /// Every request, including the final reads.
+    pub history: History,
+    /// The native request that waited longest. A native client retries, so this is the longest outage.
+    pub slowest_operation: Option<Operation>,
+    /// The number of native requests, including final reads, that got no reply despite retries.
+    pub unanswered_count: u64,
+    /// The cluster's partition count, if any server answered.
+    pub partition_count: Option<u32>,
+}
+
+fn read_wall_clock() -> Timestamp {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as Timestamp
+}
+
+#[derive(Default)]
+struct HashKeyLoad {
+    /// The requests in flight of stock clients (index 0) and native clients (index 1).
+    request_counts: [usize; 2],
+    uncertain_write_count: usize,
+}
+
+#[derive(Default)]
+struct Records {
+    history: History,
+    loads: HashMap<String, HashKeyLoad>,
+    slowest_operation: Option<Operation>,
+    unanswered_count: u64,
+}
+
+struct Shared {
+    /// A monotonic reading and the wall time at that moment. A step of the wall clock cannot reorder events.
+    origin: (Instant, Timestamp),
+    is_stopped: AtomicBool,
+    records: Mutex<Records>,
+}
+
+impl Shared {
+    fn read_clock(&self) -> Timestamp {
+        self.origin.1 + self.origin.0.elapsed().as_nanos() as Timestamp
+    }
+
+    fn lock_records(&self) -> MutexGuard<'_, Records> {
+        self.records.lock().expect("the recorder's mutex is poisoned")
+    }
+
+    /// Sends `request` through `sender` and records it, unless its hash key is at a limit.
+    async fn record_request(&self, client: u64, sender: &mut Sender, request: Request) -> Option<Operation> {
+        let is_native = matches!(sender, Sender::Native(_));
+        let hash_key = request.get_first_key().split('}').next().unwrap_or_default().to_owned();
+        let index = {
+            let mut records = self.lock_records();
+            let load = records.loads.entry(hash_key.clone()).or_default();
+            let is_too_uncertain = load.uncertain_write_count >= MAX_UNCERTAIN_WRITES_PER_HASH_KEY;
+            let request_count = &mut load.request_counts[usize::from(is_native)];
+            if *request_count >= MAX_REQUESTS_PER_HASH_KEY || (is_too_uncertain && request.is_write()) {
+                return None;
+            }
+            *request_count += 1;
+            records.history.begin_operation(client, request.clone(), self.read_clock())
+        };
+        let outcome = sender.execute_request(&request).await;
+        let now = self.read_clock();
+
+        let mut records = self.lock_records();
+        let operation = records.history.complete_operation(index, outcome, now).clone();
+        let load = records.loads.entry(hash_key).or_default();
+        load.request_counts[usize::from(is_native)] -= 1;
+        load.uncertain_write_count += usize::from(operation.outcome == Outcome::Uncertain && request.is_write());
+        if is_native {
+            records.unanswered_count += u64::from(!matches!(operation.outcome, Outcome::Completed { .. }));
+            let get_latency = |operation: &Operation| operation.completed_at - operation.invoked_at;
+            if records.slowest_operation.as_ref().map(get_latency) < Some(get_latency(&operation)) {
+                records.slowest_operation = Some(operation.clone());
+            }
+        }
+        Some(operation)
+    }
+}
+
+enum Sender {
+    Native(Client),
+    Stock(Box<StockClient>),
+}
+
+impl Sender {
+    async fn execute_request(&mut self, request: &Request) -> Outcome {
+        let client = match self {
+            Self::Native(client) => client,
+            Self::Stock(client) => return client.execute_request(request).await,
+        };
+        let mut commands = Vec::new();
+        request.encode_commands(&mut commands);
+        let call = client.submit_request(rushkv_client::Request {
+            slot: request.compute_slot(),
+            is_write: request.is_write(),
+            is_transaction: request.is_transaction(),
+            commands: &commands,
+            ..Default::default()
+        });
+        match call.await {
+            Ok(response) => Outcome::from_resp(&response.bytes, response.version),
+            Err(CallError::NotApplied(_)) => Outcome::Failed,
+            Err(CallError::Uncertain(_)) => Outcome::Uncertain,
+        }
+    }
+}
+
+/// Clients that run in the background until [`Recorder::finish_recording`].
+pub struct Recorder {
+    shared: Arc<Shared>,
+    tasks: JoinSet<()>,
+    audit_client: Client,
+    audit_client_id: u64,
+    runtime: Runtime,
+}
+
+impl Recorder {
+    /// Starts the clients on threads of their own.
+    pub fn start(settings: &RecorderSettings) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREAD_COUNT).enable_all().build()?;
+        let _context = runtime.enter();
+        let origin = (Instant::now(), read_wall_clock());
+        let shared = Arc::new(Shared { origin, is_stopped: AtomicBool::new(false), records: Mutex::default() });
+        let instances = [(); NATIVE_INSTANCE_COUNT].map(|()| Client::new(settings.client.clone()));
+        let slot_map = SlotMap::default();
+        let mut random = Random::new(settings.seed ^ settings.recorder_index).fork_stream();
+        let mut tasks = JoinSet::new();
+        let client_count = NATIVE_CLIENT_COUNT + STOCK_CLIENT_COUNT;
+        let first_client_id = settings.recorder_index * CLIENT_IDS_PER_RECORDER;
+        for index in 0..client_count {
+            let sender = if index < NATIVE_CLIENT_COUNT {
+                Sender::Native(instances[index as usize % NATIVE_INSTANCE_COUNT].clone())
+            } else {
+                let client = StockClient::new(settings.client.clone(), slot_map.clone(), random.fork_stream());
+                Sender::Stock(Box::new(client))
+            };
+            let id = first_client_id + index;
+            let worker = Worker {
+                id,
+                sender,
+                generator: RequestGenerator::new(settings.generator.clone(), id, settings.seed),
+                max_pause_us: 2_000_000 * client_count / settings.rate.max(1),
+                random: random.fork_stream(),
+            };
+            tasks.spawn(worker.run_requests(shared.clone()));
+        }
+        let [audit_client, ..] = instances;
+        Ok(Self { shared, tasks, audit_client, audit_client_id: first_client_id + client_count, runtime })
+    }
+
+    /// Returns the current time on the clock of the history.
+    pub fn read_clock(&self) -> Timestamp {
+        self.shared.read_clock()
+    }
+
+    /// Returns the number of requests so far.
+    pub fn count_operations(&self) -> usize {
+        self.shared.lock_records().history.operations.len()
+    }
+
+    /// Waits for the requests in flight, and then reads back every key that was written.
+    pub fn finish_recording(self) -> Recording {
+        let Self { shared, tasks, audit_client, audit_client_id, runtime } = self;
+        shared.is_stopped.store(true, Ordering::Relaxed);
+        runtime.block_on(async {
+            tasks.join_all().await;
+            let requests = build_audit_requests(&shared.lock_records().history);
+            let mut audits = JoinSet::new();
+            for chunk in requests.chunks(requests.len().div_ceil(MAX_CONCURRENT_AUDITS).max(1)) {
+                let (shared, requests) = (shared.clone(), chunk.to_vec());
+                let mut sender = Sender::Native(audit_client.clone());
+                audits.spawn(async move {
+                    for request in requests {
+                        let operation = shared.record_request(audit_client_id, &mut sender, request).await;
+                        // An unanswered read already fails the run, and each further one costs a timeout.
+                        if !matches!(operation, Some(Operation { outcome: Outcome::Completed { .. }, .. })) {
+                            break;
+                        }
+                    }
+                });
+            }
+            audits.join_all().await;
+        });
+        let Records { history, slowest_operation, unanswered_count, .. } = std::mem::take(&mut *shared.lock_records());
+        Recording { history, slowest_operation, unanswered_count, partition_count: audit_client.get_partition_count() }
+    }
+}
+
+struct Worker {
+    id: u64,
+    sender: Sender,
+    generator: RequestGenerator,
+    max_pause_us: u64,
+    random: Random,
+}
+
+impl Worker {
+    async fn run_requests(mut self, shared: Arc<Shared>) {
+        // Clients wake on a common tick, so that their requests overlap even when the cluster is fast.
+        const TICK_US: u64 = 4000;
+        while !shared.is_stopped.load(Ordering::Relaxed) {
+            let wake_us = shared.origin.0.elapsed().as_micros() as u64 + self.random.draw_below(self.max_pause_us);
+            let wake_time = shared.origin.0 + Duration::from_micros(wake_us.next_multiple_of(TICK_US));
+            tokio::time::sleep_until(wake_time.into()).await;
+            let request = self.generator.generate_request(shared.read_clock());
+            if let Some(operation) = shared.record_request(self.id, &mut self.sender, request).await {
+                self.generator.observe_outcome(&operation);
+            }
+        }
+    }
+}
