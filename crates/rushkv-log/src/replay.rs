@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rushkv_types::storage::{Disk, StorageResult};
 
 use crate::LogPosition;
-use crate::format::{SegmentContents, SegmentId, decode_records};
+use crate::format::{SECTOR_BYTES, SegmentContents, SegmentId, decode_records};
 use crate::segments::{list_segments, read_segment};
 
 /// The outcome of [`replay_log`].
@@ -36,10 +36,10 @@ pub fn replay_log(
         }
     };
     let end = position.location;
-    // A position inside a batch is stored only after that batch was synced, and all bytes before a batch
-    // are synced before it is written.
+    // A position inside a batch is stored only after that batch was synced, and the file reaches at least
+    // the last sector of a valid batch, whose padding may be torn.
     if position.payload_offset > 0
-        || end.offset > last_contents.bytes.len() as u64
+        || end.offset > last_contents.bytes.len().next_multiple_of(SECTOR_BYTES) as u64
         || last_contents.has_batch_from(end.run_id, end.number + 1)?
     {
         return Ok(DAMAGED);
