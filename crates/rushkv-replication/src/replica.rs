@@ -16,6 +16,7 @@ use crate::primary::Primary;
 use crate::shared_log::{LogRecord, SyncMark};
 
 #[derive(Default)]
+#[expect(clippy::large_enum_variant, reason = "a box would add a cache miss to every request")]
 pub(crate) enum Role {
     Primary(Primary),
     Follower(Follower),
