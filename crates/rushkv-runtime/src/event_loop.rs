@@ -102,9 +102,7 @@ impl Host for RuntimeHost {
         if std::mem::take(&mut self.should_flush_peers_first) {
             self.peers.flush_connections(&mut self.counters);
         }
-        let written_count = self.clients.write_client(connection, bytes);
-        self.counters.client_sent_bytes += written_count as u64;
-        written_count
+        self.clients.write_client(connection, bytes)
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
@@ -314,6 +312,5 @@ impl Driver {
                 break;
             }
         }
-        host.counters.client_received_bytes += byte_count as u64;
     }
 }

@@ -32,4 +32,5 @@ pub use listener::bind_listener;
 pub use logging::LogWriter;
 pub use metrics::Report;
 pub use monitoring::serve_monitoring;
-pub use system::{generate_random_bytes, raise_file_limit, read_clock};
+pub use stream::{ReadBuffers, Stream};
+pub use system::{generate_random_bytes, raise_file_limit};

@@ -30,8 +30,6 @@ impl Histogram {
 pub(crate) struct Counters {
     events: BTreeMap<&'static str, u64>,
     pub turn_durations: Histogram,
-    pub client_received_bytes: u64,
-    pub client_sent_bytes: u64,
     pub peer_received_bytes: u64,
     pub peer_sent_bytes: u64,
 }
@@ -46,11 +44,11 @@ impl Counters {
         report.add_gauge("client_connections", "Open client connections.", clients.get_connection_count());
         report.add_gauge("peer_connections", "Open peer connections.", peers.get_connection_count());
         report.add_counter("peer_rejections", "Peer connections rejected as invalid.", peers.rejected_count);
-        report.add_counter("client_received_bytes", "Bytes read from clients.", self.client_received_bytes);
-        report.add_counter("client_sent_bytes", "Bytes written to clients.", self.client_sent_bytes);
         report.add_counter("peer_received_bytes", "Bytes read from peers.", self.peer_received_bytes);
         report.add_counter("peer_sent_bytes", "Bytes written to peers.", self.peer_sent_bytes);
-        report.add_histogram("turn_duration_seconds", "Event loop turns.", &self.turn_durations);
+        let bounds = BUCKET_BOUNDS_US.into_iter().map(Duration::from_micros).map(Some).chain([None]);
+        let Histogram { bucket_counts, total } = self.turn_durations;
+        report.add_histogram("turn_duration_seconds", "Event loop turns.", bounds.zip(bucket_counts), total);
         report.add_family("events_total", "counter", "Rare events, by name.");
         for (name, count) in &self.events {
             report.add_sample(format_args!("events_total{{event=\"{name}\"}}"), count);
@@ -90,16 +88,23 @@ impl Report {
         self.add_sample(name, value);
     }
 
-    fn add_histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
+    /// Adds a histogram of durations. Each bucket has its upper bound, `None` for the last, and the number
+    /// of samples in that bucket alone. `total` is the sum of all samples.
+    pub fn add_histogram(
+        &mut self,
+        name: &str,
+        help: &str,
+        buckets: impl Iterator<Item = (Option<Duration>, u64)>,
+        total: Duration,
+    ) {
         self.add_family(name, "histogram", help);
         let mut cumulative_count = 0;
-        for (index, count) in histogram.bucket_counts.iter().enumerate() {
+        for (bound, count) in buckets {
             cumulative_count += count;
-            let bound =
-                BUCKET_BOUNDS_US.get(index).map_or("+Inf".into(), |&bound| (bound as f64 / 1e6).to_string());
+            let bound = bound.map_or("+Inf".into(), |bound| bound.as_secs_f64().to_string());
             self.add_sample(format_args!("{name}_bucket{{le=\"{bound}\"}}"), cumulative_count);
         }
-        self.add_sample(format_args!("{name}_sum"), histogram.total.as_secs_f64());
+        self.add_sample(format_args!("{name}_sum"), total.as_secs_f64());
         self.add_sample(format_args!("{name}_count"), cumulative_count);
     }
 }

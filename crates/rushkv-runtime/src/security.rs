@@ -55,13 +55,18 @@ impl Security {
         Ok(Self { peer_key: hmac::Key::new(hmac::HMAC_SHA256, secret), tls })
     }
 
+    /// Returns the TLS configuration for accepted connections, or `None` for plaintext.
+    pub fn get_server_tls(&self) -> Option<Arc<ServerConfig>> {
+        self.tls.as_ref().map(|tls| tls.server.clone())
+    }
+
     pub(crate) fn get_peer_key(&self) -> &hmac::Key {
         &self.peer_key
     }
 
     /// Returns the TLS state for an accepted connection, or `None` for plaintext.
     pub(crate) fn accept_tls(&self) -> io::Result<Option<rustls::Connection>> {
-        let connection = self.tls.as_ref().map(|tls| ServerConnection::new(tls.server.clone()));
+        let connection = self.get_server_tls().map(ServerConnection::new);
         Ok(connection.transpose().map_err(io::Error::other)?.map(Into::into))
     }
 

@@ -16,7 +16,7 @@ use socket2::{SockRef, TcpKeepalive};
 const TLS_SEND_BUFFER_BYTES: usize = 64 << 10;
 
 /// Buffers that all connections share, so that an idle connection holds none.
-pub(crate) struct ReadBuffers {
+pub struct ReadBuffers {
     socket_bytes: Box<[u8]>,
     plaintext: Vec<u8>,
 }
@@ -28,7 +28,8 @@ impl ReadBuffers {
     }
 }
 
-pub(crate) struct Stream {
+/// A registered socket and its readiness.
+pub struct Stream {
     socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     is_readable: bool,
@@ -56,20 +57,24 @@ impl Stream {
         Ok(Self { socket, tls, is_readable: false, is_writable: true, is_read_closed: false })
     }
 
+    /// Returns the socket.
     pub fn get_socket(&self) -> &TcpStream {
         &self.socket
     }
 
+    /// Updates the readiness from a poll event for this stream.
     pub fn record_event(&mut self, event: &Event) {
         self.is_read_closed |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_read_closed;
         self.is_writable |= event.is_writable() || event.is_write_closed();
     }
 
+    /// Returns true if a read may return bytes or an error.
     pub fn is_readable(&self) -> bool {
         self.is_readable
     }
 
+    /// Returns false from a short write until the next event.
     pub fn is_writable(&self) -> bool {
         self.is_writable
     }

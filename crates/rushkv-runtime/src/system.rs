@@ -7,7 +7,7 @@ use rushkv_types::{Instant, WallTime};
 
 /// Reads `CLOCK_BOOTTIME`, which unlike `CLOCK_MONOTONIC` advances while the machine is suspended.
 #[inline]
-pub fn read_clock() -> Instant {
+pub(crate) fn read_clock() -> Instant {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is a valid destination.
     let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };

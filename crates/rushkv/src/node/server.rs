@@ -1,0 +1,139 @@
+//! `rushkv server`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rushkv_replication::{CopyPacing, ReplicationSettings};
+use rushkv_runtime::{Report, RocksEngine};
+use rushkv_server::{Server, ServerSettings};
+use rushkv_types::StoreInfo;
+
+use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
+use crate::credentials::read_users;
+use crate::size::parse_size;
+
+const MIN_MEMORY_BYTES: u64 = 32 << 20;
+
+/// The options of `rushkv server`.
+#[derive(clap::Args)]
+pub struct ServerOptions {
+    /// The address for clients.
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    listen: String,
+    /// The address for other servers and the managers.
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    peer_listen: String,
+    /// The address to which clients are redirected, if it differs from --listen.
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    advertise: Option<String>,
+    /// The address that other nodes use, if it differs from --peer-listen.
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    peer_advertise: Option<String>,
+    /// The host failure domain [default: the host of the peer address; on loopback, the whole address].
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+    /// The zone failure domain.
+    #[arg(long, value_name = "NAME", default_value = "default")]
+    zone: String,
+    /// The memory for caches and buffers, such as 512MiB or 8GiB.
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
+    memory: u64,
+    #[command(flatten)]
+    node: NodeOptions,
+    #[command(flatten)]
+    tuning: TuningOptions,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tuning")]
+struct TuningOptions {
+    /// The largest number of client connections.
+    #[arg(long, value_name = "COUNT")]
+    max_clients: Option<usize>,
+    /// The lower bound of the adaptive timeout after which a late backup is evicted.
+    #[arg(long, value_name = "MILLISECONDS")]
+    min_eviction_timeout: Option<u32>,
+    /// The upper bound of that timeout.
+    #[arg(long, value_name = "MILLISECONDS")]
+    max_eviction_timeout: Option<u32>,
+    /// The highest rate of snapshot copies, in bytes per second.
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_copy_rate: Option<u64>,
+    /// Always copy at --max-copy-rate instead of adapting to latency.
+    #[arg(long)]
+    fixed_copy_rate: bool,
+}
+
+impl TuningOptions {
+    fn apply_options(&self, settings: &mut ServerSettings) -> anyhow::Result<()> {
+        settings.max_connections = self.max_clients.unwrap_or(settings.max_connections);
+        let replication = &mut settings.replication;
+        for (option, setting) in [
+            (self.min_eviction_timeout, &mut replication.min_eviction_timeout),
+            (self.max_eviction_timeout, &mut replication.max_eviction_timeout),
+        ] {
+            *setting = option.map_or(*setting, |milliseconds| Duration::from_millis(milliseconds.into()));
+        }
+        ensure!(
+            replication.min_eviction_timeout <= replication.max_eviction_timeout,
+            "min-eviction-timeout {:?} exceeds max-eviction-timeout {:?}",
+            replication.min_eviction_timeout,
+            replication.max_eviction_timeout
+        );
+        ensure!(self.max_copy_rate != Some(0), "max-copy-rate must be above 0");
+        replication.max_copy_rate = self.max_copy_rate.unwrap_or(replication.max_copy_rate);
+        replication.min_copy_rate = replication.min_copy_rate.min(replication.max_copy_rate);
+        if self.fixed_copy_rate {
+            replication.copy_pacing = CopyPacing::Fixed;
+        }
+        Ok(())
+    }
+}
+
+fn get_default_host(peers: &Endpoint) -> &str {
+    match peers.advertised.rsplit_once(':') {
+        Some((host, _)) if !peers.socket_address.ip().is_loopback() => host,
+        _ => &peers.advertised,
+    }
+}
+
+/// Runs a server until it is stopped.
+pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
+    ensure!(options.memory >= MIN_MEMORY_BYTES, "memory is {} bytes, expected at least 32MiB", options.memory);
+    let clients = Endpoint::resolve(&options.listen, options.advertise.as_deref(), "--advertise")?;
+    let peers = Endpoint::resolve(&options.peer_listen, options.peer_advertise.as_deref(), "--peer-advertise")?;
+    let info = StoreInfo {
+        client_address: clients.advertised.clone(),
+        peer_address: peers.advertised.clone(),
+        host: options.host.as_deref().unwrap_or(get_default_host(&peers)).to_owned(),
+        zone: options.zone.clone(),
+    };
+    let mut settings = ServerSettings::new(ReplicationSettings::new(info, options.node.managers.clone()));
+    let engine_memory_bytes = options.memory as usize / 4;
+    settings.set_memory_budget(options.memory as usize - engine_memory_bytes);
+    settings.process_id = std::process::id();
+    settings.users = options.node.credentials.as_deref().map(read_users).transpose()?.unwrap_or_default();
+    options.tuning.apply_options(&mut settings)?;
+
+    let process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
+    let engine_path = process.directory.create_subdirectory("engine")?;
+    let engine = RocksEngine::open(&engine_path, engine_memory_bytes)
+        .with_context(|| format!("cannot open {}", engine_path.display()))?;
+    process.run_node(Arc::new(engine), |storage, seed| Server::open(settings, storage, seed), describe_server)
+}
+
+fn describe_server(server: &Server, report: &mut Report) {
+    report.is_ready = server.is_ready();
+    let statistics = server.get_statistics();
+    for metric in statistics.list_metrics() {
+        if metric.is_counter {
+            report.add_counter(metric.name, metric.help, metric.value);
+        } else {
+            report.add_gauge(metric.name, metric.help, metric.value);
+        }
+    }
+    let latency = statistics.counters.commit_latency;
+    let help = "The time from the execution of a write to its commit.";
+    report.add_histogram("commit_latency_seconds", help, latency.iter_buckets(), latency.total_duration);
+}
