@@ -17,7 +17,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// `rushkv dev` uses one run of ports at each of these offsets from its base port.
-const PORT_OFFSETS: [u16; 4] = [0, 300, 600, 900];
+const PORT_OFFSETS: [u16; 5] = [0, 300, 600, 900, 909];
 /// A cluster holds this port for its lifetime, so that no other cluster takes the ports of a dead node.
 const GUARD_PORT_OFFSET: u16 = 999;
 
@@ -130,13 +130,22 @@ impl Cluster {
                 bail!("`dev` did not start a cluster:\n{}", read_tail(&directory.join("dev.log")));
             }
         }
-        let file: ClusterFile = serde_json::from_slice(&fs::read(&cluster_path)?).context("invalid cluster.json")?;
+        let file: ClusterFile =
+            serde_json::from_slice(&fs::read(&cluster_path)?).context("invalid cluster.json")?;
         let open_node = |description: NodeDescription| {
-            let process = Process::open(description.pid).with_context(|| format!("{} exited", description.name))?;
+            let process =
+                Process::open(description.pid).with_context(|| format!("{} exited", description.name))?;
             Ok(Node { description, process: Some(process) })
         };
         let nodes = file.nodes.into_iter().map(open_node).collect::<Result<_>>()?;
-        Ok(Self { binary: binary.to_owned(), directory, settings, nodes, _supervisor: supervisor, _guard: guard })
+        Ok(Self {
+            binary: binary.to_owned(),
+            directory,
+            settings,
+            nodes,
+            _supervisor: supervisor,
+            _guard: guard,
+        })
     }
 
     /// Returns the settings with which the cluster was started.
@@ -249,7 +258,11 @@ impl Cluster {
     pub fn run_admin(&self, arguments: &[&str]) -> Result<String> {
         let Output { status, stdout, stderr } = self.create_tool_command("admin").args(arguments).output()?;
         let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
-        ensure!(status.success(), "`admin {}` failed ({status}): {stdout:.2000}{stderr:.2000}", arguments.join(" "));
+        ensure!(
+            status.success(),
+            "`admin {}` failed ({status}): {stdout:.2000}{stderr:.2000}",
+            arguments.join(" ")
+        );
         Ok(stdout.into_owned())
     }
 
@@ -278,9 +291,13 @@ impl Cluster {
         for Node { description: node, .. } in self.nodes.iter().filter(|node| node.process.is_some()) {
             let servers = status.servers.iter().map(|server| (&server.address, server.state.as_str()));
             let managers = status.managers.iter().map(|manager| (&manager.address, manager.state.as_str()));
-            let states: Vec<_> =
-                servers.chain(managers).filter(|entry| *entry.0 == node.address).map(|entry| entry.1).collect();
-            let is_working = |state: &&str| ["up", "draining", "drained", "leader", "follower"].contains(state);
+            let states: Vec<_> = servers
+                .chain(managers)
+                .filter(|entry| *entry.0 == node.address)
+                .map(|entry| entry.1)
+                .collect();
+            let is_working =
+                |state: &&str| ["up", "draining", "drained", "leader", "follower"].contains(state);
             ensure!(states.iter().any(is_working), "the state of {} is {states:?}", node.name);
         }
         Ok(status)
@@ -321,12 +338,14 @@ fn reserve_ports(settings: &ClusterSettings) -> Result<(u16, TcpListener)> {
     let port_count = settings.server_count.max(settings.manager_count);
     let reserve_base_port = |base_port: u16| {
         let guard = bind_port(base_port + GUARD_PORT_OFFSET)?;
-        let mut ports = PORT_OFFSETS.iter().flat_map(|offset| (0..port_count).map(move |index| offset + index));
+        let mut ports =
+            PORT_OFFSETS.iter().flat_map(|offset| (0..port_count).map(move |index| offset + index));
         ports.all(|offset| bind_port(base_port + offset).is_some()).then_some((base_port, guard))
     };
     // Up to four clusters of at most 19 nodes per role interleave in each block of 1,000 ports.
     let shifts: &[u16] = if port_count < 20 { &[0, 20, 40, 60] } else { &[0] };
-    let mut base_ports = shifts.iter().flat_map(|shift| (20_000..31_000).step_by(1000).map(move |port| port + shift));
+    let mut base_ports =
+        shifts.iter().flat_map(|shift| (20_000..31_000).step_by(1000).map(move |port| port + shift));
     base_ports.find_map(reserve_base_port).context("no block of loopback ports from 20000 to 32000 is free")
 }
 
@@ -339,7 +358,8 @@ fn create_command(binary: &Path, log_path: &Path) -> Result<Command> {
 }
 
 fn read_tail(path: &Path) -> String {
-    let text = fs::read_to_string(path).unwrap_or_else(|error| format!("cannot read {}: {error}", path.display()));
+    let text =
+        fs::read_to_string(path).unwrap_or_else(|error| format!("cannot read {}: {error}", path.display()));
     let lines: Vec<_> = text.lines().collect();
     lines[lines.len().saturating_sub(10)..].join("\n")
 }

@@ -193,7 +193,8 @@ impl Injection<'_> {
     /// Data is promised to survive only if a member of its partition survives. An eviction just before the
     /// kill can leave `servers` as the only members, so the wipe waits for a status that rules this out.
     fn wipe_servers(&mut self, servers: &[String], bystanders: &[String]) -> Result<()> {
-        let addresses: Vec<_> = servers.iter().map(|name| self.cluster.get_node(name).address.clone()).collect();
+        let addresses: Vec<_> =
+            servers.iter().map(|name| self.cluster.get_node(name).address.clone()).collect();
         for _ in 0..MAX_WIPE_ATTEMPTS {
             self.cluster.kill_nodes(&[servers, bystanders].concat())?;
             self.cluster.restart_nodes(bystanders)?;

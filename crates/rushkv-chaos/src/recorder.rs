@@ -11,7 +11,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use rushkv_check::history::{
-    GeneratorSettings, History, Operation, Outcome, Request, RequestGenerator, Timestamp, build_audit_requests,
+    GeneratorSettings, History, Operation, Outcome, Request, RequestGenerator, Timestamp,
+    build_audit_requests,
 };
 use rushkv_client::{CallError, Client, ClientConfig};
 use rushkv_types::Random;
@@ -126,7 +127,8 @@ impl Shared {
         let operation = records.history.complete_operation(index, outcome, now).clone();
         let load = records.loads.entry(hash_key).or_default();
         load.request_counts[usize::from(is_native)] -= 1;
-        load.uncertain_write_count += usize::from(operation.outcome == Outcome::Uncertain && request.is_write());
+        load.uncertain_write_count +=
+            usize::from(operation.outcome == Outcome::Uncertain && request.is_write());
         if is_native {
             records.unanswered_count += u64::from(!matches!(operation.outcome, Outcome::Completed { .. }));
             let get_latency = |operation: &Operation| operation.completed_at - operation.invoked_at;
@@ -178,10 +180,12 @@ pub struct Recorder {
 impl Recorder {
     /// Starts the clients on threads of their own.
     pub fn start(settings: &RecorderSettings) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(THREAD_COUNT).enable_all().build()?;
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(THREAD_COUNT).enable_all().build()?;
         let _context = runtime.enter();
         let origin = (Instant::now(), read_wall_clock());
-        let shared = Arc::new(Shared { origin, is_stopped: AtomicBool::new(false), records: Mutex::default() });
+        let shared =
+            Arc::new(Shared { origin, is_stopped: AtomicBool::new(false), records: Mutex::default() });
         let instances = [(); NATIVE_INSTANCE_COUNT].map(|()| Client::new(settings.client.clone()));
         let slot_map = SlotMap::default();
         let mut random = Random::new(settings.seed ^ settings.recorder_index).fork_stream();
@@ -192,7 +196,8 @@ impl Recorder {
             let sender = if index < NATIVE_CLIENT_COUNT {
                 Sender::Native(instances[index as usize % NATIVE_INSTANCE_COUNT].clone())
             } else {
-                let client = StockClient::new(settings.client.clone(), slot_map.clone(), random.fork_stream());
+                let client =
+                    StockClient::new(settings.client.clone(), slot_map.clone(), random.fork_stream());
                 Sender::Stock(Box::new(client))
             };
             let id = first_client_id + index;
@@ -242,8 +247,14 @@ impl Recorder {
             }
             audits.join_all().await;
         });
-        let Records { history, slowest_operation, unanswered_count, .. } = std::mem::take(&mut *shared.lock_records());
-        Recording { history, slowest_operation, unanswered_count, partition_count: audit_client.get_partition_count() }
+        let Records { history, slowest_operation, unanswered_count, .. } =
+            std::mem::take(&mut *shared.lock_records());
+        Recording {
+            history,
+            slowest_operation,
+            unanswered_count,
+            partition_count: audit_client.get_partition_count(),
+        }
     }
 }
 
@@ -260,7 +271,8 @@ impl Worker {
         // Clients wake on a common tick, so that their requests overlap even when the cluster is fast.
         const TICK_US: u64 = 4000;
         while !shared.is_stopped.load(Ordering::Relaxed) {
-            let wake_us = shared.origin.0.elapsed().as_micros() as u64 + self.random.draw_below(self.max_pause_us);
+            let wake_us =
+                shared.origin.0.elapsed().as_micros() as u64 + self.random.draw_below(self.max_pause_us);
             let wake_time = shared.origin.0 + Duration::from_micros(wake_us.next_multiple_of(TICK_US));
             tokio::time::sleep_until(wake_time.into()).await;
             let request = self.generator.generate_request(shared.read_clock());

@@ -110,7 +110,8 @@ impl ChaosReport {
             let outage = Duration::from_nanos(operation.completed_at - operation.invoked_at);
             self.longest_outage_seconds = outage.as_secs_f64();
             if outage > max_outage {
-                self.violations.push(format!("a request waited {outage:.1?}, over {max_outage:?}: {operation}"));
+                self.violations
+                    .push(format!("a request waited {outage:.1?}, over {max_outage:?}: {operation}"));
             }
         }
         if recording.unanswered_count > 0 {
@@ -130,8 +131,10 @@ pub fn run_chaos(
 ) -> Result<ChaosReport> {
     cluster.wait_until_healthy(HEALING_TIMEOUT)?;
     let client = ClientConfig::new(cluster.list_addresses());
-    let recorder =
-        Recorder::start(&RecorderSettings { rate: settings.rate, ..RecorderSettings::new(client, settings.seed) })?;
+    let recorder = Recorder::start(&RecorderSettings {
+        rate: settings.rate,
+        ..RecorderSettings::new(client, settings.seed)
+    })?;
     let mut report = ChaosReport::default();
     let mut planner = Planner::new(settings);
     sleep(QUIET_PERIOD);
@@ -171,7 +174,9 @@ fn inject_and_heal(mut injection: Injection<'_>, fault: Fault, started_at: Times
     let (fault_seconds, repair_time) = (start.elapsed().as_secs_f64(), Instant::now());
     sleep(QUIET_PERIOD);
     let cluster = injection.cluster;
-    cluster.wait_until_healthy(HEALING_TIMEOUT).with_context(|| format!("no recovery from the fault of {nodes:?}"))?;
+    cluster
+        .wait_until_healthy(HEALING_TIMEOUT)
+        .with_context(|| format!("no recovery from the fault of {nodes:?}"))?;
     let healing_seconds = repair_time.elapsed().as_secs_f64();
     cluster.run_admin(&["verify"])?;
     // The first status may predate the fault. This one follows an answer from every member.
@@ -194,7 +199,12 @@ impl<'a> Planner<'a> {
             Schedule::Sequence(faults) => faults.iter().rev().copied().collect(),
             Schedule::Random(..) => Vec::new(),
         };
-        Self { schedule: &settings.schedule, start: Instant::now(), remaining_faults, random: Random::new(settings.seed) }
+        Self {
+            schedule: &settings.schedule,
+            start: Instant::now(),
+            remaining_faults,
+            random: Random::new(settings.seed),
+        }
     }
 
     fn draw_fault(&mut self) -> Option<(Fault, Duration)> {

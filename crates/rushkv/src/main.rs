@@ -1,6 +1,7 @@
 //! The RushKV command line.
 
 mod bench;
+mod chaos;
 mod credentials;
 mod dev;
 mod node;
@@ -29,6 +30,8 @@ enum Command {
     Manager(node::manager::ManagerOptions),
     /// Generates open-loop load, validates every reply, and reports latency and outages.
     Bench(Box<bench::BenchArguments>),
+    /// Injects faults into real processes under load, and checks the recorded history.
+    Chaos(Box<chaos::ChaosArguments>),
     /// Generates certificates, secrets and users.
     #[command(subcommand)]
     Credentials(credentials::CredentialsCommand),
@@ -39,6 +42,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Dev(options) => dev::run_dev(&options),
         Command::Manager(options) => node::manager::run_manager(&options),
         Command::Bench(arguments) => bench::run_bench(*arguments),
+        Command::Chaos(arguments) => chaos::run_command(&arguments),
         Command::Credentials(command) => credentials::run_credentials(command),
     }
 }

@@ -12,7 +12,7 @@ use super::model::{Executor, Expected, Interval, Objects, VersionBound};
 use super::record::{Operation, Outcome, Reply};
 
 /// The error code of `RKV.IFVERSION` when the key has another version.
-const VERSION_MISMATCH_CODE: &str = "VERSIONMISMATCH";
+const VERSION_MISMATCH_CODE: &str = "CONFLICT";
 
 /// A recorded operation, parsed.
 #[derive(Debug)]

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rushkv_chaos::{
-    ChaosReport, ChaosSettings, Cluster, ClusterSettings, Fault, FaultRecord, Recorder, RecorderSettings, Schedule,
-    run_chaos,
+    ChaosReport, ChaosSettings, Cluster, ClusterSettings, Fault, FaultRecord, Recorder, RecorderSettings,
+    Schedule, run_chaos,
 };
 use rushkv_check::history::{CheckSettings, History};
 use rushkv_client::ClientOptions;
@@ -117,7 +117,8 @@ fn run_local_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
     let create_temporary_path = || std::env::temp_dir().join(format!("rushkv-chaos-{}", std::process::id()));
     let directory = arguments.data_dir.clone().unwrap_or_else(create_temporary_path);
     // The run wipes nodes, so it must never adopt an existing cluster.
-    fs::create_dir(&directory).with_context(|| format!("cannot create the new directory {}", directory.display()))?;
+    fs::create_dir(&directory)
+        .with_context(|| format!("cannot create the new directory {}", directory.display()))?;
     println!("seed {}; data and logs are in {}", arguments.seed, directory.display());
     let cluster_settings = ClusterSettings {
         server_count: arguments.servers,
@@ -144,11 +145,14 @@ fn run_local_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
 fn print_fault(record: &FaultRecord) {
     let FaultRecord { fault, nodes, started_at, fault_seconds, healing_seconds } = record;
     let (start_seconds, nodes) = (*started_at as f64 / 1e9, nodes.join(", "));
-    println!("{start_seconds:.3} {fault:?} ({nodes}) for {fault_seconds:.2} s; healthy {healing_seconds:.1} s later");
+    println!(
+        "{start_seconds:.3} {fault:?} ({nodes}) for {fault_seconds:.2} s; healthy {healing_seconds:.1} s later"
+    );
 }
 
 fn record_external_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
-    let options = ClientOptions { addresses: arguments.address.clone(), credentials: arguments.credentials.clone() };
+    let options =
+        ClientOptions { addresses: arguments.address.clone(), credentials: arguments.credentials.clone() };
     let mut settings = RecorderSettings::new(options.load_config()?, arguments.seed);
     let max_outage = Duration::from_secs(arguments.max_outage);
     settings.client.settings.call_timeout = max_outage.saturating_add(Duration::from_secs(5));
@@ -158,7 +162,8 @@ fn record_external_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
         settings.generator.start_time = u64::from(start_seconds) * 1_000_000_000;
         settings.recorder_index = arguments.recorder_index.unwrap_or_default().into();
     }
-    let create_file = |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
+    let create_file =
+        |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
     let history_file = arguments.history.as_ref().map(create_file).transpose()?;
 
     let recorder = Recorder::start(&settings)?;
@@ -176,7 +181,9 @@ fn record_external_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
     let mut report = ChaosReport::default();
     report.check_availability(&recording, max_outage);
     match arguments.shared_start {
-        Some(_) => println!("the history is unchecked; run `rushkv chaos --partitions {partition_count} --check FILE...`"),
+        Some(_) => println!(
+            "the history is unchecked; run `rushkv chaos --partitions {partition_count} --check FILE...`"
+        ),
         None => report.check_history(&recording.history, &build_check_settings(arguments, partition_count)),
     }
     Ok(report)

@@ -29,7 +29,8 @@ impl TestCluster {
     /// Starts a cluster, and returns once it is healthy.
     pub fn start_with_settings(settings: ClusterSettings) -> Self {
         let directory = TempDir::with_prefix("rushkv-test-").expect("cannot create a temporary directory");
-        let cluster = Cluster::start(Path::new(BINARY), directory.path(), settings).expect("cannot start a cluster");
+        let cluster =
+            Cluster::start(Path::new(BINARY), directory.path(), settings).expect("cannot start a cluster");
         let test_cluster = Self { cluster, directory };
         test_cluster.wait_until_healthy(TIMEOUT).expect("the new cluster is not healthy");
         test_cluster
