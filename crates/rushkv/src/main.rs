@@ -5,6 +5,7 @@ mod chaos;
 mod credentials;
 mod dev;
 mod node;
+mod proxy;
 mod size;
 
 use std::process::ExitCode;
@@ -28,6 +29,8 @@ enum Command {
     Dev(dev::DevOptions),
     /// Runs one manager.
     Manager(node::manager::ManagerOptions),
+    /// Serves a plain, non-cluster Redis endpoint with exactly-once retry across failovers.
+    Proxy(proxy::ProxyOptions),
     /// Generates open-loop load, validates every reply, and reports latency and outages.
     Bench(Box<bench::BenchArguments>),
     /// Injects faults into real processes under load, and checks the recorded history.
@@ -41,6 +44,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(options) => dev::run_dev(&options),
         Command::Manager(options) => node::manager::run_manager(&options),
+        Command::Proxy(options) => proxy::run_proxy(&options),
         Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Chaos(arguments) => chaos::run_command(&arguments),
         Command::Credentials(command) => credentials::run_credentials(command),

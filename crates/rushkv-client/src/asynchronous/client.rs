@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use rushkv_resp::{Reply, parse_reply};
 use rushkv_types::Version;
 use tokio::sync::oneshot;
 
@@ -18,6 +19,13 @@ pub struct RawResponse {
     pub bytes: Vec<u8>,
     /// The version of the write in its partition, or 0 if nothing was logged.
     pub version: Version,
+}
+
+impl RawResponse {
+    /// Returns the decoded reply, or `None` if it is malformed.
+    pub fn decode_reply(&self) -> Option<Reply<'static>> {
+        Some(parse_reply(&self.bytes).ok()??.0.into_owned())
+    }
 }
 
 /// A handle to a cluster. Clones share connections and routes, and concurrent calls are batched.

@@ -1,0 +1,136 @@
+//! Commands and transactions with decoded replies.
+
+use rushkv_commands::{CommandError, resolve_command};
+use rushkv_resp::native::Watches;
+use rushkv_resp::{Arguments, Reply, encode_request};
+use rushkv_types::{Slot, Version, compute_slot};
+
+use super::Client;
+use crate::{CallError, Request};
+
+/// The result of a command or transaction.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Response {
+    /// The reply, in the shape of RESP2. For a transaction it is the array of the commands' replies.
+    pub reply: Reply<'static>,
+    /// The version of the write in its partition, or 0 for a read.
+    pub version: Version,
+}
+
+/// Why a command or transaction has no [`Response`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request was not sent: the command is unknown or malformed, or its keys are not in one slot.
+    #[error("{0}")]
+    InvalidRequest(#[from] CommandError),
+    /// The server answered with this error, such as `WRONGTYPE`. Nothing was changed.
+    #[error("{0}")]
+    Server(String),
+    /// A key that the transaction watched has another version. Nothing was changed.
+    #[error("a watched key has changed")]
+    WatchConflict,
+    /// No reply arrived, or it could not be decoded.
+    #[error(transparent)]
+    Call(#[from] CallError),
+}
+
+/// Commands on the keys of one slot that take effect atomically and in order.
+#[derive(Clone, Debug, Default)]
+pub struct Transaction {
+    slot: Option<Slot>,
+    is_write: bool,
+    watches: Vec<u8>,
+    commands: Vec<u8>,
+    /// The first error, which execution reports.
+    error: Option<CommandError>,
+}
+
+impl Transaction {
+    /// Creates an empty transaction.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Appends a command.
+    #[must_use]
+    pub fn add_command(mut self, arguments: &[impl AsRef<[u8]>]) -> Self {
+        let arguments: Arguments<'_> = arguments.iter().map(AsRef::as_ref).collect();
+        let result = resolve_command(&arguments).and_then(|command| {
+            if !command.spec.is_executable() {
+                return Err(
+                    format!("ERR '{}' needs a plain connection to a server", command.spec.name).into()
+                );
+            }
+            self.is_write |= command.is_write();
+            command.compute_slot()?.map_or(Ok(()), |slot| self.require_slot(slot))
+        });
+        encode_request(&mut self.commands, &arguments);
+        self.error = self.error.or(result.err());
+        self
+    }
+
+    /// Makes the transaction depend on `key` being at `version`, which [`Client::get_key_version`] returns.
+    #[must_use]
+    pub fn watch_key(mut self, key: impl AsRef<[u8]>, version: Version) -> Self {
+        let result = self.require_slot(compute_slot(key.as_ref()));
+        Watches::append_watch(&mut self.watches, key.as_ref(), version);
+        self.error = self.error.or(result.err());
+        self
+    }
+
+    fn require_slot(&mut self, slot: Slot) -> Result<(), CommandError> {
+        if *self.slot.get_or_insert(slot) == slot { Ok(()) } else { Err(CommandError::CROSS_SLOT) }
+    }
+}
+
+impl Client {
+    /// Executes one command that has a key.
+    ///
+    /// ```no_run
+    /// # async fn run_example() -> Result<(), rushkv_client::Error> {
+    /// use rushkv_client::{Client, ClientConfig};
+    ///
+    /// let client = Client::new(ClientConfig::new(vec!["127.0.0.1:7000".into()]));
+    /// let response = client.execute_command(&["INCR", "{user:7}:unread"]).await?;
+    /// println!("count {:?} at version {}", response.reply.as_integer(), response.version);
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub async fn execute_command(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Response, Error> {
+        self.execute_commands(&Transaction::new().add_command(arguments), false).await
+    }
+
+    /// Executes a transaction. As in Redis, a command that fails puts an error in the array of replies, and
+    /// the other commands still take effect.
+    pub async fn execute_transaction(&self, transaction: &Transaction) -> Result<Response, Error> {
+        let response = self.execute_commands(transaction, true).await?;
+        if response.reply == Reply::Null { Err(Error::WatchConflict) } else { Ok(response) }
+    }
+
+    /// Returns the version of the last write to `key`, or 0 if the key is absent.
+    pub async fn get_key_version(&self, key: impl AsRef<[u8]>) -> Result<Version, Error> {
+        let reply = self.execute_command(&[b"RKV.VERSION", key.as_ref()]).await?.reply;
+        Ok(reply.as_integer().ok_or_else(create_decode_error)? as Version)
+    }
+
+    async fn execute_commands(&self, batch: &Transaction, is_transaction: bool) -> Result<Response, Error> {
+        batch.error.clone().map_or(Ok(()), Err)?;
+        let request = Request {
+            slot: batch.slot.ok_or_else(|| CommandError::from("ERR the request names no key"))?,
+            is_write: batch.is_write,
+            is_transaction,
+            is_resp3: false,
+            watches: Watches::parse_watches(&batch.watches).expect("append_watch encoded the watches"),
+            commands: &batch.commands,
+        };
+        let response = self.submit_request(request).await?;
+        match response.decode_reply().ok_or_else(create_decode_error)? {
+            Reply::Error(message) => Err(Error::Server(String::from_utf8_lossy(&message).into_owned())),
+            reply => Ok(Response { reply, version: response.version }),
+        }
+    }
+}
+
+fn create_decode_error() -> CallError {
+    CallError::Uncertain(crate::Cause::Refused("the server's reply is malformed".to_owned()))
+}

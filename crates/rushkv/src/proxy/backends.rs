@@ -1,0 +1,83 @@
+//! The native clients of one thread: one per user.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use rushkv_client::{Client, ClientConfig, Connection, Credentials};
+use rushkv_runtime::generate_random_bytes;
+use rushkv_server::PasswordHash;
+
+use super::{CommandResult, ProxySettings};
+
+/// A password that a server accepted is trusted for this long, so that logins rarely need a connection.
+const VERIFICATION_LIFETIME: Duration = Duration::from_secs(10);
+
+struct UserBackend {
+    client: Client,
+    password_hash: PasswordHash,
+    verified_at: Instant,
+}
+
+/// Creates and shares native clients. It keeps an entry only for a user whom a server has accepted.
+pub struct Backends {
+    config: ClientConfig,
+    default_client: Option<Client>,
+    users: RefCell<BTreeMap<String, UserBackend>>,
+}
+
+impl Backends {
+    pub fn new(settings: &ProxySettings) -> Self {
+        let default_client =
+            (!settings.requires_authentication).then(|| Client::new(settings.cluster.clone()));
+        Self { config: settings.cluster.clone(), default_client, users: RefCell::default() }
+    }
+
+    /// Returns the client of connections that have not authenticated, or `None` if they may do nothing.
+    pub fn get_default_client(&self) -> Option<Client> {
+        self.default_client.clone()
+    }
+
+    /// Returns the client that acts as `user`, if the cluster accepts `password`.
+    pub async fn authenticate_user(&self, user: &[u8], password: &[u8]) -> CommandResult<Client> {
+        let (user, password) = (String::from_utf8_lossy(user), String::from_utf8_lossy(password));
+        if let Some((client, verified_at)) = self.find_client(&user, &password)
+            && verified_at.elapsed() < VERIFICATION_LIFETIME
+        {
+            return Ok(client);
+        }
+        let mut config = self.config.clone();
+        config.settings.credentials =
+            Some(Credentials { user: user.to_string(), password: password.to_string() });
+        let result = Connection::open_any(&config).await;
+        let known_client = self.find_client(&user, &password).map(|(client, _)| client);
+        match result {
+            Ok(_) => {
+                let client = known_client.unwrap_or_else(|| Client::new(config));
+                let password_hash = PasswordHash::new(password.as_bytes(), generate_random_bytes());
+                let backend =
+                    UserBackend { client: client.clone(), password_hash, verified_at: Instant::now() };
+                self.users.borrow_mut().insert(user.into_owned(), backend);
+                Ok(client)
+            }
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                if known_client.is_some() {
+                    self.users.borrow_mut().remove(&*user);
+                }
+                Err(error.to_string().into())
+            }
+            // The seed servers are unreachable, but the user's client may know other servers.
+            Err(error) => {
+                known_client.ok_or_else(|| format!("TRYAGAIN cannot verify the password: {error}").into())
+            }
+        }
+    }
+
+    fn find_client(&self, user: &str, password: &str) -> Option<(Client, Instant)> {
+        let users = self.users.borrow();
+        let backend =
+            users.get(user).filter(|backend| backend.password_hash.verify_password(password.as_bytes()))?;
+        Some((backend.client.clone(), backend.verified_at))
+    }
+}

@@ -1,0 +1,160 @@
+//! `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` over the whole cluster.
+//!
+//! They address partitions rather than servers, so a failover or a role swap in the middle neither skips
+//! nor repeats a partition. None of them is a snapshot: each partition is visited at its own moment.
+
+use rushkv_client::{Client, Request};
+use rushkv_commands::{Command, ScanOptions};
+use rushkv_resp::limits::check_limit;
+use rushkv_resp::{Reply, ReplyWriter, encode_request};
+use rushkv_types::{PartitionId, get_slot_range};
+
+use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
+
+/// A cursor is the partition, followed by this many bits of that partition's own cursor.
+const PARTITION_CURSOR_BITS: u32 = 48;
+/// One `SCAN` returns after this many calls, even if it has found fewer keys than `COUNT`.
+const MAX_CALLS_PER_SCAN: usize = 64;
+const MAX_KEYS_REPLY_BYTES: usize = 64 << 20;
+
+/// All partitions of a cluster.
+pub struct Keyspace<'a> {
+    client: &'a Client,
+    partition_count: u32,
+}
+
+impl<'a> Keyspace<'a> {
+    /// Waits until `client` knows the partition count.
+    pub async fn open(client: &'a Client) -> CommandResult<Self> {
+        if client.get_partition_count().is_none() {
+            Self { client, partition_count: 1 }.call_partition(0, &[b"DBSIZE"]).await?;
+        }
+        Ok(Self { client, partition_count: client.get_partition_count().ok_or(UNEXPECTED_REPLY)? })
+    }
+
+    /// Executes one of the commands of this module.
+    pub async fn execute_command(&self, command: Command<'_>, writer: &mut ReplyWriter<'_>) -> CommandResult {
+        match (command.spec.name, command.arguments) {
+            ("scan", arguments) => {
+                let options = ScanOptions::parse_key_scan(arguments)?;
+                let (cursor, keys) = self.scan_keys(options.cursor, options.count, &arguments[2..]).await?;
+                writer.write_array_header(2);
+                writer.write_bulk(cursor.to_string());
+                write_keys(&keys, writer);
+            }
+            ("keys", arguments) => write_keys(&self.list_keys(arguments[1]).await?, writer),
+            ("dbsize", _) => {
+                let replies =
+                    self.call_all_partitions(b"DBSIZE").await.into_iter().collect::<Result<Vec<_>, _>>()?;
+                writer
+                    .write_integer(replies.iter().filter_map(Reply::as_integer).fold(0, i64::saturating_add));
+            }
+            (_, [_, mode]) if !mode.eq_ignore_ascii_case(b"sync") && !mode.eq_ignore_ascii_case(b"async") => {
+                return Err("ERR syntax error".into());
+            }
+            (_, [_] | [_, _]) => {
+                self.flush_partitions().await?;
+                writer.write_ok();
+            }
+            _ => return Err("ERR syntax error".into()),
+        }
+        Ok(())
+    }
+
+    fn call_partition(
+        &self,
+        partition: PartitionId,
+        arguments: &[&[u8]],
+    ) -> impl Future<Output = CommandResult<Reply<'static>>> + use<> {
+        let mut commands = Vec::new();
+        encode_request(
+            &mut commands,
+            &[&[b"RKV.PARTITION", partition.to_string().as_bytes()], arguments].concat(),
+        );
+        let slot = get_slot_range(partition, self.partition_count).start;
+        fetch_reply(self.client, Request { slot, commands: &commands, ..Request::default() })
+    }
+
+    async fn call_all_partitions(&self, name: &[u8]) -> Vec<CommandResult<Reply<'static>>> {
+        let calls: Vec<_> =
+            (0..self.partition_count).map(|partition| self.call_partition(partition, &[name])).collect();
+        let mut results = Vec::new();
+        for call in calls {
+            results.push(call.await);
+        }
+        results
+    }
+
+    async fn flush_partitions(&self) -> CommandResult {
+        let errors: Vec<_> =
+            self.call_all_partitions(b"FLUSHALL").await.into_iter().filter_map(Result::err).collect();
+        let (failed_count, partition_count) = (errors.len(), self.partition_count);
+        match errors.into_iter().next() {
+            None => Ok(()),
+            Some(error)
+                if failed_count == partition_count as usize && error.as_bytes().starts_with(b"NOPERM") =>
+            {
+                Err(error)
+            }
+            Some(error) => Err(format!(
+                "UNCERTAIN {failed_count} of {partition_count} partitions may not be empty: {error}"
+            )
+            .into()),
+        }
+    }
+
+    /// Returns the next cursor, which is 0 at the end, and about `count` keys.
+    async fn scan_keys(
+        &self,
+        cursor: u64,
+        count: usize,
+        options: &[&[u8]],
+    ) -> CommandResult<(u64, Vec<Vec<u8>>)> {
+        let (mut partition, mut position) =
+            (cursor >> PARTITION_CURSOR_BITS, cursor % (1 << PARTITION_CURSOR_BITS));
+        let mut keys = Vec::new();
+        for _ in 0..MAX_CALLS_PER_SCAN {
+            if keys.len() >= count || partition >= u64::from(self.partition_count) {
+                break;
+            }
+            let position_text = position.to_string();
+            let arguments = [&[b"SCAN", position_text.as_bytes()], options].concat();
+            let reply = self.call_partition(partition as PartitionId, &arguments).await?;
+            position = parse_scan_reply(&reply, &mut keys).ok_or(UNEXPECTED_REPLY)?;
+            partition += u64::from(position == 0);
+        }
+        let is_finished = partition >= u64::from(self.partition_count);
+        Ok((if is_finished { 0 } else { partition << PARTITION_CURSOR_BITS | position }, keys))
+    }
+
+    async fn list_keys(&self, pattern: &[u8]) -> CommandResult<Vec<Vec<u8>>> {
+        let (mut keys, mut size, mut cursor) = (Vec::new(), 0, 0);
+        loop {
+            let (next_cursor, page) =
+                self.scan_keys(cursor, 1000, &[b"MATCH", pattern, b"COUNT", b"1000"]).await?;
+            size += page.iter().map(|key| key.len() + size_of::<Vec<u8>>()).sum::<usize>();
+            check_limit("KEYS reply", size, MAX_KEYS_REPLY_BYTES)?;
+            keys.extend(page);
+            if next_cursor == 0 {
+                return Ok(keys);
+            }
+            cursor = next_cursor;
+        }
+    }
+}
+
+/// Appends the keys of `reply` to `keys`, and returns its cursor.
+fn parse_scan_reply(reply: &Reply<'_>, keys: &mut Vec<Vec<u8>>) -> Option<u64> {
+    let [cursor, page] = reply.as_array()? else { return None };
+    keys.extend(page.as_array()?.iter().filter_map(Reply::as_bytes).map(<[u8]>::to_vec));
+    str::from_utf8(cursor.as_bytes()?)
+        .ok()?
+        .parse()
+        .ok()
+        .filter(|&cursor| cursor < 1 << PARTITION_CURSOR_BITS)
+}
+
+fn write_keys(keys: &[Vec<u8>], writer: &mut ReplyWriter<'_>) {
+    writer.write_array_header(keys.len());
+    keys.iter().for_each(|key| writer.write_bulk(key));
+}

@@ -1,0 +1,106 @@
+//! The commands that the proxy answers itself, as a standalone Redis server would.
+
+use rushkv_commands::Command;
+use rushkv_resp::Protocol;
+use rushkv_resp::limits::check_limit;
+use rushkv_server::DEFAULT_USER_NAME;
+
+use super::CommandResult;
+use super::session::Session;
+
+/// The Redis version whose commands the cluster implements. Clients select features by it.
+const REDIS_VERSION: &str = "7.2.4";
+const MAX_NAME_BYTES: usize = 256;
+
+impl Session {
+    pub(super) async fn execute_auth(&mut self, arguments: &[&[u8]]) -> CommandResult {
+        let (user, password) = match *arguments {
+            [_, password] => (DEFAULT_USER_NAME.as_bytes(), password),
+            [_, user, password] => (user, password),
+            _ => return Err("ERR syntax error".into()),
+        };
+        self.client = Some(self.backends.authenticate_user(user, password).await?);
+        self.create_writer().write_ok();
+        Ok(())
+    }
+
+    pub(super) async fn execute_hello(&mut self, arguments: &[&[u8]]) -> CommandResult {
+        let protocol = match arguments.get(1).copied() {
+            None => self.protocol,
+            Some(b"2") => Protocol::Resp2,
+            Some(b"3") => Protocol::Resp3,
+            Some(_) => return Err("NOPROTO unsupported protocol version".into()),
+        };
+        let (mut client, mut name) = (self.client.clone(), None);
+        let mut options = arguments.get(2..).unwrap_or_default();
+        while let [option, values @ ..] = options {
+            options = match (&option.to_ascii_lowercase()[..], values) {
+                (b"auth", [user, password, rest @ ..]) => {
+                    client = Some(self.backends.authenticate_user(user, password).await?);
+                    rest
+                }
+                (b"setname", [value, rest @ ..]) => {
+                    name = Some(value);
+                    rest
+                }
+                _ => return Err("ERR Syntax error in HELLO option".into()),
+            };
+        }
+        let client = client
+            .ok_or("NOAUTH HELLO must be called with the client already authenticated, or with AUTH")?;
+        name.map(|name| self.set_name(name)).transpose()?;
+        (self.client, self.protocol) = (Some(client), protocol);
+        let id = self.id;
+        let mut writer = self.create_writer();
+        writer.write_map_header(7);
+        ["server", "rushkv", "version", REDIS_VERSION, "proto"]
+            .iter()
+            .for_each(|text| writer.write_bulk(text));
+        writer.write_unsigned(if writer.is_resp3() { 3 } else { 2 });
+        writer.write_bulk("id");
+        writer.write_unsigned(id);
+        ["mode", "standalone", "role", "master", "modules"].iter().for_each(|text| writer.write_bulk(text));
+        writer.write_array_header(0);
+        Ok(())
+    }
+
+    /// Executes or refuses a command that neither has keys nor spans the cluster.
+    pub(super) fn execute_local_command(&mut self, command: Command<'_>) -> CommandResult {
+        let subcommand = command.arguments.get(1).map(|name| name.to_ascii_lowercase()).unwrap_or_default();
+        let (id, name) = (self.id, self.name.clone());
+        let mut writer = self.create_writer();
+        match (command.spec.name, &subcommand[..], command.arguments) {
+            ("client", b"id", [_, _]) => writer.write_unsigned(id),
+            ("client", b"getname", [_, _]) => writer.write_optional_bulk((!name.is_empty()).then_some(&name)),
+            ("client", b"setinfo", [_, _, _, _]) => writer.write_ok(),
+            ("client", b"setname", [_, _, name]) => {
+                self.set_name(name)?;
+                self.create_writer().write_ok();
+            }
+            ("config", b"get", [_, _, _, ..]) => writer.write_map_header(0),
+            ("info", _, _) => writer.write_verbatim(format!(
+                "# Server\r\nredis_version:{REDIS_VERSION}\r\nserver_name:rushkv\r\nredis_mode:standalone\r\n\r\n\
+                 # Persistence\r\nloading:0\r\n\r\n# Replication\r\nrole:master\r\n\r\n\
+                 # Cluster\r\ncluster_enabled:0\r\n"
+            )),
+            // An acknowledged write is on every member, and a configuration has at least one backup.
+            ("wait", _, _) => writer.write_integer(1),
+            ("cluster" | "asking" | "readonly" | "readwrite", _, _) => {
+                return Err("ERR This instance has cluster support disabled".into());
+            }
+            (name, _, _) => {
+                return Err(format!("ERR the proxy does not support this '{name}' command; send it to a server").into());
+            }
+        }
+        Ok(())
+    }
+
+    fn set_name(&mut self, name: &[u8]) -> CommandResult {
+        check_limit("client name", name.len(), MAX_NAME_BYTES)?;
+        if !name.iter().all(u8::is_ascii_graphic) {
+            return Err("ERR Client names cannot contain spaces, newlines or special characters.".into());
+        }
+        self.name = name.to_vec();
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! `rushkv proxy`: a plain, non-cluster Redis endpoint on top of the native client.
+//!
+//! Any Redis library thereby gets exactly-once retry and fast failover. The proxy holds no permissions of
+//! its own: each user's commands travel on connections that are authenticated as that user, and the servers
+//! enforce the limits. Each thread runs its own native clients, so a request never crosses threads.
+
+mod backends;
+mod batch;
+mod keyspace;
+mod local;
+mod session;
+mod socket;
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rushkv_client::{CallError, Client, ClientConfig, Request};
+use rushkv_commands::CommandError;
+use rushkv_resp::Reply;
+use rushkv_runtime::security::{AUTHORITY_FILE, Security};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Builder;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_rustls::TlsAcceptor;
+
+use self::backends::Backends;
+use self::session::Session;
+
+const ACCEPT_QUEUE_LENGTH: usize = 256;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// An idle connection is probed after this time, which frees the connections of vanished clients.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const UNEXPECTED_REPLY: &str = "ERR a server sent a reply of an unexpected type";
+
+type CommandResult<T = ()> = Result<T, CommandError>;
+
+/// The arguments of `rushkv proxy`.
+#[derive(clap::Args)]
+pub struct ProxyOptions {
+    /// The address on which to accept Redis clients.
+    #[arg(long, value_name = "ADDR")]
+    listen: String,
+    /// Client addresses of any servers.
+    #[arg(long = "address", value_name = "ADDR,...", value_delimiter = ',', required = true)]
+    addresses: Vec<String>,
+    /// The `node` directory made by `rushkv credentials create`. Clients must then use TLS and authenticate.
+    /// Required unless the proxy listens on loopback only.
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Authenticate clients, but use TLS neither with them nor with the servers.
+    #[arg(long, requires = "credentials")]
+    plaintext: bool,
+    /// A `clients/NAME` directory. Clients on loopback then act as that user, without TLS or AUTH.
+    #[arg(long, value_name = "DIR", conflicts_with = "credentials")]
+    sidecar_credentials: Option<PathBuf>,
+    /// Split MSET and transactions without WATCH by slot instead of refusing them. They are then atomic
+    /// only within each slot. Caches need this, such as Django's `set_many`.
+    #[arg(long)]
+    allow_non_atomic: bool,
+    /// The number of threads.
+    #[arg(long, value_name = "N", default_value = "2")]
+    threads: NonZeroUsize,
+    /// The largest number of client connections.
+    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    max_connections: u32,
+}
+
+/// The parameters that all threads share.
+#[derive(Clone)]
+struct ProxySettings {
+    /// Its credentials, if any, apply to connections that have not authenticated.
+    cluster: ClientConfig,
+    tls: Option<TlsAcceptor>,
+    requires_authentication: bool,
+    allows_non_atomic: bool,
+}
+
+struct AcceptedConnection {
+    stream: std::net::TcpStream,
+    id: u64,
+    permit: OwnedSemaphorePermit,
+}
+
+/// Runs the proxy until the process is stopped.
+pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
+    let resolve_address = || options.listen.to_socket_addrs().ok()?.min();
+    let address = resolve_address().with_context(|| format!("cannot resolve --listen {}", options.listen))?;
+    let settings = load_settings(options, address)?;
+    rushkv_runtime::raise_file_limit();
+    let listener = rushkv_runtime::bind_listener(address)?;
+    let mut senders = Vec::new();
+    for thread_index in 0..options.threads.get() {
+        let (sender, receiver) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
+        let (runtime, settings) = (Builder::new_current_thread().enable_all().build()?, settings.clone());
+        std::thread::Builder::new().name(format!("proxy-{thread_index}")).spawn(move || {
+            tokio::task::LocalSet::new().block_on(&runtime, serve_connections(settings, receiver))
+        })?;
+        senders.push(sender);
+    }
+    println!("proxy listening on {}", listener.local_addr()?);
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async { accept_connections(TcpListener::from_std(listener)?, &senders, options).await })
+}
+
+fn load_settings(options: &ProxyOptions, address: SocketAddr) -> anyhow::Result<ProxySettings> {
+    ensure!(
+        options.credentials.is_some() || address.ip().to_canonical().is_loopback(),
+        "listening on {address}, which is not a loopback address, requires authentication: \
+         run `rushkv credentials create DIR` and pass --credentials DIR/node"
+    );
+    let (mut cluster, mut tls) = (ClientConfig::new(options.addresses.clone()), None);
+    if let Some(directory) = &options.sidecar_credentials {
+        cluster.load_credentials(directory)?;
+    }
+    if let Some(directory) = options.credentials.as_ref().filter(|_| !options.plaintext) {
+        cluster.enable_tls(&directory.join(AUTHORITY_FILE))?;
+        tls = Security::load(directory, true)?.get_server_tls().map(TlsAcceptor::from);
+    }
+    let requires_authentication = options.credentials.is_some();
+    Ok(ProxySettings { cluster, tls, requires_authentication, allows_non_atomic: options.allow_non_atomic })
+}
+
+/// Hands accepted connections to the threads in turn.
+async fn accept_connections(
+    listener: TcpListener,
+    senders: &[mpsc::Sender<AcceptedConnection>],
+    options: &ProxyOptions,
+) -> anyhow::Result<()> {
+    let permits = Arc::new(Semaphore::new(options.max_connections as usize));
+    for (sender, id) in senders.iter().cycle().zip(1..) {
+        let accept_stream = async { listener.accept().await?.0.into_std() };
+        let mut stream = match accept_stream.await {
+            Ok(stream) => stream,
+            Err(error) => {
+                eprintln!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        match permits.clone().try_acquire_owned() {
+            Ok(permit) => {
+                sender.send(AcceptedConnection { stream, id, permit }).await.ok().context("a thread ended")?
+            }
+            // The connection is closed whether or not the message fits.
+            Err(_) => drop(std::io::Write::write(&mut stream, b"-ERR max number of clients reached\r\n")),
+        }
+    }
+    Ok(())
+}
+
+async fn serve_connections(settings: ProxySettings, mut receiver: mpsc::Receiver<AcceptedConnection>) {
+    let backends = Rc::new(Backends::new(&settings));
+    while let Some(AcceptedConnection { stream, id, permit }) = receiver.recv().await {
+        let (session, tls) =
+            (Session::new(id, backends.clone(), settings.allows_non_atomic), settings.tls.clone());
+        // An error concerns only this connection, and ends it.
+        tokio::task::spawn_local(async move {
+            let _permit = permit;
+            stream.set_nodelay(true)?;
+            SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+            let stream = TcpStream::from_std(stream)?;
+            let Some(tls) = tls else { return socket::serve_stream(stream, session).await };
+            let stream = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
+            socket::serve_stream(stream, session).await
+        });
+    }
+}
+
+/// Returns the error reply for a failed call. Only a call that was not applied gets a retryable code.
+fn convert_call_error(error: CallError) -> CommandError {
+    use rushkv_client::Cause::{Refused, TooLarge};
+    match error {
+        CallError::NotApplied(Refused(message)) => message.into(),
+        CallError::NotApplied(cause @ TooLarge { .. }) => format!("ERR {cause}").into(),
+        CallError::NotApplied(cause) => format!("TRYAGAIN {cause}").into(),
+        CallError::Uncertain(cause) => format!("UNCERTAIN {cause}").into(),
+    }
+}
+
+/// Starts `request` at once. The future decodes its reply, and turns an error reply into an error.
+fn fetch_reply(
+    client: &Client,
+    request: Request<'_>,
+) -> impl Future<Output = CommandResult<Reply<'static>>> + use<> {
+    let call = client.submit_request(request);
+    async move {
+        let response = call.await.map_err(convert_call_error)?;
+        match response.decode_reply().ok_or(UNEXPECTED_REPLY)? {
+            Reply::Error(message) => Err(String::from_utf8_lossy(&message).into_owned().into()),
+            reply => Ok(reply),
+        }
+    }
+}
