@@ -16,6 +16,9 @@ use super::{Clock, convert_to_wall_time};
 const MAX_ARRIVALS_PER_TURN: usize = 512;
 const MAX_PRELOAD_CALLS: usize = 2048;
 const MAX_PRELOAD_BYTES: usize = 16 << 20;
+/// Unmeasured load continues for this long, so that the last measured requests see a loaded cluster. Valkey
+/// otherwise answers the last `WAITAOF` only after up to a second.
+const COOL_DOWN: Duration = Duration::from_millis(100);
 const READY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The timing of the load.
@@ -25,7 +28,7 @@ pub struct Schedule {
     pub start: Instant,
     /// The end of the warm-up.
     pub measurement_start: Instant,
-    /// No request is scheduled from this time on.
+    /// The end of the measured time.
     pub end: Instant,
     /// The least time between two batches.
     pub batch_interval: Duration,
@@ -140,19 +143,20 @@ impl<'a, C: LoadClient> Worker<'a, C> {
             workload: self.workload,
             counters,
         };
+        let load_end = schedule.end + COOL_DOWN;
         let initial_retry_count = self.client.get_retry_count();
         let (mut next_arrival, mut next_batch) =
             (schedule.start + generator.draw_interarrival(), Instant::ZERO);
-        while next_arrival < schedule.end || self.client.get_call_count() > 0 {
+        while next_arrival < load_end || self.client.get_call_count() > 0 {
             let now = self.clock.read_time();
             if now >= next_batch.max(next_arrival) {
                 let mut arrival_count = 0;
                 while next_arrival <= now
-                    && next_arrival < schedule.end
+                    && next_arrival < load_end
                     && arrival_count < MAX_ARRIVALS_PER_TURN
                 {
                     self.submit_arrival(&mut generator, next_arrival, now, &mut observer);
-                    if next_arrival >= schedule.measurement_start {
+                    if (schedule.measurement_start..schedule.end).contains(&next_arrival) {
                         observer.result.scheduling_lag.record_latency(now - next_arrival);
                     }
                     next_arrival += generator.draw_interarrival();
@@ -160,7 +164,7 @@ impl<'a, C: LoadClient> Worker<'a, C> {
                 }
                 next_batch = if next_arrival <= now { now } else { now + schedule.batch_interval };
             }
-            let has_work = next_arrival < schedule.end;
+            let has_work = next_arrival < load_end;
             let drain_wake_at = if self.client.get_call_count() > 0 { Instant::NEVER } else { now };
             let wake_at = if has_work { next_arrival.max(next_batch) } else { drain_wake_at };
             self.run_turn(wake_at, &mut |token, result, now| observer.observe_result(token, result, now))?;

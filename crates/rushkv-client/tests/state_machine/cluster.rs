@@ -1,0 +1,273 @@
+//! A model cluster on virtual time. Each partition holds one counter: a write increments it, a read returns it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rushkv_client::{CallError, CallResult, ClientCore, ClientSettings, Request, Transport};
+use rushkv_resp::native::{self, Call, ClientFrame, Envelope, Route};
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Duration, Epoch, Instant, Version, WallTime, get_slot_range};
+
+pub const SERVER_COUNT: usize = 6;
+pub const PARTITION_COUNT: u32 = 6;
+const ADDRESSES: [&str; SERVER_COUNT] = ["s0:1", "s1:1", "s2:1", "s3:1", "s4:1", "s5:1"];
+const INITIAL_WALL_TIME: WallTime = 1_000_000_000;
+
+/// The behavior of one server. The default is a healthy one.
+#[derive(Clone, Default)]
+pub struct Server {
+    pub is_frozen: bool,
+    pub is_down: bool,
+    /// It executes calls, but its output is lost.
+    pub loses_output: bool,
+    /// It receives no new routes.
+    pub is_isolated: bool,
+    pub clock_offset_ms: i64,
+    pub handshake_error: Option<&'static str>,
+    pub call_error: Option<&'static str>,
+    pub routes: Vec<(Epoch, usize)>,
+    pub connect_count: usize,
+    pub call_count: usize,
+}
+
+#[derive(Default)]
+struct Connection {
+    server_index: usize,
+    is_native: bool,
+    is_subscribed: bool,
+    is_silently_dead: bool,
+    is_blocked: bool,
+    input: Vec<u8>,
+    output: VecDeque<u8>,
+}
+
+/// The open connections.
+#[derive(Default)]
+pub struct Network {
+    connections: BTreeMap<ConnectionId, Connection>,
+    opened_servers: Vec<usize>,
+    pub write_count: usize,
+    /// The size of each connection's receive buffer, and of each delivery to the client.
+    pub max_chunk_bytes: usize,
+}
+
+impl Transport for Network {
+    fn open_connection(&mut self, connection: ConnectionId, address: &str) {
+        let server_index = ADDRESSES.iter().position(|&known| known == address).unwrap();
+        self.opened_servers.push(server_index);
+        assert!(
+            self.connections.insert(connection, Connection { server_index, ..Default::default() }).is_none()
+        );
+    }
+
+    fn write_connection(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
+        let (connection, size) =
+            (self.connections.get_mut(&connection).unwrap(), bytes.len().min(self.max_chunk_bytes));
+        self.write_count += 1;
+        connection.input.extend_from_slice(&bytes[..size]);
+        connection.is_blocked = size < bytes.len();
+        size
+    }
+
+    fn close_connection(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection).unwrap();
+    }
+}
+
+/// The replicated state of one partition.
+#[derive(Clone, Default)]
+pub struct Partition {
+    pub epoch: Epoch,
+    pub primary_index: usize,
+    /// The command of each applied write. Its version is its index plus 1.
+    pub log: Vec<Vec<u8>>,
+    pub sessions: BTreeMap<u32, (Envelope, Version)>,
+}
+
+pub struct Cluster {
+    pub client: ClientCore<usize>,
+    pub now: Instant,
+    pub network: Network,
+    pub servers: Vec<Server>,
+    pub partitions: Vec<Partition>,
+    /// For each call, the text of its reply or its error.
+    pub results: Vec<Option<Result<String, CallError>>>,
+}
+
+impl Cluster {
+    /// Creates a cluster in which server `i` is the primary of partition `i`, and a client that knows server 0.
+    pub fn new(seed: u64, configure: impl FnOnce(&mut ClientSettings)) -> Self {
+        let mut settings = ClientSettings::new(vec![ADDRESSES[0].to_owned()]);
+        configure(&mut settings);
+        let routes: Vec<_> = (0..SERVER_COUNT).map(|index| (1, index)).collect();
+        let create_partition = |primary_index| Partition { epoch: 1, primary_index, ..Default::default() };
+        Self {
+            client: ClientCore::new(settings, seed),
+            now: Instant::ZERO,
+            network: Network { max_chunk_bytes: usize::MAX, ..Default::default() },
+            servers: vec![Server { routes, ..Default::default() }; SERVER_COUNT],
+            partitions: (0..SERVER_COUNT).map(create_partition).collect(),
+            results: Vec::new(),
+        }
+    }
+
+    /// Creates a cluster whose client has its subscriptions, and a connection to every server.
+    pub fn start_connected() -> Self {
+        let mut cluster = Self::new(1, |_| {});
+        (0..PARTITION_COUNT).for_each(|partition| _ = cluster.submit_call(partition, false));
+        cluster.advance_time(100);
+        cluster
+    }
+
+    /// Submits a call whose command is its own index, and returns that index.
+    pub fn submit_call(&mut self, partition: u32, is_write: bool) -> usize {
+        let (index, slot) = (self.results.len(), get_slot_range(partition, PARTITION_COUNT).start);
+        let commands = format!("{partition} {index}");
+        let request = Request { slot, is_write, commands: commands.as_bytes(), ..Request::default() };
+        let rejection = self.client.submit_call(self.now, request, index).err();
+        self.results.push(rejection.map(|(_, error)| Err(error)));
+        index
+    }
+
+    pub fn move_primary(&mut self, partition: usize, primary_index: usize) {
+        self.partitions[partition].epoch += 1;
+        self.partitions[partition].primary_index = primary_index;
+    }
+
+    /// Makes the existing connections drop all bytes in both directions.
+    pub fn break_connections_silently(&mut self, server_index: usize) {
+        let connections = self.network.connections.values_mut();
+        connections
+            .for_each(|connection| connection.is_silently_dead |= connection.server_index == server_index);
+    }
+
+    /// Runs one turn of the client and of each server per millisecond.
+    pub fn advance_time(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now += Duration::from_millis(1);
+            self.client.finish_turn(self.now, &mut self.network, &mut record_result(&mut self.results));
+            self.network.opened_servers.drain(..).for_each(|index| self.servers[index].connect_count += 1);
+            self.push_routes();
+            for (id, mut connection) in std::mem::take(&mut self.network.connections) {
+                if self.servers[connection.server_index].is_down {
+                    self.client.handle_closed(self.now, id, "refused");
+                    continue;
+                }
+                if !self.servers[connection.server_index].is_frozen && !connection.is_silently_dead {
+                    self.serve_connection(&mut connection);
+                    self.deliver_output(id, &mut connection);
+                }
+                self.network.connections.insert(id, connection);
+            }
+        }
+    }
+
+    fn deliver_output(&mut self, id: ConnectionId, connection: &mut Connection) {
+        if std::mem::take(&mut connection.is_blocked) {
+            self.client.handle_writable(self.now, id);
+        }
+        let bytes: Vec<u8> =
+            connection.output.drain(..connection.output.len().min(self.network.max_chunk_bytes)).collect();
+        connection.is_silently_dead = self.servers[connection.server_index].loses_output && !bytes.is_empty();
+        if !bytes.is_empty() && !connection.is_silently_dead {
+            self.client.handle_data(self.now, id, &bytes, &mut record_result(&mut self.results));
+        }
+    }
+
+    fn push_routes(&mut self) {
+        let routes: Vec<_> = self.partitions.iter().map(|state| (state.epoch, state.primary_index)).collect();
+        for (server_index, server) in self.servers.iter_mut().enumerate() {
+            if !server.is_frozen && !server.is_isolated && server.routes != routes {
+                server.routes.clone_from(&routes);
+                let connections = self.network.connections.values_mut();
+                connections
+                    .filter(|connection| connection.server_index == server_index && connection.is_subscribed)
+                    .for_each(|connection| connection.output.extend(encode_routes(server)));
+            }
+        }
+    }
+
+    fn serve_connection(&mut self, connection: &mut Connection) {
+        let (server_index, mut output) = (connection.server_index, Vec::new());
+        let wall_time =
+            self.get_wall_time().saturating_add_signed(self.servers[server_index].clock_offset_ms);
+        if !connection.is_native && connection.input.ends_with(b"RKV.NATIVE\r\n$1\r\n1\r\n") {
+            connection.input.clear();
+            match self.servers[server_index].handshake_error {
+                Some(error) => output.extend_from_slice(error.as_bytes()),
+                None => connection.is_native = native::write_handshake_reply(&mut output, b"1", wall_time),
+            }
+        }
+        while connection.is_native
+            && let Some((frame, size)) = native::parse_client_frame(&connection.input).unwrap()
+        {
+            match frame {
+                ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
+                ClientFrame::Ping => native::write_pong(&mut output, wall_time),
+                ClientFrame::Subscribe => {
+                    connection.is_subscribed = true;
+                    output.extend(encode_routes(&self.servers[server_index]));
+                }
+            }
+            connection.input.drain(..size);
+        }
+        connection.output.extend(output);
+    }
+
+    fn get_wall_time(&self) -> WallTime {
+        INITIAL_WALL_TIME + self.now.0 / 1_000_000
+    }
+
+    fn execute_call(&mut self, server_index: usize, call: Call<'_>, output: &mut Vec<u8>) {
+        let (partition, wall_time) = (usize::from(call.commands[0] - b'0'), self.get_wall_time());
+        let (server, state) = (&mut self.servers[server_index], &mut self.partitions[partition]);
+        server.call_count += 1;
+        let (epoch, primary_index) = server.routes[partition];
+        if primary_index != server_index {
+            let route = Route { partition: partition as u32, epoch, address: ADDRESSES[primary_index] };
+            return native::write_redirect(output, call.tag, route);
+        }
+        if let Some(error) = server.call_error.or((epoch != state.epoch).then_some("-TRYAGAIN no lease\r\n"))
+        {
+            return native::write_reply(output, call.tag, 0, error.as_bytes());
+        }
+        let Some(envelope) = call.envelope else {
+            return native::write_reply(output, call.tag, 0, format!(":{}\r\n", state.log.len()).as_bytes());
+        };
+        state.sessions.retain(|_, (record, _)| record.expires_at > wall_time);
+        let version = match state.sessions.get(&envelope.session_slot) {
+            Some(&(record, version)) if record.sequence == envelope.sequence => version,
+            record
+                if envelope.expires_at <= wall_time
+                    || record.is_some_and(|record| record.0.sequence > envelope.sequence) =>
+            {
+                return native::write_reply(output, call.tag, 0, b"-EXPIRED envelope\r\n");
+            }
+            record => {
+                let expires_at = envelope.expires_at.max(record.map_or(0, |record| record.0.expires_at));
+                state.log.push(call.commands.to_vec());
+                let version = state.log.len() as Version;
+                state.sessions.insert(envelope.session_slot, (Envelope { expires_at, ..envelope }, version));
+                version
+            }
+        };
+        native::write_reply(output, call.tag, version, format!(":{version}\r\n").as_bytes());
+    }
+}
+
+fn encode_routes(server: &Server) -> Vec<u8> {
+    let build_route = |(&(epoch, index), partition): (&(Epoch, usize), u32)| Route {
+        partition,
+        epoch,
+        address: ADDRESSES[index],
+    };
+    let mut frame = Vec::new();
+    native::write_routes(&mut frame, PARTITION_COUNT, server.routes.iter().zip(0..).map(build_route));
+    frame
+}
+
+fn record_result(results: &mut [Option<Result<String, CallError>>]) -> impl FnMut(usize, CallResult<'_>) {
+    |index, result| {
+        let result = result.map(|reply| String::from_utf8_lossy(reply.bytes.trim_ascii_end()).into_owned());
+        assert_eq!(results[index].replace(result), None, "call {index} completed twice");
+    }
+}

@@ -1,0 +1,231 @@
+//! Scripted and randomized tests of the client's state machine against a model cluster.
+
+mod cluster;
+
+use rushkv_client::{CallError, Cause};
+use rushkv_types::{Duration, Random};
+
+use self::cluster::{Cluster, PARTITION_COUNT, SERVER_COUNT, Server};
+
+#[track_caller]
+fn assert_reply(cluster: &Cluster, call_index: usize, expected: &str) {
+    assert_eq!(cluster.results[call_index], Some(Ok(expected.to_owned())));
+}
+
+#[test]
+fn calls_of_one_turn_share_one_write_and_reuse_session_slots() {
+    let mut cluster = Cluster::start_connected();
+    for _ in 0..5 {
+        let write_count = cluster.network.write_count;
+        (0..10).for_each(|_| _ = cluster.submit_call(2, true));
+        cluster.advance_time(1);
+        assert!(
+            cluster.network.write_count <= write_count + 1 + 3,
+            "more writes than one batch and three pings"
+        );
+    }
+    assert_eq!((cluster.partitions[2].log.len(), cluster.partitions[2].sessions.len()), (50, 10));
+}
+
+#[test]
+fn call_to_any_frozen_primary_is_resent_when_the_route_changes() {
+    for frozen_index in 0..SERVER_COUNT {
+        let mut cluster = Cluster::start_connected();
+        cluster.servers[frozen_index].is_frozen = true;
+        let call = cluster.submit_call(frozen_index as u32, true);
+        cluster.advance_time(150);
+        cluster.move_primary(frozen_index, (frozen_index + 1) % SERVER_COUNT);
+        cluster.advance_time(2);
+        assert_reply(&cluster, call, ":1");
+    }
+}
+
+#[test]
+fn write_whose_reply_is_lost_is_applied_once() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].loses_output = true;
+    let call = cluster.submit_call(3, true);
+    cluster.advance_time(10);
+    assert_eq!((cluster.partitions[3].log.len(), &cluster.results[call]), (1, &None));
+    cluster.move_primary(3, 4);
+    cluster.advance_time(10);
+    assert_reply(&cluster, call, ":1");
+    assert_eq!(cluster.partitions[3].log.len(), 1);
+}
+
+#[test]
+fn silently_dead_connection_is_replaced() {
+    let mut cluster = Cluster::start_connected();
+    cluster.break_connections_silently(3);
+    let call = cluster.submit_call(3, true);
+    cluster.advance_time(1200);
+    assert_reply(&cluster, call, ":1");
+}
+
+#[test]
+fn outdated_redirect_is_not_followed() {
+    let mut cluster = Cluster::start_connected();
+    (cluster.servers[3].is_frozen, cluster.servers[4].is_isolated) = (true, true);
+    cluster.move_primary(3, 4);
+    let call = cluster.submit_call(3, true);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.client.get_primary_address(3), Some("s4:1"));
+    assert!(cluster.servers[4].call_count < 20, "{} attempts", cluster.servers[4].call_count);
+    cluster.servers[4].is_isolated = false;
+    cluster.advance_time(251);
+    assert_reply(&cluster, call, ":1");
+}
+
+#[test]
+fn subscriptions_rotate_away_from_servers_without_new_routes() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers.iter_mut().take(SERVER_COUNT - 1).for_each(|server| server.is_isolated = true);
+    cluster.servers[3].is_frozen = true;
+    cluster.move_primary(3, SERVER_COUNT - 1);
+    let call = cluster.submit_call(3, true);
+    cluster.advance_time(5000);
+    assert_reply(&cluster, call, ":1");
+}
+
+#[test]
+fn calls_for_a_dead_server_wait_without_retries_and_fail_as_not_applied() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].is_down = true;
+    cluster.advance_time(1);
+    let calls: Vec<_> = (0..1000).map(|_| cluster.submit_call(3, true)).collect();
+    cluster.advance_time(15_001);
+    let expected = CallError::NotApplied(Cause::TimedOut("connection to s3:1: refused".to_owned()));
+    assert!(calls.iter().all(|&call| cluster.results[call] == Some(Err(expected.clone()))));
+    assert_eq!(cluster.client.get_counters().retry_count, 0);
+    assert!(
+        cluster.servers[3].connect_count < 80,
+        "{} connection attempts",
+        cluster.servers[3].connect_count
+    );
+}
+
+#[test]
+fn unanswered_write_is_uncertain_and_unanswered_read_is_not() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].is_frozen = true;
+    let (write, read) = (cluster.submit_call(3, true), cluster.submit_call(3, false));
+    cluster.advance_time(15_001);
+    assert!(matches!(cluster.results[write], Some(Err(CallError::Uncertain(Cause::TimedOut(_))))));
+    assert!(matches!(cluster.results[read], Some(Err(CallError::NotApplied(Cause::TimedOut(_))))));
+}
+
+#[test]
+fn refusal_after_an_unanswered_attempt_is_uncertain() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].loses_output = true;
+    cluster.servers[4].call_error = Some("-OOM disk is full\r\n");
+    let (retried_call, first_call) = (cluster.submit_call(3, true), cluster.submit_call(4, true));
+    cluster.advance_time(5);
+    cluster.move_primary(3, 4);
+    cluster.advance_time(5);
+    let expected = CallError::Uncertain(Cause::Refused("OOM disk is full".to_owned()));
+    assert_eq!(cluster.results[retried_call], Some(Err(expected)));
+    assert_reply(&cluster, first_call, "-OOM disk is full");
+}
+
+#[test]
+fn write_succeeds_when_the_only_seed_has_a_slow_clock() {
+    let mut cluster = Cluster::new(1, |_| {});
+    cluster.servers[0].clock_offset_ms = -3_600_000;
+    let call = cluster.submit_call(0, true);
+    cluster.advance_time(200);
+    assert_reply(&cluster, call, ":1");
+}
+
+#[test]
+fn wrong_password_fails_calls_at_once() {
+    let mut cluster = Cluster::new(1, |_| {});
+    cluster.servers[0].handshake_error = Some("-WRONGPASS invalid\r\n");
+    let call = cluster.submit_call(0, true);
+    cluster.advance_time(2);
+    let expected = CallError::NotApplied(Cause::Refused("WRONGPASS invalid".to_owned()));
+    assert_eq!(cluster.results[call], Some(Err(expected)));
+}
+
+#[test]
+fn full_queue_refuses_calls_until_earlier_ones_finish() {
+    let mut cluster = Cluster::new(1, |settings| settings.max_call_count = 2);
+    let calls = [0, 1, 2].map(|partition| cluster.submit_call(partition, true));
+    assert_eq!(cluster.results[calls[2]], Some(Err(CallError::NotApplied(Cause::QueueFull))));
+    cluster.advance_time(10);
+    let call = cluster.submit_call(2, true);
+    cluster.advance_time(10);
+    assert_reply(&cluster, call, ":1");
+}
+
+fn inject_random_fault(cluster: &mut Cluster, random: &mut Random) {
+    let [server_index, other_index] = [0; 2].map(|_| random.draw_below(SERVER_COUNT as u64) as usize);
+    let server = &mut cluster.servers[server_index];
+    match random.draw_below(16) {
+        0 => server.is_frozen = true,
+        1 => server.is_down = true,
+        2 => server.loses_output = true,
+        3 => server.is_isolated = true,
+        4 => server.call_error = Some(["-UNCERTAIN lost\r\n", "-TRYAGAIN busy\r\n"][other_index % 2]),
+        5 => server.clock_offset_ms = random.draw_below(20_000) as i64 - 10_000,
+        6 => cluster.break_connections_silently(server_index),
+        7 | 8 => cluster.move_primary(server_index, other_index),
+        _ => *server = Server { routes: server.routes.clone(), ..Server::default() },
+    }
+}
+
+/// Runs writes through random faults, checks each result against the logs, and returns the results.
+fn run_random_faults(seed: u64) -> Vec<Option<Result<String, CallError>>> {
+    let mut cluster = Cluster::new(seed, |settings| {
+        (settings.call_timeout, settings.expiry_margin) =
+            (Duration::from_secs(2), Duration::from_millis(100));
+    });
+    let mut random = Random::new(!seed);
+    cluster.network.max_chunk_bytes = [usize::MAX, 37][seed as usize % 2];
+    for _ in 0..1000 {
+        cluster.submit_call(random.draw_below(PARTITION_COUNT.into()) as u32, true);
+        if random.draw_chance(1, 8) {
+            inject_random_fault(&mut cluster, &mut random);
+        }
+        cluster.advance_time(random.draw_below(20));
+    }
+    cluster
+        .servers
+        .iter_mut()
+        .for_each(|server| *server = Server { routes: server.routes.clone(), ..Server::default() });
+    cluster.advance_time(12_000);
+    let final_calls: Vec<_> =
+        (0..PARTITION_COUNT).map(|partition| cluster.submit_call(partition, true)).collect();
+    cluster.advance_time(2001);
+    let mut versions = vec![Vec::new(); cluster.results.len()];
+    for (command, version) in cluster.partitions.iter().flat_map(|partition| partition.log.iter().zip(1..)) {
+        versions[str::from_utf8(&command[2..]).unwrap().parse::<usize>().unwrap()]
+            .push(format!(":{version}"));
+    }
+    for (index, (result, versions)) in cluster.results.iter().zip(&versions).enumerate() {
+        let is_consistent = match result.as_ref().expect("every call finishes") {
+            Ok(reply) => versions == std::slice::from_ref(reply),
+            Err(_) if final_calls.contains(&index) => false,
+            Err(CallError::NotApplied(_)) => versions.is_empty(),
+            Err(CallError::Uncertain(_)) => versions.len() <= 1,
+        };
+        assert!(
+            is_consistent,
+            "seed {seed}: call {index} returned {result:?}, and was applied as {versions:?}"
+        );
+    }
+    cluster.results
+}
+
+#[test]
+fn random_faults_never_contradict_a_result() {
+    let results: Vec<_> = (0..200).flat_map(run_random_faults).flatten().collect();
+    assert!(results.iter().any(|result| matches!(result, Err(CallError::NotApplied(_)))));
+    assert!(results.iter().any(|result| matches!(result, Err(CallError::Uncertain(_)))));
+    assert!(results.iter().filter(|result| result.is_ok()).count() > results.len() / 2);
+}
+
+#[test]
+fn equal_seeds_give_equal_results() {
+    assert_eq!(run_random_faults(7), run_random_faults(7));
+}
