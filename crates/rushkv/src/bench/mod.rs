@@ -6,7 +6,6 @@
 //! reported as scheduling lag.
 
 mod floor;
-mod history;
 mod load_client;
 mod progress;
 mod results;
@@ -19,6 +18,7 @@ use std::path::PathBuf;
 use std::thread;
 
 use anyhow::{Context, ensure};
+use rushkv_chaos::{Recorder, RecorderSettings};
 use rushkv_check::workload::{Generator, Preloader, Workload};
 use rushkv_client::{ClientConfig, ClientCore, ClientOptions, draw_client_seed};
 use rushkv_types::{Duration, Instant, WallTime};
@@ -229,25 +229,31 @@ impl Run<'_> {
             batch_interval: Duration::from_micros(self.arguments.batch_interval.into()),
         };
         let progress = Progress::for_load(self.thread_count, schedule.measurement_start);
-        let (thread_results, history) = thread::scope(|scope| {
-            let recorder = self.arguments.history_rate.map(|rate| {
-                scope.spawn(move || {
-                    history::record_history(&self.config, self.clock, schedule, rate, machine_index)
-                })
-            });
-            let thread_results =
-                self.run_workers(workers, Some(&progress), |worker, thread_index, counters| {
-                    let stream_index = u64::from(machine_index) << 32 | thread_index;
-                    let thread_rate = self.rate as f64 / self.thread_count as f64;
-                    let generator = Generator::new(&self.workload, stream_index, thread_rate, preload_time);
-                    worker.generate_load(generator, schedule, counters)
-                });
-            (thread_results, recorder.map(|thread| thread.join().expect("the history thread panicked")))
-        });
-        let mut result = RunResult::merge_results(thread_results?)?;
+        let recorder =
+            self.arguments.history_rate.map(|rate| self.start_recorder(rate, start)).transpose()?;
+        let thread_results =
+            self.run_workers(workers, Some(&progress), |worker, thread_index, counters| {
+                let stream_index = u64::from(machine_index) << 32 | thread_index;
+                let thread_rate = self.rate as f64 / self.thread_count as f64;
+                let generator = Generator::new(&self.workload, stream_index, thread_rate, preload_time);
+                worker.generate_load(generator, schedule, counters)
+            })?;
+        let mut result = RunResult::merge_results(thread_results)?;
         (result.machine_indexes, result.machine_count) = (vec![machine_index], machine_count);
-        result.history = history.transpose()?.map(|history| history.operations);
+        result.history = recorder.map(|recorder| recorder.finish_recording().history.operations);
         Ok(result)
+    }
+
+    /// Starts the recorded clients. Machines with the same `start` use the same keys, so the merged history
+    /// also checks that a write acknowledged to one machine is visible to the others.
+    fn start_recorder(&self, rate: NonZeroU64, start: Instant) -> anyhow::Result<Recorder> {
+        let mut settings = RecorderSettings::new(self.config.clone(), self.workload.seed);
+        settings.generator.namespace = format!("history{}", convert_to_wall_time(start));
+        settings.generator.start_time = start.0;
+        // This keeps the contention per hash key, and so the cost of the check, independent of the fleet.
+        settings.generator.hash_key_count *= u64::from(self.arguments.fleet.machine_count);
+        (settings.recorder_index, settings.rate) = (self.arguments.fleet.machine_index.into(), rate.get());
+        Recorder::start(&settings)
     }
 
     /// Runs `task` for each worker on its own thread, and prints `progress` until all have finished.

@@ -151,9 +151,7 @@ impl<'a, C: LoadClient> Worker<'a, C> {
             let now = self.clock.read_time();
             if now >= next_batch.max(next_arrival) {
                 let mut arrival_count = 0;
-                while next_arrival <= now
-                    && next_arrival < load_end
-                    && arrival_count < MAX_ARRIVALS_PER_TURN
+                while next_arrival <= now && next_arrival < load_end && arrival_count < MAX_ARRIVALS_PER_TURN
                 {
                     self.submit_arrival(&mut generator, next_arrival, now, &mut observer);
                     if (schedule.measurement_start..schedule.end).contains(&next_arrival) {

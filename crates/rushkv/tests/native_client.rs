@@ -1,0 +1,62 @@
+//! End-to-end tests of the asynchronous native client.
+
+mod common;
+
+use rushkv_client::{Client, ClientConfig, Error, Reply, Transaction};
+use tokio::task::JoinSet;
+
+use self::common::TestCluster;
+
+#[tokio::test]
+async fn commands_and_transactions_report_versions_and_errors() {
+    let cluster = TestCluster::start(3);
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    let version = client.execute_command(&["SET", "{u}:n", "1"]).await.unwrap().version;
+    assert!(version > 0);
+    assert_eq!(client.get_key_version("{u}:n").await, Ok(version));
+
+    let transaction = Transaction::new()
+        .watch_key("{u}:n", version)
+        .add_command(&["INCR", "{u}:n"])
+        .add_command(&["ZADD", "{u}:inbox", "1", "hello"]);
+    let response = client.execute_transaction(&transaction).await.unwrap();
+    assert_eq!(response.reply, Reply::Array(vec![Reply::Integer(2), Reply::Integer(1)]));
+    assert!(response.version > version);
+    assert_eq!(client.execute_transaction(&transaction).await, Err(Error::WatchConflict));
+
+    let wrong_type = client.execute_command(&["GET", "{u}:inbox"]).await;
+    assert!(matches!(wrong_type, Err(Error::Server(message)) if message.starts_with("WRONGTYPE")));
+    for arguments in [&["MGET", "a", "b"][..], &["GET"], &["PING"], &["DBSIZE"], &[]] {
+        assert!(
+            matches!(client.execute_command(arguments).await, Err(Error::InvalidRequest(_))),
+            "{arguments:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn concurrent_increments_apply_once_while_a_primary_is_frozen() {
+    let cluster = TestCluster::start(4);
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    let (key_count, round_count) = (64, 20);
+    let mut calls = JoinSet::new();
+    for round in 0..round_count {
+        for key_index in 0..key_count {
+            let client = client.clone();
+            calls.spawn(async move {
+                (key_index, client.execute_command(&["INCR", &format!("n{key_index}")]).await)
+            });
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        if round == round_count / 2 {
+            cluster.freeze_node("server-0").unwrap();
+        }
+    }
+    let results = calls.join_all().await.into_iter();
+    let mut counts: Vec<_> =
+        results.map(|(key_index, result)| (key_index, result.unwrap().reply.as_integer().unwrap())).collect();
+    counts.sort_unstable();
+    let expected: Vec<_> =
+        (0..key_count).flat_map(|key_index| (1..=round_count).map(move |count| (key_index, count))).collect();
+    assert_eq!(counts, expected);
+}

@@ -1,0 +1,215 @@
+//! End-to-end tests of `rushkv proxy` in front of a real cluster.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod support;
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Write};
+use std::process::Command;
+
+use rushkv_client::{ClientConfig, Connection};
+
+use self::common::{BINARY, ClusterSettings, TIMEOUT, TestCluster, wait_until};
+use self::support::{PlainClient, Proxy};
+
+#[test]
+fn commands_behave_as_on_a_standalone_server() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    client.assert_replies(&[
+        ("SET a 1", "OK"),
+        ("SET b 2", "OK"),
+        ("HSET h f v", "1"),
+        ("PING", "PONG"),
+        ("MGET a missing b h a", "[1 nil 2 nil 1]"),
+        ("EXISTS a b a missing", "3"),
+        ("HGETALL h", "[f v]"),
+        ("INCR h", "-WRONGTYPE"),
+        ("MSET a 3 b 4", "-CROSSSLOT"),
+        ("RENAME a b", "-CROSSSLOT"),
+        ("DEL a b a missing", "2"),
+        ("CLUSTER SLOTS", "-ERR This instance has cluster support disabled"),
+        ("SUBSCRIBE channel", "-ERR"),
+    ]);
+    assert!(client.execute_command("HELLO 3").contains("mode=standalone"));
+    client.assert_replies(&[("HGETALL h", "{f=v}"), ("MGET a b", "[nil nil]"), ("QUIT", "OK")]);
+    assert_eq!(client.read_reply(), None);
+
+    let mut malformed_client = proxy.connect();
+    malformed_client.stream.write_all(b"*1\r\n#\r\n").unwrap();
+    assert!(malformed_client.read_reply().unwrap().starts_with("-ERR Protocol error"));
+    assert_eq!(malformed_client.read_reply(), None);
+
+    let value = "x".repeat(8 << 20);
+    let mut large_client = proxy.connect();
+    write!(large_client.stream, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{value}\r\n", value.len()).unwrap();
+    assert_eq!(large_client.read_reply().unwrap(), "OK");
+    assert!(large_client.execute_command("GET k") == value);
+}
+
+#[test]
+fn transactions_are_atomic_or_refused() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let (mut client, mut other_client) = (proxy.connect(), proxy.connect());
+    let increment =
+        |expected| [("MULTI", "OK"), ("INCR {u}:n", "QUEUED"), ("ECHO x", "QUEUED"), ("EXEC", expected)];
+    client.assert_replies(&increment("[1 x]"));
+    client.assert_replies(&[("WATCH {u}:n", "OK")]);
+    client.assert_replies(&increment("[2 x]"));
+    client.assert_replies(&[("WATCH {u}:n", "OK")]);
+    other_client.assert_replies(&[("INCR {u}:n", "3")]);
+    client.assert_replies(&increment("nil"));
+    client.assert_replies(&[
+        ("MULTI", "OK"),
+        ("SET a 1", "QUEUED"),
+        ("SET b 1", "-CROSSSLOT"),
+        ("EXEC", "-EXECABORT"),
+        ("MGET a b {u}:n", "[nil nil 3]"),
+        ("EXEC", "-ERR EXEC without MULTI"),
+        ("MULTI", "OK"),
+        ("EXEC", "[]"),
+    ]);
+
+    let cache_proxy = Proxy::start(&cluster, &["--allow-non-atomic"]);
+    cache_proxy.connect().assert_replies(&[
+        ("MULTI", "OK"),
+        ("MSET a 1 b 2", "QUEUED"),
+        ("EXPIRE b 100", "QUEUED"),
+        ("MGET b a", "QUEUED"),
+        ("EXEC", "[OK 1 [2 1]]"),
+        ("WATCH a", "OK"),
+        ("MULTI", "OK"),
+        ("SET b 3", "-CROSSSLOT"),
+    ]);
+}
+
+/// Returns the next cursor and the keys of one `SCAN`.
+fn scan_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
+    let reply = client.execute_command(&format!("SCAN {cursor} MATCH key:* COUNT 7")).replace(['[', ']'], "");
+    assert!(!reply.starts_with('-'), "{reply}");
+    let mut words = reply.split_whitespace().map(str::to_owned);
+    (words.next().unwrap(), words.collect())
+}
+
+#[test]
+fn keyspace_commands_cover_the_cluster_across_a_failover() {
+    let mut cluster = TestCluster::start(4);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    let expected_keys: BTreeSet<_> = (0..1000).map(|index| format!("key:{index}")).collect();
+    let commands: Vec<_> = expected_keys.iter().map(|key| format!("SET {key} 1")).collect();
+    assert!(client.execute_pipeline(&commands).iter().all(|reply| reply == "OK"));
+    client.assert_replies(&[("SET other 1", "OK"), ("DBSIZE", "1001"), ("KEYS o*", "[other]")]);
+    let (mut cursor, mut keys) = scan_page(&mut client, "0");
+    cluster.kill_nodes(&["server-1"]).unwrap();
+    while cursor != "0" {
+        let page = scan_page(&mut client, &cursor);
+        cursor = page.0;
+        keys.extend(page.1);
+    }
+    assert_eq!(keys.into_iter().collect::<BTreeSet<_>>(), expected_keys);
+    client.assert_replies(&[("DBSIZE", "1001"), ("FLUSHALL", "OK"), ("DBSIZE", "0"), ("GET other", "nil")]);
+}
+
+#[test]
+fn pipelined_writes_apply_once_and_in_order_through_failovers() {
+    let mut cluster = TestCluster::start(5);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    let (key_count, round_count) = (64, 300);
+    let pipeline: String =
+        (0..key_count * round_count).map(|index| format!("INCR n{}\r\n", index % key_count)).collect();
+    let mut stream = client.stream.try_clone().unwrap();
+    let writer = std::thread::spawn(move || stream.write_all(pipeline.as_bytes()).unwrap());
+    for round in 1..=round_count {
+        match round {
+            20 => cluster.freeze_node("server-1").unwrap(),
+            100 => cluster.resume_node("server-1").unwrap(),
+            150 => cluster.kill_nodes(&["server-2"]).unwrap(),
+            _ => {}
+        }
+        (0..key_count).for_each(|_| assert_eq!(client.read_reply(), Some(round.to_string())));
+    }
+    writer.join().unwrap();
+}
+
+#[test]
+fn non_loopback_address_requires_credentials() {
+    let output = Command::new(BINARY)
+        .args(["proxy", "--listen", "0.0.0.0:0", "--address", "127.0.0.1:0"])
+        .output()
+        .unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("requires authentication"));
+}
+
+#[tokio::test]
+async fn users_keep_their_permissions_over_tls() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path().join("credentials").display().to_string();
+    for arguments in [
+        vec!["create", &directory],
+        vec!["add-user", &directory, "inbox", "--role", "read-write", "--key-prefix", "inbox:"],
+    ] {
+        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
+    }
+    let extra_arguments = vec![format!("--credentials={directory}")];
+    let settings = ClusterSettings { server_count: 3, extra_arguments, ..ClusterSettings::default() };
+    let cluster =
+        common::Cluster::start(BINARY.as_ref(), &temporary_directory.path().join("cluster"), settings)
+            .unwrap();
+    let proxy = Proxy::start(&cluster, &["--credentials", &format!("{directory}/node")]);
+    let load_config = |user: &str| {
+        let mut config = ClientConfig::new(vec![proxy.address.clone()]);
+        config.load_credentials(format!("{directory}/clients/{user}").as_ref()).unwrap();
+        config
+    };
+    for (user, command, expected_error) in [
+        ("inbox", "SET inbox:1 x", None),
+        ("admin", "SET secret x", None),
+        ("inbox", "GET secret", Some("NOPERM")),
+        ("inbox", "MGET inbox:1 secret", Some("NOPERM")),
+        ("inbox", "FLUSHALL", Some("NOPERM")),
+        ("admin", "FLUSHALL", None),
+    ] {
+        let mut connection = Connection::open_any(&load_config(user)).await.unwrap();
+        let reply = connection.execute_command(&command.split(' ').collect::<Vec<_>>()).await.unwrap();
+        assert_eq!(
+            reply.as_error().map(|text| &text[..6]),
+            expected_error.map(str::as_bytes),
+            "{user}: {command}"
+        );
+    }
+    let mut config = load_config("inbox");
+    config.settings.credentials.as_mut().unwrap().password.push('x');
+    for expected in ["WRONGPASS", "NOAUTH"] {
+        let error = Connection::open_any(&config).await.err().unwrap();
+        assert!(
+            error.kind() == ErrorKind::PermissionDenied && error.to_string().starts_with(expected),
+            "{error}"
+        );
+        config.settings.credentials = None;
+    }
+    let sidecar = Proxy::start(&cluster, &["--sidecar-credentials", &format!("{directory}/clients/inbox")]);
+    sidecar.connect().assert_replies(&[("SET inbox:2 x", "OK"), ("GET secret", "-NOPERM")]);
+}
+
+#[test]
+fn connection_limit_is_enforced_and_released() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &["--max-connections", "1"]);
+    let mut client = proxy.connect();
+    client.assert_replies(&[("PING", "PONG")]);
+    assert_eq!(proxy.connect().read_reply().unwrap(), "-ERR max number of clients reached");
+    drop(client);
+    wait_until(TIMEOUT, || {
+        let mut client = proxy.connect();
+        client.stream.write_all(b"PING\r\n")?;
+        anyhow::ensure!(client.read_reply().as_deref() == Some("PONG"), "the connection was refused");
+        Ok(())
+    })
+    .unwrap();
+}
