@@ -1,18 +1,20 @@
 //! Non-blocking TCP and TLS connections for one worker thread.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::net::ToSocketAddrs;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 use rushkv_client::{Transport, get_server_name};
+use rushkv_runtime::{ReadBuffers, Stream};
 use rushkv_types::driver::ConnectionId;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 
 /// Something that happened to a connection.
 pub enum SocketEvent<'a> {
@@ -24,85 +26,15 @@ pub enum SocketEvent<'a> {
     Closed(&'a str),
 }
 
-struct Socket {
-    stream: TcpStream,
-    tls: Option<Box<rustls::ClientConnection>>,
-}
-
-impl Socket {
-    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let mut offset = 0;
-        while offset < bytes.len() {
-            let size = match &mut self.tls {
-                Some(tls) => tls.writer().write(&bytes[offset..])?,
-                None => ignore_would_block(self.stream.write(&bytes[offset..]))?.unwrap_or(0),
-            };
-            self.flush_tls()?;
-            if size == 0 {
-                break;
-            }
-            offset += size;
-        }
-        Ok(offset)
-    }
-
-    fn flush_tls(&mut self) -> io::Result<()> {
-        while let Some(tls) = &mut self.tls
-            && tls.wants_write()
-            && ignore_would_block(tls.write_tls(&mut self.stream))?.is_some()
-        {}
-        Ok(())
-    }
-
-    /// Passes all available bytes to `visit`. The end of the stream is an error.
-    fn read_bytes(
-        &mut self,
-        buffer: &mut [u8],
-        is_closing: bool,
-        mut visit: impl FnMut(&[u8]),
-    ) -> io::Result<()> {
-        loop {
-            let result = match &mut self.tls {
-                Some(tls) => tls.read_tls(&mut self.stream),
-                None => self.stream.read(buffer),
-            };
-            let size = match ignore_would_block(result)? {
-                None => return Ok(()),
-                Some(0) => return Err(io::Error::other("closed by the server")),
-                Some(size) => size,
-            };
-            if let Some(tls) = &mut self.tls {
-                tls.process_new_packets().map_err(io::Error::other)?;
-                while let Some(size @ 1..) = ignore_would_block(tls.reader().read(buffer))? {
-                    visit(&buffer[..size]);
-                }
-            } else {
-                visit(&buffer[..size]);
-                // A short read has drained the socket, which saves the system call that would say so.
-                if size < buffer.len() && !is_closing {
-                    return Ok(());
-                }
-            }
-        }
-    }
-}
-
-fn ignore_would_block(result: io::Result<usize>) -> io::Result<Option<usize>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 /// The connections of one thread.
 pub struct Sockets {
     poll: Poll,
     events: Events,
     tls: Option<Arc<rustls::ClientConfig>>,
-    sockets: HashMap<ConnectionId, Socket>,
+    sockets: HashMap<ConnectionId, Stream>,
     /// Failures that the next poll reports.
     failures: Vec<(ConnectionId, io::Error)>,
-    read_buffer: Vec<u8>,
+    read_buffers: ReadBuffers,
 }
 
 impl Sockets {
@@ -114,7 +46,7 @@ impl Sockets {
             tls,
             sockets: HashMap::new(),
             failures: Vec::new(),
-            read_buffer: vec![0; READ_BUFFER_BYTES],
+            read_buffers: ReadBuffers::new(READ_BUFFER_BYTES),
         })
     }
 
@@ -133,14 +65,14 @@ impl Sockets {
         for event in &self.events {
             let connection = event.token().0 as ConnectionId;
             let Some(socket) = self.sockets.get_mut(&connection) else { continue };
-            let is_closing = event.is_read_closed() || event.is_error();
-            let mut result = Ok(());
-            if event.is_readable() || is_closing {
-                let visit_data = |bytes: &[u8]| visit(connection, SocketEvent::Data(bytes));
-                result = socket.read_bytes(&mut self.read_buffer, is_closing, visit_data);
+            socket.record_event(event);
+            let mut result = socket.flush_tls();
+            while result.is_ok() && socket.is_readable() {
+                let bytes = socket.read_bytes(&mut self.read_buffers);
+                result = bytes.map(|bytes| visit(connection, SocketEvent::Data(bytes)));
             }
-            match result.and_then(|()| socket.flush_tls()) {
-                Ok(()) if event.is_writable() => visit(connection, SocketEvent::Writable),
+            match result {
+                Ok(()) if socket.is_writable() => visit(connection, SocketEvent::Writable),
                 Ok(()) => {}
                 Err(error) => self.failures.push((connection, error)),
             }
@@ -162,14 +94,12 @@ impl Sockets {
         unsafe { libc::ppoll(&mut descriptor, 1, &timeout, std::ptr::null()) != 0 }
     }
 
-    fn connect_socket(&mut self, connection: ConnectionId, address: &str) -> io::Result<Socket> {
+    fn connect_socket(&mut self, connection: ConnectionId, address: &str) -> io::Result<Stream> {
         let resolved_address = address.to_socket_addrs()?.min().ok_or(ErrorKind::AddrNotAvailable)?;
-        let mut stream = TcpStream::connect(resolved_address)?;
-        stream.set_nodelay(true)?;
-        let interests = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(&mut stream, Token(connection as usize), interests)?;
         let tls = self.tls.clone().map(|config| rustls::ClientConnection::new(config, get_server_name()));
-        Ok(Socket { stream, tls: tls.transpose().map_err(io::Error::other)?.map(Box::new) })
+        let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
+        let (socket, token) = (TcpStream::connect(resolved_address)?, Token(connection as usize));
+        Stream::register(socket, tls, KEEPALIVE_TIME, self.poll.registry(), token)
     }
 }
 
