@@ -58,7 +58,7 @@ impl Batch {
         // The read makes the call name its slot, and check the watches, even if no command follows.
         self.add_part(slot, &[b"RKV.VERSION", key], false, false)?;
         Watches::append_watch(&mut self.watches, key, version);
-        Ok(self.charge_bytes(key.len())?)
+        self.charge_bytes(key.len())
     }
 
     /// Adds an executable command. Unless `may_span_slots`, all keys of the batch must be in one slot.
