@@ -1,0 +1,51 @@
+# The history checker
+
+## Problem
+
+P1 to P4 must be checked on client histories, both after every simulator seed (a budget of milliseconds, and the same
+verdict in every process) and after real runs with millions of operations. Histories contain transactions, TTLs,
+requests with an unknown outcome, and versions for only some writes, because stock clients never see one.
+
+## Options
+
+**`porcupine-rs` 0.3.0** was the plan. It was rejected after reading its source; it was not timed.
+
+- `Model::step` returns one successor. Expiry needs several: within its deadline interval a key may or may not be gone,
+  and a reply often does not tell which. The usual workaround, a set of states as the state, defeats its cache.
+- Its only limit is a wall-clock timeout, so a seed could pass on one machine and be inconclusive on another.
+- It starts one thread per partition of the history. A 30-minute run has about 29,000 hash keys.
+- A step sees one operation, so it cannot use reported versions, commutativity or the optional nature of an uncertain
+  write to prune.
+
+**Replaying in version order** is linear, but covers native writes only, and trusts the versions that it should check.
+
+**A just-in-time search of our own** (chosen; `crates/rushkv-check/src/history/search.rs`, about 200 lines). The module
+comment lists its five pruning rules. It counts steps, not time, and reaching the limit is a violation.
+
+## Measurements
+
+Synthetic histories of 3,000 operations from the test `accepts_concurrent_histories_of_a_correct_server`: about 200
+operations per hash key, four in flight on each, half of the writes with versions. Five seeds per row, one core of a busy
+machine.
+
+| Uncertain operations | Steps | Time |
+|---|---|---|
+| 0% | 7,200-10,300 | 17-19 ms |
+| 1% | 10,200-13,100 | 19-28 ms |
+| 2% | 13,200-26,900 | 27-63 ms |
+| 3% | 12,600-23,100 | 30-49 ms |
+
+The rules were added together, so there is no figure for each one alone.
+
+## Keeping the search small
+
+An uncertain write stays a candidate for ever, so the worst case is exponential in their number per hash key. The
+generator therefore retires hash keys every two seconds, and the recorder stops writing to a hash key that has six.
+Retiring keys also strengthens the check of durability: a hot key hides a lost write as soon as it is overwritten,
+whereas every retired key keeps its final state until the audit reads it.
+
+## Trusting the model
+
+The model shares no code with the product, not even the RESP parser. Scripted histories show that each kind of defect is
+rejected, and that the same history without the defect is accepted. A test sends 100,000 concurrent generated requests
+to a real Valkey, in RESP2 and RESP3, and requires the checker to accept them.
