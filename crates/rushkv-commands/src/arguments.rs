@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use rushkv_resp::parse_integer;
 use smallvec::SmallVec;
 
-use crate::decimal::parse_hexadecimal_double;
 use crate::error::{NOT_A_FLOAT, NOT_AN_INTEGER, Result, fail_with};
 
 /// An option name in lower case, for use in a `match`. An argument that is too long to be one becomes empty.
@@ -54,14 +53,14 @@ pub(crate) fn parse_saturating_double(text: &[u8]) -> Option<f64> {
         return Some(integer as f64);
     }
     let text = str::from_utf8(text).ok()?;
-    text.parse().ok().or_else(|| parse_hexadecimal_double(text)).filter(|value: &f64| !value.is_nan())
+    text.parse().ok().filter(|value: &f64| !value.is_nan())
 }
 
 /// Parses a double that is not NaN, and that neither overflows nor underflows to zero.
 #[inline]
 pub(crate) fn parse_double(text: &[u8]) -> Option<f64> {
     parse_saturating_double(text).filter(|&value| {
-        let mut significand = text.iter().take_while(|byte| !matches!(byte, b'e' | b'E' | b'p' | b'P'));
+        let mut significand = text.iter().take_while(|byte| !matches!(byte, b'e' | b'E'));
         (value.is_finite() && value != 0.0) || !significand.any(|byte| matches!(byte, b'1'..=b'9'))
     })
 }

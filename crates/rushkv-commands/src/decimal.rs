@@ -3,8 +3,8 @@
 //! Valkey computes in the 80-bit `long double` of x86-64 and prints 17 decimals, which is why 0.1 + 0.2 is
 //! `0.3` there. The same format in software gives the same text on every platform.
 
-use rustc_apfloat::ieee::{Double, X87DoubleExtended};
-use rustc_apfloat::{Float, Status};
+use rustc_apfloat::ieee::X87DoubleExtended;
+use rustc_apfloat::{Float, Round, Status};
 
 use crate::error::{Result, fail_with};
 
@@ -44,23 +44,15 @@ impl Decimal {
     }
 }
 
-/// Parses the hexadecimal notation of C, such as `0x1.8p3`.
-#[cold]
-pub(crate) fn parse_hexadecimal_double(text: &str) -> Option<f64> {
-    parse_in_range::<Double>(&normalize_hexadecimal(text)?)
-        .map(|value| f64::from_bits(value.to_bits() as u64))
-}
-
 /// Returns `text` with an explicit exponent, if it has the hexadecimal prefix.
 fn normalize_hexadecimal(text: &str) -> Option<String> {
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
-    let is_hexadecimal =
-        text.len() < MAX_TEXT_BYTES && (unsigned.starts_with("0x") || unsigned.starts_with("0X"));
+    let is_hexadecimal = unsigned.starts_with("0x") || unsigned.starts_with("0X");
     is_hexadecimal.then(|| format!("{text}{}", if text.contains(['p', 'P']) { "" } else { "p0" }))
 }
 
-fn parse_in_range<F: Float>(text: &str) -> Option<F> {
-    let parsed = F::from_str_r(text, rustc_apfloat::Round::NearestTiesToEven).ok()?;
+fn parse_in_range(text: &str) -> Option<X87DoubleExtended> {
+    let parsed = X87DoubleExtended::from_str_r(text, Round::NearestTiesToEven).ok()?;
     let is_underflow = parsed.value.is_zero() && parsed.status.contains(Status::INEXACT);
     (parsed.value.is_finite() && !is_underflow).then_some(parsed.value)
 }

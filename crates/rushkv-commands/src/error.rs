@@ -91,9 +91,10 @@ pub(crate) fn fail_with<T>(message: impl Into<CommandError>) -> Result<T> {
     Err(Failure::Error(message.into()))
 }
 
-/// Returns a bounded prefix of `argument`, for an error message.
+/// Returns at most 128 bytes of `argument`, up to its first zero byte, for an error message.
 pub(crate) fn quote_argument(argument: &[u8]) -> Cow<'_, str> {
-    String::from_utf8_lossy(&argument[..argument.len().min(128)])
+    let length = argument.iter().take(128).take_while(|&&byte| byte != 0).count();
+    String::from_utf8_lossy(&argument[..length])
 }
 
 pub(crate) const SYNTAX_ERROR: &str = "ERR syntax error";

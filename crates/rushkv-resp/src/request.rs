@@ -106,7 +106,15 @@ impl RequestParser {
             },
             (None, Some(_)) => return self.parse_inline(input),
         };
-        while remaining_count > 0 && offset < input.len() {
+        while offset <= input.len() {
+            // `offset` follows a length line or a bulk string, unless an oversized request is being skipped.
+            if self.skipped_bytes + offset <= self.max_request_bytes && &input[offset - 2..offset] != b"\r\n"
+            {
+                return Err(ProtocolError::new("invalid CRLF in request"));
+            }
+            if remaining_count == 0 || offset == input.len() {
+                break;
+            }
             if input[offset] != b'$' {
                 return Err(ProtocolError::new(format!("expected '$', got '{}'", char::from(input[offset]))));
             }

@@ -189,8 +189,8 @@ pub(crate) fn execute_getdel(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
 
 pub(crate) fn execute_getex(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let expiry = parse_options(&arguments[2..], false)?.expiry;
-    let Some(header) = write_value(context, arguments[1])? else { return Ok(()) };
     let deadline = expiry.compute_deadline(context.environment.now, "getex")?;
+    let Some(header) = write_value(context, arguments[1])? else { return Ok(()) };
     if deadline.is_some() || (expiry == ExpiryOption::Persist && header.expires_at.is_some()) {
         set_deadline(context, arguments[1], header, deadline);
     }

@@ -1,0 +1,37 @@
+//! Size limits.
+
+use rushkv_resp::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::partition::Partition;
+
+#[test]
+fn oversized_arguments_are_refused() {
+    let mut partition = Partition::default();
+    let (name, value) = ("n".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
+    let member_error = "-ERR field or member size of 65537 bytes exceeds the limit of 65536 bytes";
+    let value_error = "-ERR value size of 8388609 bytes exceeds the limit of 8388608 bytes";
+    partition.check_script(&[
+        (&format!("HSET {name} {name} {value}"), ":1"),
+        (&format!("SET k {value}"), "+OK"),
+        (&format!("MGET k {name}n"), "-ERR key size of 65537 bytes exceeds the limit of 65536 bytes"),
+        (&format!("HSET h a 1 {name}n 1"), member_error),
+        (&format!("ZADD z NX 1 {name}n 2 b"), member_error),
+        (&format!("RKV.ONCE z id ZADD z 1 {name}n"), member_error),
+        (&format!("SET k {value}v"), value_error),
+        ("APPEND k v", value_error),
+        ("SETRANGE j 8388608 v", value_error),
+    ]);
+}
+
+#[test]
+fn oversized_output_refuses_the_whole_request() {
+    let mut partition = Partition::default();
+    partition.run_line("SETRANGE k 8000000 v");
+    let reply = partition.run_lines(&["SET j 1", "MGET k k k k k k k k k"], &[]);
+    assert!(reply.starts_with("-ERR reply size of") && reply.ends_with("limit of 67108864 bytes"), "{reply}");
+    let reply = partition.run_lines(&["APPEND k v"; 7], &[]);
+    assert!(reply.starts_with("-ERR write size of") && reply.ends_with("limit of 50331648 bytes"), "{reply}");
+    partition.check_script(&[("EXISTS j", ":0"), ("STRLEN k", ":8000001")]);
+    partition.run_line(&format!("SADD t {}", "m".repeat(1000)));
+    assert!(partition.run_line("SRANDMEMBER t -9223372036854775807").starts_with("-ERR reply size of"));
+}

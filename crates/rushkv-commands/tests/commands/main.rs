@@ -1,0 +1,9 @@
+//! Tests of command execution over an in-memory partition.
+
+mod costs;
+mod differential;
+mod generator;
+mod guarantees;
+mod hot_paths;
+mod limits;
+mod partition;
