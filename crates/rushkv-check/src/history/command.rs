@@ -1,6 +1,6 @@
 //! The syntax of the commands that histories contain.
 
-const READ_COMMANDS: [&str; 21] = [
+const READ_COMMANDS: [&str; 22] = [
     "GET",
     "MGET",
     "STRLEN",
@@ -22,6 +22,7 @@ const READ_COMMANDS: [&str; 21] = [
     "ZREVRANGE",
     "ZRANGEBYSCORE",
     "RKV.VERSION",
+    "WATCH",
 ];
 
 /// A command name and its arguments.

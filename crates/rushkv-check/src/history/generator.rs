@@ -35,6 +35,8 @@ pub struct GeneratorSettings {
     pub max_ttl: Duration,
     /// Whether to send `RKV.VERSION`, `RKV.IFVERSION` and `RKV.ONCE`, which other servers do not have.
     pub has_extensions: bool,
+    /// Whether transactions may watch a key. The clients must then send [`Request::get_watch`].
+    pub has_watches: bool,
 }
 
 impl Default for GeneratorSettings {
@@ -46,6 +48,7 @@ impl Default for GeneratorSettings {
             rotation_period: Duration::from_secs(2),
             max_ttl: Duration::from_secs(2),
             has_extensions: true,
+            has_watches: false,
         }
     }
 }
@@ -82,8 +85,8 @@ impl RequestGenerator {
 
     /// Returns the request to send at `now`.
     pub fn generate_request(&mut self, now: Timestamp) -> Request {
-        if let Some(command) = self.generate_dependent_command(now) {
-            return Request::Command(command);
+        if let Some(request) = self.generate_dependent_request(now) {
+            return request;
         }
         let period = self.settings.rotation_period.as_nanos() as u64;
         let mut rotation = now.saturating_sub(self.settings.start_time) / period;
@@ -92,6 +95,20 @@ impl RequestGenerator {
         }
         let index = self.random.draw_below(self.settings.hash_key_count);
         self.hash_tag = format!("{{{}.{rotation}.{index}}}", self.settings.namespace);
+        self.generate_independent_request(now)
+    }
+
+    /// Returns a further request for a pipeline that starts with `first`. It has the same hash key.
+    pub fn generate_pipelined_request(&mut self, first: &Request, now: Timestamp) -> Request {
+        self.select_hash_tag(first.get_first_key());
+        self.generate_independent_request(now)
+    }
+
+    fn select_hash_tag(&mut self, key: &str) {
+        self.hash_tag = key.rsplit_once(':').map_or(key, |parts| parts.0).to_owned();
+    }
+
+    fn generate_independent_request(&mut self, now: Timestamp) -> Request {
         match self.random.draw_below(100) {
             0..15 => {
                 let command_count = self.random.draw_between(1, 4);
@@ -121,14 +138,23 @@ impl RequestGenerator {
         }
     }
 
-    /// Returns a command that follows from an earlier one: a conditional write or a repetition.
-    fn generate_dependent_command(&mut self, now: Timestamp) -> Option<String> {
+    /// Returns a request that follows from an earlier one: a conditional write or a repetition.
+    fn generate_dependent_request(&mut self, now: Timestamp) -> Option<Request> {
         if self.random.draw_chance(1, 2) {
             let (key, version) = self.observed_version.take()?;
-            return Some(format!("RKV.IFVERSION {key} {version} {}", self.generate_update(&key)));
+            let update = self.generate_update(&key);
+            if self.settings.has_watches && self.random.draw_chance(1, 2) {
+                self.select_hash_tag(&key);
+                return Some(Request::Transaction(vec![
+                    format!("WATCH {key} {version}"),
+                    update,
+                    self.generate_command(),
+                ]));
+            }
+            return Some(Request::Command(format!("RKV.IFVERSION {key} {version} {update}")));
         }
         let (command, first_use) = self.repeatable_command.take()?;
-        (now.saturating_sub(first_use) < MAX_REPEAT_DELAY_NS).then_some(command)
+        (now.saturating_sub(first_use) < MAX_REPEAT_DELAY_NS).then_some(Request::Command(command))
     }
 
     /// Returns a write to `key` alone, most of which are not idempotent.

@@ -13,7 +13,7 @@
 //! | Refused write that was applied | A failed operation is not in the order |
 //! | Early, late or undone expiry | A key leaves the model only within its deadline interval, and for good |
 //!
-//! Not checked: `WATCH`, scans, the order between different hash keys (except through versions), and the
+//! Not checked: needless aborts after `WATCH`, scans, the order between different hash keys (except through versions), and the
 //! text of an error after its code.
 
 mod checker;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io::{self, BufRead, Write};
+use std::ops::Range;
 
 use rushkv_types::{Slot, Version, compute_slot};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,8 @@ pub type Timestamp = u64;
 pub enum Request {
     /// One command.
     Command(String),
-    /// The commands between `MULTI` and `EXEC`.
+    /// The commands between `MULTI` and `EXEC`. A first element `WATCH key version` is not a command: it
+    /// makes the transaction conditional (see [`Request::get_watch`]).
     Transaction(Vec<String>),
 }
 
@@ -44,6 +46,12 @@ impl Request {
         matches!(self, Self::Transaction(_))
     }
 
+    /// Returns the key that the transaction watches, and the version that the key must have.
+    pub fn get_watch(&self) -> Option<(&str, Version)> {
+        let (key, version) = self.get_commands().first()?.strip_prefix("WATCH ")?.split_once(' ')?;
+        Some((key, version.parse().ok()?))
+    }
+
     /// Returns whether any command may modify data.
     pub fn is_write(&self) -> bool {
         self.get_commands().iter().any(|command| Command::parse_text(command).is_write())
@@ -59,9 +67,9 @@ impl Request {
         compute_slot(self.get_first_key().as_bytes())
     }
 
-    /// Appends each command to `output` as a RESP array, without `MULTI` and `EXEC`.
+    /// Appends each command to `output` as a RESP array, without `WATCH`, `MULTI` and `EXEC`.
     pub fn encode_commands(&self, output: &mut Vec<u8>) {
-        for command in self.get_commands() {
+        for command in &self.get_commands()[usize::from(self.get_watch().is_some())..] {
             write_header(output, b'*', command.split(' ').count());
             command.split(' ').for_each(|argument| write_bulk(output, &[argument.as_bytes()]));
         }
@@ -179,6 +187,10 @@ pub struct Operation {
     pub invoked_at: Timestamp,
     /// A time after the outcome was known. Equal to `invoked_at` while the operation is in progress.
     pub completed_at: Timestamp,
+    /// The position in a pipeline. The operations of one client that have a position and the same `invoked_at`
+    /// were sent on one connection, and must take effect in this order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pipeline_index: Option<u32>,
     /// The request.
     pub request: Request,
     /// The outcome. `Uncertain` while the operation is in progress.
@@ -224,9 +236,25 @@ pub struct History {
 impl History {
     /// Records that `client` is about to send `request`, and returns the index of the operation.
     pub fn begin_operation(&mut self, client: u64, request: Request, now: Timestamp) -> usize {
-        let outcome = Outcome::Uncertain;
-        self.operations.push(Operation { client, invoked_at: now, completed_at: now, request, outcome });
+        let (invoked_at, completed_at, outcome) = (now, now, Outcome::Uncertain);
+        self.operations.push(Operation {
+            client,
+            invoked_at,
+            completed_at,
+            pipeline_index: None,
+            request,
+            outcome,
+        });
         self.operations.len() - 1
+    }
+
+    /// Records that `client` is about to send `requests` on one connection, and returns their indexes.
+    pub fn begin_pipeline(&mut self, client: u64, requests: &[Request], now: Timestamp) -> Range<usize> {
+        for (request, pipeline_index) in requests.iter().zip(0..) {
+            let index = self.begin_operation(client, request.clone(), now);
+            self.operations[index].pipeline_index = (requests.len() > 1).then_some(pipeline_index);
+        }
+        self.operations.len() - requests.len()..self.operations.len()
     }
 
     /// Records the `outcome` of the operation at `index`, and returns the operation.

@@ -7,7 +7,7 @@
 //!
 //! 1. A call is moved before the target only if a chain of conflicts connects the two. Other calls commute
 //!    with the target, and are considered later.
-//! 2. Writes with reported versions are linearized in version order.
+//! 2. Writes with reported versions are linearized in version order, and pipelined calls in their order.
 //! 3. A read that fits the current state is linearized at once, without alternatives.
 //! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls.
 //! 5. Uncertain calls are tried only once everything else is exhausted, at the deepest node first.
@@ -63,8 +63,8 @@ pub(super) struct Search<'a, 'b> {
     completed_count: usize,
     /// For each completed call, the later calls that were invoked before it completed.
     overlapping_calls: Vec<Vec<usize>>,
-    /// For each call with a version, the call with the next lower version.
-    version_predecessors: Vec<Option<usize>>,
+    /// For each call, the completed calls that precede it by version or in its pipeline.
+    predecessors: Vec<Vec<usize>>,
     expiry_tolerance: u64,
     /// The sets of uncertain calls with which each node was reached.
     visited: HashMap<NodeKey, Vec<Vec<usize>>, FixedState>,
@@ -88,18 +88,11 @@ impl<'a, 'b> Search<'a, 'b> {
                 overlapping.push(index);
             }
         }
-        let mut versions: Vec<_> =
-            (0..calls.len()).filter_map(|index| Some((calls[index].version?, index))).collect();
-        versions.sort();
-        let mut version_predecessors = vec![None; calls.len()];
-        for pair in versions.windows(2) {
-            version_predecessors[pair[1].1] = Some(pair[0].1);
-        }
         Self {
             calls,
             completed_count,
             overlapping_calls,
-            version_predecessors,
+            predecessors: find_predecessors(calls),
             expiry_tolerance,
             visited: HashMap::default(),
             stack: vec![Node::default()],
@@ -173,7 +166,7 @@ impl<'a, 'b> Search<'a, 'b> {
     /// Returns the states after `calls[index]` that agree with its version and its reply.
     fn list_states(&mut self, node: &Node<'a>, index: usize) -> Vec<State<'a>> {
         self.step_count += 1;
-        if self.version_predecessors[index].is_some_and(|predecessor| !node.contains_call(predecessor)) {
+        if self.predecessors[index].iter().any(|&predecessor| !node.contains_call(predecessor)) {
             return Vec::new();
         }
         let call = &self.calls[index];
@@ -214,4 +207,23 @@ impl<'a, 'b> Search<'a, 'b> {
             self.stack.push(Node { target, early_calls, uncertain_calls, state });
         }
     }
+}
+
+fn find_predecessors(calls: &[Call<'_>]) -> Vec<Vec<usize>> {
+    let (mut versions, mut positions) = (Vec::new(), Vec::new());
+    for (index, call) in calls.iter().enumerate() {
+        versions.extend(call.version.map(|version| (version, index)));
+        positions
+            .extend(call.get_pipeline().map(|pipeline| (pipeline, call.operation.pipeline_index, index)));
+    }
+    versions.sort();
+    positions.sort();
+    let version_pairs = versions.windows(2).map(|pair| (pair[0].1, pair[1].1));
+    let pipeline_pairs =
+        positions.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| (pair[0].2, pair[1].2));
+    let mut predecessors = vec![Vec::new(); calls.len()];
+    for (earlier, later) in version_pairs.chain(pipeline_pairs).filter(|pair| calls[pair.0].reply.is_some()) {
+        predecessors[later].push(earlier);
+    }
+    predecessors
 }

@@ -9,7 +9,7 @@ use rushkv_types::Version;
 
 use super::command::Command;
 use super::model::{Executor, Expected, Interval, Objects, VersionBound};
-use super::record::{Operation, Outcome, Reply};
+use super::record::{Operation, Outcome, Reply, Timestamp};
 
 /// The error code of `RKV.IFVERSION` when the key has another version.
 const VERSION_MISMATCH_CODE: &str = "CONFLICT";
@@ -57,9 +57,15 @@ impl<'a> Call<'a> {
         })
     }
 
+    /// Returns the client and the invocation time, which identify a pipeline, if the call is part of one.
+    pub fn get_pipeline(&self) -> Option<(u64, Timestamp)> {
+        self.operation.pipeline_index.map(|_| (self.operation.client, self.operation.invoked_at))
+    }
+
     /// Returns whether the order of the two calls can matter.
     pub fn conflicts_with(&self, other: &Call<'_>) -> bool {
         (self.version.is_some() && other.version.is_some())
+            || (self.get_pipeline().is_some() && self.get_pipeline() == other.get_pipeline())
             || self.keys.iter().any(|key| other.keys.contains(key))
     }
 }
@@ -126,7 +132,14 @@ struct Transition<'a, 'b> {
 
 impl<'a> Transition<'a, '_> {
     fn execute_call(&mut self) -> Expected {
-        let commands = &self.call.commands;
+        let mut commands = self.call.commands.as_slice();
+        if let Some((key, version)) = self.call.operation.request.get_watch() {
+            // A watch may fail without a change of the key, as in Redis. It must fail after one.
+            if self.call.reply == Some(&Reply::Null) || !self.assume_version(key, version, false) {
+                return Expected::Exact(Reply::Null);
+            }
+            commands = &commands[1..];
+        }
         if self.call.operation.request.is_transaction() {
             return self.track_versions(|executor| {
                 Expected::Transaction(
@@ -153,13 +166,21 @@ impl<'a> Transition<'a, '_> {
 
     fn execute_if_version(&mut self, key: &str, version: &str, inner: &[&'a str]) -> Expected {
         let Ok(version) = version.parse::<Version>() else { return Expected::Error("ERR") };
-        let VersionBound { minimum, is_exact } = self.state.get_version(key);
         let was_refused = self.call.reply.and_then(Reply::get_error_code) == Some(VERSION_MISMATCH_CODE);
-        if !(if is_exact { version == minimum } else { version >= minimum && !was_refused }) {
+        if !self.assume_version(key, version, was_refused) {
             return Expected::Error(VERSION_MISMATCH_CODE);
         }
-        self.state.set_version(key, VersionBound { minimum: version, is_exact: true });
         self.track_versions(|executor| executor.execute_command(inner))
+    }
+
+    /// Returns whether `key` has `version`. If both answers are possible, returns `!was_refused`.
+    fn assume_version(&mut self, key: &str, version: Version, was_refused: bool) -> bool {
+        let VersionBound { minimum, is_exact } = self.state.get_version(key);
+        let is_equal = if is_exact { version == minimum } else { version >= minimum && !was_refused };
+        if is_equal {
+            self.state.set_version(key, VersionBound { minimum: version, is_exact: true });
+        }
+        is_equal
     }
 
     fn execute_once(&mut self, record_key: (&'a str, &'a str), inner: &[&'a str]) -> Expected {

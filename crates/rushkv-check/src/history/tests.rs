@@ -102,6 +102,24 @@ fn detects_wrong_versions() {
 }
 
 #[test]
+fn detects_commit_despite_changed_watch() {
+    let script = "0 1 INCR k -> 1 @5 \n 2 3 INCR k -> 2 @6 \n 4 5 WATCH k ?; INCR k -> [3]";
+    assert_nonlinearizable(script, "6", "5");
+    let script = "0 1 WATCH k 0; INCR k -> null \n 2 3 GET k -> ?";
+    assert_nonlinearizable(script, "null", "\"1\"");
+}
+
+#[test]
+fn detects_reordered_pipeline() {
+    let mut history = parse_script("0 1 INCR k -> 1 \n 0 1 GET k -> null");
+    assert_eq!(list_violations(&history, &CheckSettings::default()), []);
+    for (operation, index) in history.operations.iter_mut().zip(0..) {
+        (operation.client, operation.pipeline_index) = (0, Some(index));
+    }
+    assert_eq!(list_violations(&history, &CheckSettings::default()), [ViolationKind::NotLinearizable]);
+}
+
+#[test]
 fn detects_repeated_once_command() {
     assert_nonlinearizable("0 1 RKV.ONCE k id INCR k -> 1 \n 2 3 RKV.ONCE k id INCR k -> ?", "1", "2");
 }
