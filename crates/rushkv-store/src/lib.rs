@@ -1,5 +1,44 @@
-//! Object cache, pending writes and the engine key layout.
+//! The data of a primary: an object cache over the engine, pending writes, and the engine's key layout.
+//!
+//! Storage is write-behind. A write becomes a *payload* in the replicated log. At a checkpoint, every replica
+//! turns its committed payloads into one engine batch with [`apply_payloads`]. Only a primary has a [`Store`]
+//! entry for a partition, and its state is three layers deep:
+//!
+//! | Layer | Holds | Read by |
+//! |---|---|---|
+//! | overlays | writes that are logged but not committed | writes |
+//! | cache | committed state, known only in part; everything newer than the checkpoint is pinned | reads and writes |
+//! | engine | committed state at the last checkpoint | loads, in jobs |
+//!
+//! A request runs against the upper layers without blocking. If it needs something that the cache does not know,
+//! it is abandoned, a job loads the missing part, and the request runs again. A load only fills what is unknown,
+//! so it never has to be ordered against writes or checkpoints.
+//!
+//! The modules build on each other: `chunk` and `elements` hold partially known collections, `object` adds the
+//! header and the overlay, `cache` holds the objects of a partition in a `table`, `partition` adds the pending
+//! writes and the waiting requests, and `store` joins all partitions under one memory budget. `pin` states the
+//! invariant behind eviction.
 
+mod api;
+mod apply;
+mod cache;
+mod chunk;
+mod elements;
+mod layout;
+mod load;
 mod memory_engine;
+mod object;
+mod partition;
+mod payload;
+mod pin;
+mod scan;
+mod store;
+mod table;
+mod view;
 
+pub use api::{
+    Call, KeyPage, KeyScan, Outcome, PayloadSource, StoreEvent, StoreSettings, StoreStatistics, Ticket,
+};
+pub use apply::apply_payloads;
 pub use memory_engine::MemoryEngine;
+pub use store::Store;

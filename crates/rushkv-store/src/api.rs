@@ -1,0 +1,124 @@
+//! The values that a [`crate::Store`] exchanges with the server around it.
+
+use rushkv_commands::ObjectType;
+use rushkv_types::storage::StorageError;
+use rushkv_types::{Duration, PartitionId, Version, WallTime};
+
+/// Identifies a request that waits for the store. Tickets are never reused.
+pub type Ticket = u64;
+
+/// Calls its argument with the version and the payload of consecutive log entries. It runs inside a job.
+pub type PayloadSource = Box<dyn FnOnce(&mut dyn FnMut(Version, &[u8])) + Send>;
+
+/// The limits and rates of a store.
+#[derive(Clone, Debug)]
+pub struct StoreSettings {
+    /// The budget of the object cache.
+    pub memory_bytes: usize,
+    /// The largest number of entries in one chunk, which is the unit of eviction inside a collection. At least 2.
+    pub chunk_entries: usize,
+    /// A collection with at most this many elements is loaded together with its header.
+    pub whole_load_elements: usize,
+    /// The number of elements in the first page that a request loads from a larger collection. At least 1.
+    pub page_elements: usize,
+    /// The time between two steps of the expiry sweep while it finds few expired keys.
+    pub sweep_interval: Duration,
+    /// The number of headers that one step of the expiry sweep reads. At least 1.
+    pub sweep_headers: usize,
+}
+
+impl Default for StoreSettings {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 512 << 20,
+            chunk_entries: 128,
+            whole_load_elements: 256,
+            page_elements: 64,
+            sweep_interval: Duration::from_millis(100),
+            sweep_headers: 512,
+        }
+    }
+}
+
+/// The circumstances in which a request runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    /// A promoted partition that owns all keys of the request.
+    pub partition: PartitionId,
+    /// The version that a write gets. `None` turns a write into [`Outcome::WriteRefused`].
+    pub next_version: Option<Version>,
+    /// The current wall time.
+    pub wall_time: WallTime,
+    /// The ticket of the previous [`Outcome::Waiting`] of this request. It keeps the loaded data pinned.
+    pub ticket: Option<Ticket>,
+    /// Run a read against committed plus pending state, like a write.
+    pub sees_pending: bool,
+}
+
+/// The result of one attempt to run a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome<'a> {
+    /// The reply depends on committed state only. It needs the lease.
+    Read,
+    /// The caller must append this payload at [`Call::next_version`], and reply when that version commits.
+    Write(&'a [u8]),
+    /// The reply logs nothing but depends on a pending write. It needs that commit, and then the lease.
+    WaitForCommit(Version),
+    /// Nothing happened and there is no reply. Run the request again after [`StoreEvent::Ready`], before the
+    /// next [`crate::Store::finish_turn`]. A ticket that is not used again needs no cleanup.
+    Waiting(Ticket),
+    /// Nothing happened and there is no reply, because the request must be logged and there is no version.
+    WriteRefused,
+}
+
+/// The parameters of [`crate::Store::start_key_scan`].
+#[derive(Clone, Copy, Debug)]
+pub struct KeyScan {
+    /// A promoted partition.
+    pub partition: PartitionId,
+    /// The position at which to start: the slot times 2^32, plus a hash of the key. 0 is the beginning.
+    pub cursor: u64,
+    /// The approximate number of keys to visit.
+    pub key_count: usize,
+    /// Keys that have expired at this time are omitted.
+    pub wall_time: WallTime,
+}
+
+/// One step of a key scan. A scan yields every key that exists from its first to its last step exactly once.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyPage {
+    /// The keys and their types. There may be none although the scan continues.
+    pub keys: Vec<(Vec<u8>, ObjectType)>,
+    /// The cursor of the next step, which is below 2^46, or `None` at the end of the partition.
+    pub next_cursor: Option<u64>,
+}
+
+/// A notification for the server. See [`crate::Store::poll_event`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum StoreEvent {
+    /// The request that holds this ticket can run again. It is also sent when its partition is demoted.
+    Ready(Ticket),
+    /// A step of a key scan finished. It is also sent when the partition has been demoted meanwhile.
+    KeysScanned(Ticket, KeyPage),
+    /// The sweep found expired keys. Call [`crate::Store::delete_expired_keys`] now if the partition can write.
+    KeysExpired(PartitionId),
+    /// An engine read failed. The store must be taken out of service.
+    Failed(StorageError),
+}
+
+/// The size and the counters of the cache.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatistics {
+    /// The bytes that the cache and the pending writes occupy.
+    pub used_bytes: usize,
+    /// The number of cached objects, including records of absent keys.
+    pub object_count: usize,
+    /// The number of request attempts that needed no load.
+    pub hit_count: u64,
+    /// The number of request attempts that started or joined a load.
+    pub miss_count: u64,
+    /// The number of objects and chunks that were evicted.
+    pub eviction_count: u64,
+    /// The number of keys that the sweep deleted.
+    pub swept_key_count: u64,
+}

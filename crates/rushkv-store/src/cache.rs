@@ -1,0 +1,162 @@
+//! The objects of one partition, and their eviction.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use rushkv_commands::{Header, Key, Keyspace, Mutation};
+use rushkv_types::Version;
+use rushkv_types::storage::StorageResult;
+
+use crate::object::{Object, Workspace};
+use crate::payload::{PartitionState, Payload};
+use crate::pin::Horizon;
+use crate::table::Table;
+
+/// The number of segments of a large collection that one eviction step examines.
+const SEGMENTS_PER_STEP: usize = 16;
+
+/// The cached objects of one keyspace.
+#[derive(Debug, Default)]
+struct ObjectSet {
+    table: Table<Object>,
+    object_bytes: usize,
+    /// Every existing key has an object, so a key without one is absent and needs no load.
+    is_complete: bool,
+}
+
+/// The result of [`Cache::run_eviction_step`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct EvictionStep {
+    pub evicted_count: u64,
+    /// The number of objects and segments that the step may have examined.
+    pub cost: usize,
+    /// The clock hand has passed the last object of the partition.
+    pub is_revolution_complete: bool,
+}
+
+/// The committed state of one partition as far as it is known, with the overlays of pending writes.
+#[derive(Debug)]
+pub(crate) struct Cache {
+    /// The committed partition state.
+    pub state: PartitionState,
+    /// No absent key whose object lacks a write version was deleted after this version.
+    pub deletion_floor: Version,
+    hasher: FixedState,
+    /// Indexed by keyspace.
+    sets: [ObjectSet; 2],
+    /// The index of the set that has the clock hand.
+    hand_index: usize,
+}
+
+impl Cache {
+    /// Returns a cache that knows only `state`, which is the state at `version`.
+    pub fn new(state: PartitionState, version: Version, hash_seed: u64) -> Self {
+        let sets = [state.key_count, state.hidden_key_count]
+            .map(|key_count| ObjectSet { is_complete: key_count == 0, ..ObjectSet::default() });
+        Self { state, deletion_floor: version, hasher: FixedState::with_seed(hash_seed), sets, hand_index: 0 }
+    }
+
+    #[inline]
+    pub fn get_byte_count(&self) -> usize {
+        self.sets.iter().map(|set| set.object_bytes + set.table.get_bucket_bytes()).sum()
+    }
+
+    pub fn get_object_count(&self) -> usize {
+        self.sets.iter().map(|set| set.table.get_entry_count()).sum()
+    }
+
+    /// Returns whether a key of `keyspace` that has no object is absent.
+    pub fn is_complete(&self, keyspace: Keyspace) -> bool {
+        self.sets[keyspace as usize].is_complete
+    }
+
+    #[inline]
+    pub fn find_object(&self, key: Key<'_>) -> Option<&Object> {
+        let hash = self.hasher.hash_one(key.name);
+        self.sets[key.keyspace as usize].table.find_entry(hash, |object| object.get_name() == key.name)
+    }
+
+    /// Runs `update` on the object of `key`, which it creates if necessary, and keeps the byte count.
+    #[inline]
+    pub fn update_object(&mut self, key: Key<'_>, update: impl FnOnce(&mut Object)) {
+        let hash = self.hasher.hash_one(key.name);
+        let set = &mut self.sets[key.keyspace as usize];
+        let object = match set.table.find_entry_mut(hash, |object| object.get_name() == key.name) {
+            Some(object) => {
+                set.object_bytes -= object.get_byte_count();
+                object
+            }
+            None => set.table.insert_entry(hash, Object::new(key.name, set.is_complete)),
+        };
+        update(object);
+        set.object_bytes += object.get_byte_count();
+    }
+
+    /// Returns the header of `key` after all pending writes, if it is known to exist.
+    pub fn find_pending_header(&self, key: Key<'_>) -> Option<Header<'_>> {
+        self.find_object(key)?.get_pending_header().ok()?
+    }
+
+    /// Applies the committed payload of `version`. Nothing has to be known about the keys that it changes.
+    pub fn commit_payload(
+        &mut self,
+        payload: &[u8],
+        version: Version,
+        workspace: &mut Workspace,
+    ) -> StorageResult<()> {
+        let payload = Payload::decode_payload(payload)?;
+        self.state = payload.state;
+        if payload.clears_partition {
+            // The set stays complete until this version is persisted, because all its objects will be newer.
+            let empty_set = ObjectSet { is_complete: true, ..ObjectSet::default() };
+            workspace
+                .garbage
+                .push(Box::new(std::mem::replace(&mut self.sets[Keyspace::User as usize], empty_set)));
+            self.deletion_floor = version;
+        }
+        for mutation in payload.iter_mutations() {
+            let Mutation { key, change } = mutation?;
+            self.update_object(key, |object| object.commit_change(change, version, workspace));
+        }
+        Ok(())
+    }
+
+    /// Examines the bucket under the clock hand. An object that has not been read since the last revolution is
+    /// evicted whole. A large collection that stays loses its cold segments.
+    pub fn run_eviction_step(&mut self, horizon: Horizon, workspace: &mut Workspace) -> EvictionStep {
+        let set = &mut self.sets[self.hand_index];
+        let mut step = EvictionStep { cost: 1, ..EvictionStep::default() };
+        if let Some(object) = set.table.get_hand_entry() {
+            let byte_count = object.get_byte_count();
+            if !object.is_referenced.get() && object.overlay.is_none() && horizon.is_evictable(object.pin) {
+                let mut object = set.table.remove_hand_entry();
+                set.object_bytes -= byte_count;
+                set.is_complete &= object.is_absent();
+                if object.is_absent() {
+                    self.deletion_floor = self.deletion_floor.max(object.pin.version);
+                }
+                object.discard_elements(workspace);
+                step.evicted_count = 1;
+            } else {
+                let mut is_finished = true;
+                if let Some(elements) =
+                    object.elements.as_mut().filter(|elements| elements.get_segment_count() > 1)
+                {
+                    (step.evicted_count, is_finished) =
+                        elements.evict_segments(horizon, SEGMENTS_PER_STEP, workspace.chunk_entries);
+                    step.cost = 4 * SEGMENTS_PER_STEP;
+                    set.object_bytes = set.object_bytes - byte_count + object.get_byte_count();
+                }
+                if !is_finished {
+                    return step;
+                }
+                object.is_referenced.set(false);
+            }
+        }
+        if set.table.advance_hand() {
+            self.hand_index = (self.hand_index + 1) % self.sets.len();
+            step.is_revolution_complete = self.hand_index == 0;
+        }
+        step
+    }
+}

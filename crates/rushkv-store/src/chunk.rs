@@ -1,0 +1,251 @@
+//! A sorted run of elements that also records which parts of its key range are known.
+//!
+//! Each entry describes its own key (a [`Point`]) and the *gap* between that key and the next entry, which is
+//! either known to be empty or unknown. The first entry is the chunk's lower bound and is never removed. Any
+//! other entry that has no value and adds no information is removed, so a deletion inside a known range leaves
+//! no tombstone.
+//!
+//! The layout is a slotted page: keys and values are appended to one buffer, and a sorted array of slots
+//! points into it. An insertion moves only slots, and a scan reads independent addresses.
+
+use std::cmp::Ordering;
+
+/// The knowledge about one element key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Point<'a> {
+    Unknown,
+    Absent,
+    Present(&'a [u8]),
+}
+
+impl<'a> Point<'a> {
+    pub fn from_value(value: Option<&'a [u8]>) -> Self {
+        value.map_or(Self::Absent, Self::Present)
+    }
+
+    /// Returns the knowledge about a key that lies inside a gap.
+    pub fn from_gap(is_gap_known: bool) -> Self {
+        if is_gap_known { Self::Absent } else { Self::Unknown }
+    }
+}
+
+/// One decoded entry of a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Entry<'a> {
+    pub key: &'a [u8],
+    pub point: Point<'a>,
+    /// No element exists between `key` and the next entry, both excluded.
+    pub is_gap_known: bool,
+}
+
+impl<'a> Entry<'a> {
+    /// Returns an entry that starts a known or an unknown range at `key`.
+    pub fn new_marker(key: &'a [u8], is_known: bool) -> Self {
+        Self { key, point: Point::from_gap(is_known), is_gap_known: is_known }
+    }
+
+    fn is_redundant(&self, is_previous_gap_known: bool) -> bool {
+        self.is_gap_known == is_previous_gap_known && self.point == Point::from_gap(is_previous_gap_known)
+    }
+}
+
+const GAP_KNOWN: u32 = 1 << 31;
+const POINT_KNOWN: u32 = 1 << 30;
+const PRESENT: u32 = 1 << 29;
+const LENGTH_MASK: u32 = PRESENT - 1;
+
+#[derive(Clone, Copy, Debug)]
+struct Slot {
+    offset: u32,
+    key_length: u32,
+    /// The value length and the three flags.
+    state: u32,
+}
+
+impl Slot {
+    fn get_byte_count(self) -> usize {
+        self.key_length as usize + (self.state & LENGTH_MASK) as usize
+    }
+
+    fn is_gap_known(self) -> bool {
+        self.state & GAP_KNOWN != 0
+    }
+}
+
+/// See the module documentation.
+#[derive(Debug, Default)]
+pub(crate) struct Chunk {
+    bytes: Vec<u8>,
+    slots: Vec<Slot>,
+    /// The number of bytes that the slots refer to. The rest of `bytes` is garbage.
+    live_bytes: usize,
+}
+
+impl Chunk {
+    /// Returns a chunk that starts at `lower_bound` and is either known to be empty or unknown.
+    pub fn new(lower_bound: &[u8], is_known: bool) -> Self {
+        let mut chunk = Self::default();
+        chunk.push_entry(Entry::new_marker(lower_bound, is_known));
+        chunk
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn get_live_bytes(&self) -> usize {
+        self.live_bytes
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.bytes.capacity() + self.slots.capacity() * size_of::<Slot>()
+    }
+
+    #[inline]
+    pub fn get_entry(&self, index: usize) -> Entry<'_> {
+        let slot = self.slots[index];
+        let bytes = &self.bytes[slot.offset as usize..][..slot.get_byte_count()];
+        let (key, value) = bytes.split_at(slot.key_length as usize);
+        let point = match slot.state & PRESENT {
+            0 => Point::from_gap(slot.state & POINT_KNOWN != 0),
+            _ => Point::Present(value),
+        };
+        Entry { key, point, is_gap_known: slot.is_gap_known() }
+    }
+
+    /// Returns the index of the entry at `key`, or the index at which it would be inserted.
+    #[inline]
+    pub fn search_key(&self, key: &[u8]) -> Result<usize, usize> {
+        self.slots
+            .binary_search_by(|slot| self.bytes[slot.offset as usize..][..slot.key_length as usize].cmp(key))
+    }
+
+    /// Returns the knowledge about `key`, which must not be below the lower bound.
+    #[inline]
+    pub fn get_point(&self, key: &[u8]) -> Point<'_> {
+        match self.search_key(key) {
+            Ok(index) => self.get_entry(index).point,
+            Err(index) => Point::from_gap(self.slots[index - 1].is_gap_known()),
+        }
+    }
+
+    /// Records that `key`, which must not be below the lower bound, has `value` or is absent.
+    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let position = self.search_key(key);
+        let (Ok(index) | Err(index)) = position;
+        let is_gap_known = self.slots[position.unwrap_or_else(|index| index - 1)].is_gap_known();
+        let entry = Entry { key, point: Point::from_value(value), is_gap_known };
+        if position.is_ok() {
+            self.live_bytes -= self.slots.remove(index).get_byte_count();
+        }
+        if index == 0 || !entry.is_redundant(self.slots[index - 1].is_gap_known()) {
+            self.reserve_space(key.len() + value.map_or(0, <[u8]>::len));
+            let slot = self.write_entry(entry);
+            self.slots.insert(index, slot);
+        }
+        if self.bytes.capacity() > 2 * self.live_bytes + 128 {
+            self.compact_bytes(self.live_bytes / 4);
+        }
+    }
+
+    /// Appends `entry`, whose key must exceed all others, unless it is redundant.
+    #[inline]
+    pub fn push_entry(&mut self, entry: Entry<'_>) {
+        if self.slots.last().is_none_or(|last| !entry.is_redundant(last.is_gap_known())) {
+            let slot = self.write_entry(entry);
+            self.slots.push(slot);
+        }
+    }
+
+    /// Appends the entries of `next`, whose range must follow the range of this chunk.
+    pub fn append_chunk(&mut self, next: &Self) {
+        (0..next.get_entry_count()).for_each(|index| self.push_entry(next.get_entry(index)));
+        self.compact_bytes(0);
+    }
+
+    /// Moves the entries from `index` on into a new chunk.
+    pub fn split_off(&mut self, index: usize) -> Self {
+        let mut upper = Self::default();
+        for index in index..self.slots.len() {
+            let slot = upper.write_entry(self.get_entry(index));
+            upper.slots.push(slot);
+        }
+        upper.release_spare_capacity();
+        self.slots.truncate(index);
+        self.live_bytes -= upper.live_bytes;
+        self.compact_bytes(0);
+        upper
+    }
+
+    pub fn release_spare_capacity(&mut self) {
+        // `shrink_to_fit` is not enough: an allocator may keep a block that is at least half full.
+        self.bytes = self.bytes.as_slice().to_vec();
+        self.slots = self.slots.as_slice().to_vec();
+    }
+
+    /// Visits, in order, the entries that result from filling the unknown parts of this chunk from `lower`.
+    /// `lower` must start at or below this chunk, whose exclusive upper bound is `upper_bound`.
+    pub fn merge_over(&self, lower: &Self, upper_bound: Option<&[u8]>, mut visit: impl FnMut(Entry<'_>)) {
+        let (Ok(mut lower_index) | Err(mut lower_index)) = lower.search_key(self.get_entry(0).key);
+        let lower_end =
+            upper_bound.map_or(lower.slots.len(), |key| lower.search_key(key).unwrap_or_else(|i| i));
+        let mut index = 0;
+        while index < self.slots.len() || lower_index < lower_end {
+            let top = (index < self.slots.len()).then(|| self.get_entry(index));
+            let bottom = (lower_index < lower_end).then(|| lower.get_entry(lower_index));
+            let order = match (top, bottom) {
+                (Some(top), Some(bottom)) => top.key.cmp(bottom.key),
+                (Some(_), None) => Ordering::Less,
+                (None, _) => Ordering::Greater,
+            };
+            let (top, bottom) = (top.filter(|_| order.is_le()), bottom.filter(|_| order.is_ge()));
+            let key = top.or(bottom).expect("one of the chunks has an entry left").key;
+            let top = top.unwrap_or_else(|| Entry::new_marker(key, self.slots[index - 1].is_gap_known()));
+            let bottom =
+                bottom.unwrap_or_else(|| Entry::new_marker(key, lower.slots[lower_index - 1].is_gap_known()));
+            let point = if top.point == Point::Unknown { bottom.point } else { top.point };
+            visit(Entry { key, point, is_gap_known: top.is_gap_known || bottom.is_gap_known });
+            index += usize::from(order.is_le());
+            lower_index += usize::from(order.is_ge());
+        }
+    }
+
+    #[inline]
+    fn write_entry(&mut self, entry: Entry<'_>) -> Slot {
+        let (value, flags): (&[u8], u32) = match entry.point {
+            Point::Unknown => (&[], 0),
+            Point::Absent => (&[], POINT_KNOWN),
+            Point::Present(value) => (value, POINT_KNOWN | PRESENT),
+        };
+        assert!(value.len() <= LENGTH_MASK as usize, "an element value has {} bytes", value.len());
+        let offset = u32::try_from(self.bytes.len()).expect("a chunk is smaller than 4 GiB");
+        self.bytes.extend_from_slice(entry.key);
+        self.bytes.extend_from_slice(value);
+        self.live_bytes += entry.key.len() + value.len();
+        let state = flags | value.len() as u32 | if entry.is_gap_known { GAP_KNOWN } else { 0 };
+        Slot { offset, key_length: entry.key.len() as u32, state }
+    }
+
+    /// Makes room for one entry. Growth by a quarter wastes less of the cache budget than doubling.
+    fn reserve_space(&mut self, byte_count: usize) {
+        if self.bytes.capacity() - self.bytes.len() < byte_count {
+            self.compact_bytes(byte_count + self.live_bytes / 4);
+        }
+        if self.slots.len() == self.slots.capacity() {
+            self.slots.reserve_exact(self.slots.len() / 4 + 4);
+        }
+    }
+
+    /// Rewrites the buffer in key order, without garbage and with `spare_bytes` of free capacity.
+    fn compact_bytes(&mut self, spare_bytes: usize) {
+        let mut bytes = Vec::with_capacity(self.live_bytes + spare_bytes);
+        for slot in &mut self.slots {
+            let offset = std::mem::replace(&mut slot.offset, bytes.len() as u32);
+            bytes.extend_from_slice(&self.bytes[offset as usize..][..slot.get_byte_count()]);
+        }
+        self.bytes = bytes;
+        if self.slots.capacity() > self.slots.len() * 3 / 2 + 8 {
+            self.slots = self.slots.as_slice().to_vec();
+        }
+    }
+}

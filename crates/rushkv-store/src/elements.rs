@@ -1,0 +1,378 @@
+//! The cached, partially known elements of one collection.
+//!
+//! The key space is divided into consecutive *segments*, each holding one [`Chunk`]. A small collection is one
+//! segment, stored inline. A large one adds a B-tree of segments, so every operation is O(log n) and the cold
+//! parts of a collection can be evicted while its hot parts stay.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use rushkv_types::Version;
+
+use crate::chunk::{Chunk, Entry, Point};
+use crate::pin::{Horizon, Pin};
+
+/// A chunk of at least two entries is split when its keys and values exceed this size.
+const MAX_CHUNK_BYTES: usize = 16 << 10;
+/// The share of one segment in the nodes of the B-tree, which are half full after ascending insertions.
+const TREE_BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<Box<[u8]>>());
+
+#[derive(Debug)]
+struct Segment {
+    chunk: Chunk,
+    pin: Pin,
+    is_referenced: Cell<bool>,
+}
+
+impl Segment {
+    fn new(chunk: Chunk, pin: Pin) -> Self {
+        Self { chunk, pin, is_referenced: Cell::new(false) }
+    }
+
+    fn get_lower_bound(&self) -> &[u8] {
+        self.chunk.get_entry(0).key
+    }
+
+    fn get_tree_bytes(&self) -> usize {
+        TREE_BYTES_PER_SEGMENT + self.get_lower_bound().len() + self.chunk.get_allocated_bytes()
+    }
+}
+
+/// The segments after the first, by lower bound.
+#[derive(Debug, Default)]
+struct Tree {
+    segments: BTreeMap<Box<[u8]>, Segment>,
+    byte_count: usize,
+    /// The lower bound of the segment at which eviction continues.
+    eviction_cursor: Box<[u8]>,
+}
+
+/// A range of element keys and a direction.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KeyRange<'a> {
+    /// The inclusive lower bound.
+    pub start: &'a [u8],
+    /// The exclusive upper bound. `None` is above all keys.
+    pub end: Option<&'a [u8]>,
+    pub is_reverse: bool,
+}
+
+impl KeyRange<'_> {
+    pub fn is_empty(&self) -> bool {
+        self.end.is_some_and(|end| self.start >= end)
+    }
+
+    /// Returns the result of a scan of a collection that is either known to be empty or unknown.
+    pub fn scan_uniformly(&self, is_known: bool) -> ScanEnd {
+        if is_known || self.is_empty() {
+            return ScanEnd::Exhausted;
+        }
+        ScanEnd::Unknown { start: self.start.to_vec(), end: self.end.map(<[u8]>::to_vec) }
+    }
+}
+
+/// The reason why [`Elements::scan_range`] returned.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum ScanEnd {
+    /// The range has no further element.
+    Exhausted,
+    /// The visitor returned false.
+    Stopped,
+    /// The scan reached unknown keys. The rest of the range has these bounds.
+    Unknown { start: Vec<u8>, end: Option<Vec<u8>> },
+}
+
+/// See the module documentation.
+#[derive(Debug)]
+pub(crate) struct Elements {
+    first: Segment,
+    tree: Option<Box<Tree>>,
+}
+
+/// Returns the smallest key above `key`.
+pub(crate) fn build_successor(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
+
+impl Elements {
+    /// Returns a collection that is either known to be empty or unknown.
+    pub fn new(is_known: bool, pin: Pin) -> Self {
+        Self { first: Segment::new(Chunk::new(&[], is_known), pin), tree: None }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        let tree_bytes = self.tree.as_ref().map_or(0, |tree| size_of::<Tree>() + tree.byte_count);
+        size_of::<Self>() + self.first.chunk.get_allocated_bytes() + tree_bytes
+    }
+
+    pub fn get_segment_count(&self) -> usize {
+        1 + self.tree.as_ref().map_or(0, |tree| tree.segments.len())
+    }
+
+    #[inline]
+    pub fn get_point(&self, key: &[u8]) -> Point<'_> {
+        let segment = self.find_segment(Included(key));
+        segment.is_referenced.set(true);
+        segment.chunk.get_point(key)
+    }
+
+    /// Visits the elements of `range` in its direction until `visit` returns false or an unknown key is next.
+    #[inline]
+    pub fn scan_range<'a>(
+        &'a self,
+        range: KeyRange<'_>,
+        visit: impl FnMut(&'a [u8], &'a [u8]) -> bool,
+    ) -> ScanEnd {
+        match range {
+            _ if range.is_empty() => ScanEnd::Exhausted,
+            KeyRange { is_reverse: false, .. } => self.scan_forward(range, visit),
+            KeyRange { is_reverse: true, .. } => self.scan_backward(range, visit),
+        }
+    }
+
+    /// Records a committed put or deletion.
+    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>, version: Version, chunk_entries: usize) {
+        let (is_oversized, entry_count) = self.update_segment(key, |segment| {
+            segment.chunk.set_value(key, value);
+            segment.pin.version = version;
+            (is_oversized(&segment.chunk, chunk_entries), segment.chunk.get_entry_count())
+        });
+        if is_oversized {
+            self.split_segment(key, chunk_entries);
+        } else if value.is_none() && entry_count <= chunk_entries.div_ceil(4) {
+            self.merge_with_previous(key, chunk_entries);
+        }
+    }
+
+    /// Fills the unknown parts of `start..end` from `page`, and adds `pin` to the segments in that range.
+    pub fn merge_page(
+        &mut self,
+        page: &Chunk,
+        start: &[u8],
+        end: Option<&[u8]>,
+        pin: Pin,
+        chunk_entries: usize,
+    ) {
+        let mut position = Some(start.to_vec());
+        while let Some(key) = position.filter(|key| end.is_none_or(|end| key.as_slice() < end)) {
+            position = self.find_next_segment(&key).map(|segment| segment.get_lower_bound().to_vec());
+            let segment = self.find_segment(Included(&key));
+            let pin = segment.pin.merge_with(pin);
+            let mut builder = ChunkBuilder { full: Vec::new(), current: Chunk::default(), chunk_entries };
+            segment.chunk.merge_over(page, position.as_deref(), |entry| builder.push_entry(entry));
+            let mut chunks = builder.finish_chunks();
+            let first = chunks.next().expect("a merge keeps the lower bound");
+            self.update_segment(&key, |segment| (segment.chunk, segment.pin) = (first, pin));
+            chunks.for_each(|chunk| self.insert_segment(Segment::new(chunk, pin)));
+        }
+    }
+
+    /// Advances a clock sweep over at most `segment_count` segments. Returns the number of segments that it
+    /// evicted, and whether it reached the end of the collection.
+    pub fn evict_segments(
+        &mut self,
+        horizon: Horizon,
+        segment_count: usize,
+        chunk_entries: usize,
+    ) -> (u64, bool) {
+        let mut cursor = self.tree.as_mut().map(|tree| std::mem::take(&mut tree.eviction_cursor));
+        let mut evicted_count = 0;
+        for _ in 0..segment_count {
+            let Some(key) = cursor else { break };
+            cursor = self.find_next_segment(&key).map(|segment| segment.get_lower_bound().into());
+            let segment = self.find_segment(Included(&key));
+            if segment.is_referenced.replace(false) || !horizon.is_evictable(segment.pin) {
+                continue;
+            }
+            let chunk = Chunk::new(segment.get_lower_bound(), false);
+            let is_unknown =
+                segment.chunk.get_entry_count() == 1 && segment.chunk.get_entry(0) == chunk.get_entry(0);
+            evicted_count += u64::from(!is_unknown);
+            self.update_segment(&key, |segment| segment.chunk = chunk);
+            self.merge_with_previous(&key, chunk_entries);
+        }
+        let (Some(tree), Some(cursor)) = (&mut self.tree, cursor) else { return (evicted_count, true) };
+        tree.eviction_cursor = cursor;
+        (evicted_count, false)
+    }
+
+    fn scan_forward<'a>(
+        &'a self,
+        range: KeyRange<'_>,
+        mut visit: impl FnMut(&'a [u8], &'a [u8]) -> bool,
+    ) -> ScanEnd {
+        let report_unknown = |start| ScanEnd::Unknown { start, end: range.end.map(<[u8]>::to_vec) };
+        let mut segment = self.find_segment(Included(range.start));
+        let (mut index, mut is_gap_known) = match segment.chunk.search_key(range.start) {
+            Ok(index) => (index, true),
+            Err(index) => (index, segment.chunk.get_entry(index - 1).is_gap_known),
+        };
+        if !is_gap_known {
+            return report_unknown(range.start.to_vec());
+        }
+        let mut previous_key: &[u8] = &[];
+        loop {
+            segment.is_referenced.set(true);
+            for index in index..segment.chunk.get_entry_count() {
+                let entry = segment.chunk.get_entry(index);
+                if !is_gap_known && !is_gap_empty(previous_key, Some(entry.key), range.end) {
+                    return report_unknown(build_successor(previous_key));
+                }
+                match entry.point {
+                    _ if range.end.is_some_and(|end| entry.key >= end) => return ScanEnd::Exhausted,
+                    Point::Unknown => return report_unknown(entry.key.to_vec()),
+                    Point::Present(value) if !visit(entry.key, value) => return ScanEnd::Stopped,
+                    _ => (previous_key, is_gap_known) = (entry.key, entry.is_gap_known),
+                }
+            }
+            (segment, index) = match self.find_next_segment(segment.get_lower_bound()) {
+                Some(next) => (next, 0),
+                None if is_gap_known || is_gap_empty(previous_key, None, range.end) => {
+                    return ScanEnd::Exhausted;
+                }
+                None => return report_unknown(build_successor(previous_key)),
+            };
+        }
+    }
+
+    fn scan_backward<'a>(
+        &'a self,
+        range: KeyRange<'_>,
+        mut visit: impl FnMut(&'a [u8], &'a [u8]) -> bool,
+    ) -> ScanEnd {
+        let report_unknown = |end| ScanEnd::Unknown { start: range.start.to_vec(), end };
+        let mut segment = self.find_segment(range.end.map_or(Unbounded, Excluded));
+        let mut end_index = match range.end {
+            Some(end) => segment.chunk.search_key(end).unwrap_or_else(|index| index),
+            None => segment.chunk.get_entry_count(),
+        };
+        let mut end = range.end;
+        loop {
+            segment.is_referenced.set(true);
+            for index in (0..end_index).rev() {
+                let entry = segment.chunk.get_entry(index);
+                if !entry.is_gap_known && !is_gap_empty(entry.key, end, None) {
+                    return report_unknown(end.map(<[u8]>::to_vec));
+                }
+                let order = entry.key.cmp(range.start);
+                match entry.point {
+                    _ if order.is_lt() => return ScanEnd::Exhausted,
+                    Point::Unknown => return report_unknown(Some(build_successor(entry.key))),
+                    Point::Present(value) if !visit(entry.key, value) => return ScanEnd::Stopped,
+                    _ if order.is_eq() => return ScanEnd::Exhausted,
+                    _ => end = Some(entry.key),
+                }
+            }
+            // The first segment starts at the empty key, so the loop above returns before it runs out.
+            segment = self.find_segment(Excluded(segment.get_lower_bound()));
+            end_index = segment.chunk.get_entry_count();
+        }
+    }
+
+    /// Returns the last segment whose lower bound is within `limit`, or else the first segment.
+    #[inline]
+    fn find_segment(&self, limit: Bound<&[u8]>) -> &Segment {
+        let Some(tree) = &self.tree else { return &self.first };
+        tree.segments
+            .range::<[u8], _>((Unbounded, limit))
+            .next_back()
+            .map_or(&self.first, |(_, segment)| segment)
+    }
+
+    fn find_next_segment(&self, key: &[u8]) -> Option<&Segment> {
+        let mut later = self.tree.as_ref()?.segments.range::<[u8], _>((Excluded(key), Unbounded));
+        later.next().map(|(_, segment)| segment)
+    }
+
+    /// Runs `update` on the segment that contains `key`, and keeps the byte count of the tree.
+    fn update_segment<T>(&mut self, key: &[u8], update: impl FnOnce(&mut Segment) -> T) -> T {
+        let Some(tree) = &mut self.tree else { return update(&mut self.first) };
+        let found = tree.segments.range_mut::<[u8], _>((Unbounded, Included(key))).next_back();
+        let Some((_, segment)) = found else { return update(&mut self.first) };
+        tree.byte_count -= segment.chunk.get_allocated_bytes();
+        let result = update(segment);
+        tree.byte_count += segment.chunk.get_allocated_bytes();
+        result
+    }
+
+    fn insert_segment(&mut self, segment: Segment) {
+        let tree = self.tree.get_or_insert_default();
+        tree.byte_count += segment.get_tree_bytes();
+        let replaced = tree.segments.insert(segment.get_lower_bound().into(), segment);
+        assert!(replaced.is_none(), "segments have distinct lower bounds");
+    }
+
+    /// Halves the segment that contains `key` until the part that contains `key` is small enough.
+    fn split_segment(&mut self, key: &[u8], chunk_entries: usize) {
+        while is_oversized(&self.find_segment(Included(key)).chunk, chunk_entries) {
+            let upper = self.update_segment(key, |segment| {
+                let chunk = segment.chunk.split_off(segment.chunk.get_entry_count() / 2);
+                Segment { chunk, pin: segment.pin, is_referenced: segment.is_referenced.clone() }
+            });
+            self.insert_segment(upper);
+        }
+    }
+
+    /// Appends the segment that contains `key` to the one before it, if the result has room to grow.
+    fn merge_with_previous(&mut self, key: &[u8], chunk_entries: usize) {
+        let segment = self.find_segment(Included(key));
+        if segment.get_lower_bound().is_empty() {
+            return;
+        }
+        let previous = &self.find_segment(Excluded(segment.get_lower_bound())).chunk;
+        if previous.get_entry_count() + segment.chunk.get_entry_count() > (chunk_entries * 3 / 4).max(2)
+            || previous.get_live_bytes() + segment.chunk.get_live_bytes() > MAX_CHUNK_BYTES
+        {
+            return;
+        }
+        let lower_bound = segment.get_lower_bound().to_vec();
+        let tree = self.tree.as_mut().expect("only the first segment is outside the tree");
+        let segment = tree.segments.remove(lower_bound.as_slice()).expect("the segment was just found");
+        tree.byte_count -= segment.get_tree_bytes();
+        if tree.segments.is_empty() {
+            self.tree = None;
+        }
+        self.update_segment(key, |previous| {
+            previous.chunk.append_chunk(&segment.chunk);
+            previous.pin = previous.pin.merge_with(segment.pin);
+        });
+    }
+}
+
+fn is_oversized(chunk: &Chunk, chunk_entries: usize) -> bool {
+    let entry_count = chunk.get_entry_count();
+    entry_count > chunk_entries || (entry_count > 1 && chunk.get_live_bytes() > MAX_CHUNK_BYTES)
+}
+
+/// Returns whether no key can lie above `key` and below both bounds, because one of them is its successor.
+fn is_gap_empty(key: &[u8], first_bound: Option<&[u8]>, second_bound: Option<&[u8]>) -> bool {
+    [first_bound, second_bound].into_iter().flatten().any(|bound| bound.strip_suffix(&[0]) == Some(key))
+}
+
+/// Divides an ascending sequence of entries into chunks of the permitted size.
+struct ChunkBuilder {
+    full: Vec<Chunk>,
+    current: Chunk,
+    chunk_entries: usize,
+}
+
+impl ChunkBuilder {
+    fn push_entry(&mut self, entry: Entry<'_>) {
+        let value_bytes = if let Point::Present(value) = entry.point { value.len() } else { 0 };
+        let entry_count = self.current.get_entry_count();
+        let is_full = entry_count >= self.chunk_entries
+            || self.current.get_live_bytes() + entry.key.len() + value_bytes > MAX_CHUNK_BYTES;
+        if is_full && entry_count > 0 {
+            self.full.push(std::mem::take(&mut self.current));
+        }
+        self.current.push_entry(entry);
+    }
+
+    fn finish_chunks(self) -> impl Iterator<Item = Chunk> {
+        self.full.into_iter().chain([self.current]).map(|mut chunk| {
+            chunk.release_spare_capacity();
+            chunk
+        })
+    }
+}

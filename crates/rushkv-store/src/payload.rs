@@ -1,0 +1,92 @@
+//! The format of a log payload: a format version, a flag that clears the partition, the partition state after
+//! the write, and the mutations as `rushkv-commands` encodes them.
+//!
+//! Every part is absolute. So a payload is applied without reading anything, and applying it twice is harmless.
+
+use rushkv_commands::{Header, Key, Keyspace, MUTATION_FORMAT_VERSION, Mutation, decode_mutations};
+use rushkv_types::WallTime;
+use rushkv_types::storage::StorageResult;
+
+use crate::layout::build_corruption;
+
+/// The version of the payload format and of the engine layout.
+const FORMAT_VERSION: u8 = 1;
+const _: () = assert!(MUTATION_FORMAT_VERSION == 1, "a new mutation format needs a new FORMAT_VERSION");
+
+/// The replicated values that describe a whole partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct PartitionState {
+    /// The partition time.
+    pub time: WallTime,
+    /// The number of user keys, including expired keys that have not been deleted.
+    pub key_count: u64,
+    /// The number of user keys that have an expiry.
+    pub expiring_key_count: u64,
+    /// The number of hidden keys.
+    pub hidden_key_count: u64,
+}
+
+impl PartitionState {
+    /// Adds `sign` to the counts that include `key`, whose header is `header`.
+    pub fn count_header(&mut self, key: Key<'_>, header: &Header<'_>, sign: i64) {
+        let add_sign =
+            |count: &mut u64| *count = count.checked_add_signed(sign).expect("key counts are exact");
+        if key.keyspace == Keyspace::Hidden {
+            return add_sign(&mut self.hidden_key_count);
+        }
+        add_sign(&mut self.key_count);
+        if header.expires_at.is_some() {
+            add_sign(&mut self.expiring_key_count);
+        }
+    }
+
+    /// Returns the number of keys in `keyspace` that the sweep may have to delete.
+    pub fn get_expiring_count(&self, keyspace: Keyspace) -> u64 {
+        if keyspace == Keyspace::User { self.expiring_key_count } else { self.hidden_key_count }
+    }
+
+    /// Returns the engine value of the state, which is a payload without mutations.
+    pub fn encode_value(self) -> Vec<u8> {
+        Payload { state: self, clears_partition: false, mutations: &[] }.encode_payload()
+    }
+}
+
+/// A decoded payload.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Payload<'a> {
+    pub state: PartitionState,
+    /// All user keys are deleted before the mutations.
+    pub clears_partition: bool,
+    pub mutations: &'a [u8],
+}
+
+type Prefix = (u8, bool, [u64; 4]);
+const MAX_PREFIX_BYTES: usize = 42;
+
+impl<'a> Payload<'a> {
+    #[inline]
+    pub fn decode_payload(bytes: &'a [u8]) -> StorageResult<Self> {
+        let Ok(((FORMAT_VERSION, clears_partition, fields), mutations)) =
+            postcard::take_from_bytes::<Prefix>(bytes)
+        else {
+            return Err(build_corruption("a payload"));
+        };
+        let [time, key_count, expiring_key_count, hidden_key_count] = fields;
+        let state = PartitionState { time, key_count, expiring_key_count, hidden_key_count };
+        Ok(Self { state, clears_partition, mutations })
+    }
+
+    pub fn encode_payload(&self) -> Vec<u8> {
+        let PartitionState { time, key_count, expiring_key_count, hidden_key_count } = self.state;
+        let prefix: Prefix =
+            (FORMAT_VERSION, self.clears_partition, [time, key_count, expiring_key_count, hidden_key_count]);
+        let mut buffer = [0; MAX_PREFIX_BYTES];
+        let prefix = postcard::to_slice(&prefix, &mut buffer).expect("the buffer holds the longest prefix");
+        [prefix, self.mutations].concat()
+    }
+
+    #[inline]
+    pub fn iter_mutations(&self) -> impl Iterator<Item = StorageResult<Mutation<'a>>> + use<'a> {
+        decode_mutations(self.mutations).map(|mutation| mutation.map_err(|_| build_corruption("a mutation")))
+    }
+}

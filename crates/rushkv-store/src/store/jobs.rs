@@ -1,0 +1,219 @@
+//! The work that a [`Store`] does outside the event loop: promotion, loads, scans and deallocation.
+
+use rushkv_commands::Key;
+use rushkv_types::driver::{Host, JobLane, JobOutput};
+use rushkv_types::storage::{Engine, StorageResult};
+use rushkv_types::{Duration, PartitionId, ReplicaId, Version};
+
+use super::{Store, get_partition, get_partition_mut};
+use crate::cache::Cache;
+use crate::load::{Load, Loaded};
+use crate::partition::{Partition, Promotion, build_cache};
+use crate::scan::{self, SweepPage};
+use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket};
+
+/// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
+const LOAD_JOBS_PER_TURN: usize = 4;
+const MAX_LOADS_PER_JOB: usize = 32;
+/// The pause after a step of the sweep in which at least a tenth of the keys had expired.
+const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The output of a successful job.
+pub(super) enum Completion {
+    Opened(Promotion, Box<Cache>),
+    Loaded(Vec<(Promotion, Load, Loaded)>),
+    KeysScanned(PartitionId, Ticket, KeyPage),
+    Swept(Promotion, Ticket, SweepPage),
+    Freed,
+}
+
+pub(super) fn submit_job(
+    host: &mut dyn Host,
+    lane: JobLane,
+    job: impl FnOnce(&dyn Engine) -> StorageResult<Completion> + Send + 'static,
+) {
+    host.submit_job(lane, Box::new(move |storage| Box::new(job(storage.engine))));
+}
+
+impl Store {
+    /// Starts to serve a partition. The engine holds at least the entries up to `applied_version`, and `payloads`
+    /// yields the later ones up to `last_version`, which are all committed. Requests wait for their replay.
+    pub fn promote_partition(
+        &mut self,
+        host: &mut dyn Host,
+        id: PartitionId,
+        replica: ReplicaId,
+        applied_version: Version,
+        last_version: Version,
+        payloads: PayloadSource,
+    ) {
+        assert!(self.promoted_partitions.insert(id), "partition {id} is already promoted");
+        self.last_generation += 1;
+        let promotion = Promotion { partition: id, replica, generation: self.last_generation };
+        let partition = Partition::new(promotion, applied_version, last_version);
+        self.statistics.used_bytes += partition.get_byte_count();
+        self.dirty_partition_count += usize::from(partition.has_unpersisted_writes());
+        self.partitions.resize_with(self.partitions.len().max(id as usize + 1), || None);
+        self.partitions[id as usize] = Some(Box::new(partition));
+        let (hash_seed, chunk_entries) = (self.random.draw_u64(), self.settings.chunk_entries);
+        submit_job(host, JobLane::Read, move |engine| {
+            let cache = build_cache(engine, (replica, applied_version), payloads, hash_seed, chunk_entries)?;
+            Ok(Completion::Opened(promotion, Box::new(cache)))
+        });
+    }
+
+    /// Forgets a partition and its pending writes, if it is promoted. Its waiting requests become ready.
+    pub fn demote_partition(&mut self, host: &mut dyn Host, id: PartitionId) {
+        let Some(partition) = self.partitions.get_mut(id as usize).and_then(Option::take) else { return };
+        self.promoted_partitions.remove(&id);
+        self.statistics.used_bytes -= partition.get_byte_count();
+        self.dirty_partition_count -= usize::from(partition.has_unpersisted_writes());
+        let waiting = partition.waiters.iter().filter(|(_, waiter)| waiter.wait_count > 0);
+        let tickets = waiting.map(|(&ticket, _)| ticket).filter(|&ticket| Some(ticket) != self.sweep.ticket);
+        self.events.extend(tickets.map(|ticket| (id, StoreEvent::Ready(ticket))));
+        self.workspace.garbage.push(partition);
+        self.free_garbage(host);
+    }
+
+    /// Starts one step of a key scan, which [`StoreEvent::KeysScanned`] answers. `payloads` yields the entries
+    /// after the applied version. The result is valid only if the partition is still promoted when it arrives.
+    pub fn start_key_scan(&mut self, host: &mut dyn Host, scan: KeyScan, payloads: PayloadSource) -> Ticket {
+        let partition = get_partition(&self.partitions, scan.partition);
+        let (replica, committed_version) = (partition.promotion.replica, partition.committed_version);
+        let scan = KeyScan { wall_time: scan.wall_time.max(partition.cache.state.time), ..scan };
+        self.last_ticket += 1;
+        let ticket = self.last_ticket;
+        submit_job(host, JobLane::Bulk, move |engine| {
+            let page = scan::scan_keys(engine, replica, scan, payloads, committed_version)?;
+            Ok(Completion::KeysScanned(scan.partition, ticket, page))
+        });
+        ticket
+    }
+
+    /// Processes the output of a job of the store. Gives back any other output.
+    pub fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) -> Option<JobOutput> {
+        match output.downcast::<StorageResult<Completion>>().map(|result| *result) {
+            Err(output) => return Some(output),
+            Ok(Err(error)) => {
+                host.count_event("store_read_failed");
+                self.events.push_back((0, StoreEvent::Failed(error)));
+            }
+            Ok(Ok(Completion::Opened(promotion, cache))) => self.open_partition(host, promotion, cache),
+            Ok(Ok(Completion::Loaded(results))) => {
+                results
+                    .iter()
+                    .for_each(|(promotion, load, loaded)| self.finish_load(*promotion, load, loaded));
+            }
+            Ok(Ok(Completion::KeysScanned(id, ticket, page))) => {
+                self.events.push_back((id, StoreEvent::KeysScanned(ticket, page)));
+            }
+            Ok(Ok(Completion::Swept(promotion, ticket, page))) => {
+                self.finish_sweep_step(host, promotion, ticket, page)
+            }
+            Ok(Ok(Completion::Freed)) => {}
+        }
+        None
+    }
+
+    pub(super) fn submit_loads(&mut self, host: &mut dyn Host) {
+        let job_size = self.queued_loads.len().div_ceil(LOAD_JOBS_PER_TURN).min(MAX_LOADS_PER_JOB);
+        let whole_load_elements = self.settings.whole_load_elements;
+        let mut queued_loads = self.queued_loads.drain(..);
+        while queued_loads.len() > 0 {
+            let loads: Vec<_> = queued_loads.by_ref().take(job_size).collect();
+            submit_job(host, JobLane::Read, move |engine| {
+                let results = loads.into_iter().map(|(promotion, load): (Promotion, Load)| {
+                    let loaded = load.read_engine(engine, promotion.replica, whole_load_elements)?;
+                    Ok((promotion, load, loaded))
+                });
+                results.collect::<StorageResult<_>>().map(Completion::Loaded)
+            });
+        }
+    }
+
+    pub(super) fn free_garbage(&mut self, host: &mut dyn Host) {
+        if !self.workspace.garbage.is_empty() {
+            let garbage = std::mem::take(&mut self.workspace.garbage);
+            submit_job(host, JobLane::Bulk, move |_| {
+                drop(garbage);
+                Ok(Completion::Freed)
+            });
+        }
+    }
+
+    fn is_current(&self, promotion: Promotion) -> bool {
+        self.partitions[promotion.partition as usize]
+            .as_ref()
+            .is_some_and(|partition| partition.promotion == promotion)
+    }
+
+    fn open_partition(&mut self, host: &mut dyn Host, promotion: Promotion, cache: Box<Cache>) {
+        if !self.is_current(promotion) {
+            host.count_event("store_demoted_while_opening");
+            return self.workspace.garbage.push(cache);
+        }
+        self.update_partition(promotion.partition, |partition, _| {
+            (partition.pending_state, partition.is_open) = (cache.state, true);
+            partition.cache = *cache;
+        });
+        self.unblock_requests(promotion.partition);
+    }
+
+    fn finish_load(&mut self, promotion: Promotion, load: &Load, loaded: &Loaded) {
+        if !self.is_current(promotion) {
+            return;
+        }
+        let last_ticket = self.last_ticket;
+        let tickets = self.update_partition(promotion.partition, |partition, workspace| {
+            loaded.merge_into(&mut partition.cache, load.get_key(), last_ticket, workspace);
+            partition.loads.remove(load).expect("a load in flight is registered")
+        });
+        tickets.into_iter().for_each(|ticket| self.finish_wait(promotion.partition, ticket));
+    }
+
+    /// Merges the expired headers like loads, so that the deletions see whether the keys have been written since.
+    fn finish_sweep_step(
+        &mut self,
+        host: &mut dyn Host,
+        promotion: Promotion,
+        ticket: Ticket,
+        page: SweepPage,
+    ) {
+        let (id, mut interval) = (promotion.partition, self.settings.sweep_interval);
+        if self.is_current(promotion) {
+            let expired_count = self.update_partition(id, |partition, workspace| {
+                partition.expired_keys.clear();
+                for (name, header) in page.expired_keys {
+                    let (key, stored_version) =
+                        (Key { keyspace: page.keyspace, name: &name }, header.as_header().version);
+                    Loaded::Header(Some(header), None).merge_into(
+                        &mut partition.cache,
+                        key,
+                        ticket,
+                        workspace,
+                    );
+                    if partition
+                        .cache
+                        .find_pending_header(key)
+                        .is_some_and(|header| header.version == stored_version)
+                    {
+                        partition.expired_keys.push((page.keyspace, name));
+                    }
+                }
+                partition.sweep_cursor = page.next_cursor;
+                partition.expired_keys.len()
+            });
+            let waiter = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket);
+            waiter.expect("a ticket is live while it waits").wait_count = 0;
+            self.ready_tickets.push((id, ticket));
+            if expired_count > 0 {
+                self.events.push_back((id, StoreEvent::KeysExpired(id)));
+            }
+            if expired_count * 10 >= self.settings.sweep_headers {
+                host.count_event("store_sweep_accelerated");
+                interval = interval.min(URGENT_SWEEP_INTERVAL);
+            }
+        }
+        (self.sweep.ticket, self.sweep.deadline) = (None, host.read_clock() + interval);
+    }
+}

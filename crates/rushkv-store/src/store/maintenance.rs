@@ -1,0 +1,127 @@
+//! What a [`Store`] does at the end of a turn: bounded eviction and the paced expiry sweep.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::{Duration, Instant, PartitionId, WallTime};
+
+use super::jobs::{Completion, submit_job};
+use super::{MAX_BUFFER_BYTES, Store, get_partition_mut};
+use crate::{Ticket, scan};
+
+/// The number of buckets that eviction examines in one turn, which takes about 0.2 ms.
+const EVICTION_COST_PER_TURN: usize = 2048;
+/// The pause of eviction after it has found everything pinned.
+const EVICTION_BACKOFF: Duration = Duration::from_millis(50);
+/// The number of partitions that the sweep examines for keys with an expiry in one turn.
+const SWEEP_PARTITIONS_PER_TURN: usize = 64;
+
+/// The position of the clock hand among the partitions.
+#[derive(Default)]
+pub(super) struct EvictionState {
+    partition: PartitionId,
+    /// The number of partitions that the hand has left since it last evicted something.
+    idle_partition_count: usize,
+    paused_until: Instant,
+}
+
+/// The progress of the sweep, which visits the partitions in turn with one job at a time.
+#[derive(Default)]
+pub(super) struct SweepState {
+    partition: PartitionId,
+    /// The ticket of the job in flight.
+    pub ticket: Option<Ticket>,
+    pub deadline: Instant,
+}
+
+impl Store {
+    /// Submits the loads of this turn, evicts and sweeps. Returns the time by which it must be called again.
+    pub fn finish_turn(&mut self, host: &mut dyn Host, wall_time: WallTime) -> Instant {
+        for (id, ticket) in self.ready_tickets.drain(..) {
+            if let Some(partition) = &mut self.partitions[id as usize]
+                && partition.waiters.get(&ticket).is_some_and(|waiter| waiter.wait_count == 0)
+            {
+                partition.waiters.remove(&ticket);
+            }
+        }
+        self.submit_loads(host);
+        let now = host.read_clock();
+        let deadline = self.evict_objects(host, now).min(self.start_sweep_step(host, now, wall_time));
+        self.free_garbage(host);
+        if self.workspace.header_buffer.capacity() > MAX_BUFFER_BYTES {
+            self.workspace.header_buffer = Vec::new();
+        }
+        deadline
+    }
+
+    /// Returns the first promoted partition after `id`, in circular order.
+    fn find_next_partition(&self, id: PartitionId) -> Option<PartitionId> {
+        let mut later = self.promoted_partitions.range((Excluded(id), Unbounded));
+        later.next().or(self.promoted_partitions.first()).copied()
+    }
+
+    /// Starts a little below the budget, because a revolution may only clear reference bits.
+    fn evict_objects(&mut self, host: &mut dyn Host, now: Instant) -> Instant {
+        let target_bytes = self.settings.memory_bytes - self.settings.memory_bytes / 16;
+        let mut cost = 0;
+        while self.statistics.used_bytes > target_bytes {
+            if now < self.eviction.paused_until || cost >= EVICTION_COST_PER_TURN {
+                return self.eviction.paused_until.max(now);
+            }
+            let id = self.eviction.partition;
+            let mut is_revolution_complete = true;
+            if self.partitions.get(id as usize).is_some_and(Option::is_some) {
+                let step = self.update_partition(id, |partition, workspace| {
+                    partition.cache.run_eviction_step(partition.get_horizon(), workspace)
+                });
+                cost += step.cost;
+                is_revolution_complete = step.is_revolution_complete;
+                self.statistics.eviction_count += step.evicted_count;
+                if step.evicted_count > 0 {
+                    self.eviction.idle_partition_count = 0;
+                }
+            }
+            if is_revolution_complete {
+                self.eviction.partition = self.find_next_partition(id).expect("only partitions use memory");
+                self.eviction.idle_partition_count += 1;
+            }
+            if self.eviction.idle_partition_count > 2 * self.promoted_partitions.len() + 1 {
+                host.count_event("store_cache_pinned");
+                (self.eviction.idle_partition_count, self.eviction.paused_until) =
+                    (0, now + EVICTION_BACKOFF);
+            }
+        }
+        Instant::NEVER
+    }
+
+    fn start_sweep_step(&mut self, host: &mut dyn Host, now: Instant, wall_time: WallTime) -> Instant {
+        if self.sweep.ticket.is_some() || self.promoted_partitions.is_empty() {
+            return Instant::NEVER;
+        }
+        if now < self.sweep.deadline {
+            return self.sweep.deadline;
+        }
+        for _ in 0..self.promoted_partitions.len().min(SWEEP_PARTITIONS_PER_TURN) {
+            let id = self.find_next_partition(self.sweep.partition).expect("a partition is promoted");
+            self.sweep.partition = id;
+            let partition = get_partition_mut(&mut self.partitions, id);
+            let (promotion, state) = (partition.promotion, partition.cache.state);
+            let cursors = [partition.sweep_cursor, partition.sweep_cursor.switch_keyspace()];
+            let Some(cursor) =
+                cursors.into_iter().find(|cursor| state.get_expiring_count(cursor.keyspace) > 0)
+            else {
+                continue;
+            };
+            let ticket = self.begin_wait(id, None, 1);
+            self.sweep.ticket = Some(ticket);
+            let (header_count, time) = (self.settings.sweep_headers, wall_time.max(state.time));
+            submit_job(host, JobLane::Bulk, move |engine| {
+                let page = scan::find_expired_keys(engine, promotion.replica, cursor, header_count, time)?;
+                Ok(Completion::Swept(promotion, ticket, page))
+            });
+            return Instant::NEVER;
+        }
+        self.sweep.deadline = now + self.settings.sweep_interval;
+        self.sweep.deadline
+    }
+}

@@ -1,0 +1,302 @@
+//! The facade that the server uses.
+
+mod jobs;
+mod maintenance;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rushkv_commands::{Environment, Key, MutationBuffer, Request};
+use rushkv_types::{PartitionId, Random, Version};
+
+use crate::load::Load;
+use crate::object::Workspace;
+use crate::partition::{Partition, Promotion, Waiter};
+use crate::view::CacheView;
+use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
+
+/// A page of elements doubles with each wait of its request, this many times.
+const MAX_PAGE_DOUBLINGS: u32 = 6;
+/// The buffers keep at most this capacity after a large request.
+const MAX_BUFFER_BYTES: usize = 1 << 20;
+
+/// The cached data and the pending writes of all partitions of which one server is the primary.
+pub struct Store {
+    settings: StoreSettings,
+    random: Random,
+    /// Indexed by partition id.
+    partitions: Vec<Option<Box<Partition>>>,
+    promoted_partitions: BTreeSet<PartitionId>,
+    last_generation: u64,
+    last_ticket: Ticket,
+    /// The events for the server, each with the partition of its ticket.
+    events: VecDeque<(PartitionId, StoreEvent)>,
+    /// The tickets that end with this turn unless their requests wait again.
+    ready_tickets: Vec<(PartitionId, Ticket)>,
+    /// The loads that the end of this turn submits.
+    queued_loads: Vec<(Promotion, Load)>,
+    mutations: MutationBuffer,
+    reply_version: Version,
+    workspace: Workspace,
+    statistics: StoreStatistics,
+    /// The number of partitions that have unpersisted writes.
+    dirty_partition_count: usize,
+    eviction: maintenance::EvictionState,
+    sweep: maintenance::SweepState,
+}
+
+impl Store {
+    /// Creates a store without partitions. `seed` determines the hash functions and the random commands.
+    pub fn new(settings: StoreSettings, seed: u64) -> Self {
+        assert!(settings.chunk_entries >= 2, "chunk_entries is {}, below 2", settings.chunk_entries);
+        assert!(settings.page_elements >= 1, "page_elements is 0");
+        Self {
+            workspace: Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() },
+            settings,
+            random: Random::new(seed),
+            partitions: Vec::new(),
+            promoted_partitions: BTreeSet::new(),
+            last_generation: 0,
+            last_ticket: 0,
+            events: VecDeque::new(),
+            ready_tickets: Vec::new(),
+            queued_loads: Vec::new(),
+            mutations: MutationBuffer::default(),
+            reply_version: 0,
+            statistics: StoreStatistics::default(),
+            dirty_partition_count: 0,
+            eviction: maintenance::EvictionState::default(),
+            sweep: maintenance::SweepState::default(),
+        }
+    }
+
+    /// Runs `request` and, unless the outcome says that there is none, appends its reply to `reply`.
+    pub fn execute_request(&mut self, call: Call, request: &Request<'_>, reply: &mut Vec<u8>) -> Outcome<'_> {
+        let (reply_length, seed) = (reply.len(), self.random.draw_u64());
+        let mut sees_pending = call.sees_pending || request.is_write();
+        loop {
+            let partition = get_partition(&self.partitions, call.partition);
+            if !partition.is_open || (sees_pending && partition.is_clear_pending) {
+                return Outcome::Waiting(self.block_request(call));
+            }
+            // A key that only a pending write's time has expired is deleted again, which makes the reply wait.
+            let partition_time = partition.cache.state.time;
+            let now =
+                call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
+            let environment =
+                Environment { now, partition_time, next_version: call.next_version.unwrap_or(0), seed };
+            let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
+            let doubling_count =
+                waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
+            let view =
+                CacheView::new(&partition.cache, sees_pending, self.settings.page_elements << doubling_count);
+            let result =
+                rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
+            let (dependency, loads) = (view.dependency.get(), view.loads.into_inner());
+            let Ok(outcome) = result else { return Outcome::Waiting(self.wait_for_loads(call, loads)) };
+            self.reply_version = outcome.version;
+            if !self.mutations.is_empty() && !sees_pending {
+                reply.truncate(reply_length);
+                sees_pending = true;
+                continue;
+            }
+            self.statistics.hit_count += 1;
+            return match call.next_version {
+                _ if self.mutations.is_empty() && dependency == 0 => Outcome::Read,
+                _ if self.mutations.is_empty() => Outcome::WaitForCommit(dependency),
+                Some(version) => Outcome::Write(self.stage_mutations(call, version)),
+                None => {
+                    reply.truncate(reply_length);
+                    Outcome::WriteRefused
+                }
+            };
+        }
+    }
+
+    /// Returns the version that belongs to the last reply of [`Self::execute_request`]: that of its write, that of
+    /// the original write if an enveloped request was repeated, or else 0.
+    pub fn get_reply_version(&self) -> Version {
+        self.reply_version
+    }
+
+    /// Deletes all user keys of a partition with one write. The caller supplies the reply.
+    pub fn clear_partition(&mut self, call: Call) -> Outcome<'_> {
+        let partition = get_partition(&self.partitions, call.partition);
+        if !partition.is_open || partition.is_clear_pending {
+            return Outcome::Waiting(self.block_request(call));
+        }
+        let Some(version) = call.next_version else { return Outcome::WriteRefused };
+        self.update_partition(call.partition, |partition, _| partition.stage_clear(version, call.wall_time));
+        Outcome::Write(get_partition(&self.partitions, call.partition).get_last_payload())
+    }
+
+    /// Deletes the keys that [`StoreEvent::KeysExpired`] announced, unless they have been written meanwhile.
+    /// Returns a payload that the caller must append at [`Call::next_version`].
+    pub fn delete_expired_keys(&mut self, call: Call) -> Option<&[u8]> {
+        let partition = self.partitions.get_mut(call.partition as usize)?.as_mut()?;
+        let expired_keys = std::mem::take(&mut partition.expired_keys);
+        let version = call.next_version.filter(|_| !partition.is_clear_pending)?;
+        let now = call.wall_time.max(partition.pending_state.time);
+        self.mutations.clear();
+        for (keyspace, name) in &expired_keys {
+            let key = Key { keyspace: *keyspace, name };
+            if let Some(header) =
+                partition.cache.find_pending_header(key).filter(|header| header.is_expired(now))
+            {
+                self.mutations.push_key_deletion(key, &header);
+                self.statistics.swept_key_count += 1;
+            }
+        }
+        (!self.mutations.is_empty()).then(|| self.stage_mutations(call, version))
+    }
+
+    /// Makes the writes of a promoted partition up to `version` visible to reads.
+    pub fn commit_version(&mut self, partition_id: PartitionId, version: Version) {
+        self.update_partition(partition_id, |partition, workspace| {
+            partition.commit_version(version, workspace)
+        });
+        self.unblock_requests(partition_id);
+    }
+
+    /// Records that the engine holds the writes of a promoted partition up to `version`, so they can be evicted.
+    pub fn mark_persisted(&mut self, partition_id: PartitionId, version: Version) {
+        self.update_partition(partition_id, |partition, _| {
+            assert!(
+                version <= partition.committed_version,
+                "version {version} is persisted but not committed"
+            );
+            partition.persisted_version = partition.persisted_version.max(version);
+        });
+    }
+
+    /// Returns the committed number of user keys, including expired keys that have not been deleted yet.
+    /// Returns `None` unless the partition is promoted and open.
+    pub fn get_key_count(&self, partition_id: PartitionId) -> Option<u64> {
+        let partition = self.partitions.get(partition_id as usize)?.as_ref()?;
+        partition.is_open.then_some(partition.cache.state.key_count)
+    }
+
+    /// Returns the next event. Events arise in [`Self::handle_job`], [`Self::commit_version`] and
+    /// [`Self::demote_partition`].
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<StoreEvent> {
+        let (partition_id, event) = self.events.pop_front()?;
+        if let StoreEvent::Ready(ticket) = event {
+            self.ready_tickets.push((partition_id, ticket));
+        }
+        Some(event)
+    }
+
+    /// Returns whether the cache is far over its budget while it has unpersisted writes. The server should then
+    /// hold writes and start a checkpoint.
+    #[inline]
+    pub fn is_write_throttled(&self) -> bool {
+        let budget = self.settings.memory_bytes;
+        self.statistics.used_bytes > budget + budget / 4 + MAX_BUFFER_BYTES && self.dirty_partition_count > 0
+    }
+
+    /// Returns the size and the counters of the cache. It visits every promoted partition.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let count_objects = |&id: &PartitionId| get_partition(&self.partitions, id).cache.get_object_count();
+        StoreStatistics {
+            object_count: self.promoted_partitions.iter().map(count_objects).sum(),
+            ..self.statistics
+        }
+    }
+
+    fn stage_mutations(&mut self, call: Call, version: Version) -> &[u8] {
+        let mutations = std::mem::take(&mut self.mutations);
+        self.update_partition(call.partition, |partition, _| {
+            partition.stage_mutations(&mutations, version, call.wall_time)
+        });
+        if mutations.as_bytes().len() <= MAX_BUFFER_BYTES {
+            self.mutations = mutations;
+        }
+        get_partition(&self.partitions, call.partition).get_last_payload()
+    }
+
+    /// Runs `update` on a promoted partition, and keeps the totals of the store.
+    #[inline]
+    fn update_partition<T>(
+        &mut self,
+        id: PartitionId,
+        update: impl FnOnce(&mut Partition, &mut Workspace) -> T,
+    ) -> T {
+        let partition = get_partition_mut(&mut self.partitions, id);
+        self.statistics.used_bytes -= partition.get_byte_count();
+        self.dirty_partition_count -= usize::from(partition.has_unpersisted_writes());
+        let result = update(partition, &mut self.workspace);
+        self.statistics.used_bytes += partition.get_byte_count();
+        self.dirty_partition_count += usize::from(partition.has_unpersisted_writes());
+        result
+    }
+
+    /// Makes a request wait for `wait_count` events, under its previous ticket if that is still live.
+    fn begin_wait(&mut self, id: PartitionId, ticket: Option<Ticket>, wait_count: usize) -> Ticket {
+        let partition = get_partition_mut(&mut self.partitions, id);
+        let is_reusable =
+            |ticket: &Ticket| partition.waiters.get(ticket).is_some_and(|waiter| waiter.wait_count == 0);
+        let ticket = ticket.filter(is_reusable).unwrap_or_else(|| {
+            self.last_ticket += 1;
+            self.last_ticket
+        });
+        let new_waiter =
+            Waiter { persisted_version: partition.persisted_version, wait_count: 0, attempt_count: 0 };
+        let waiter = partition.waiters.entry(ticket).or_insert(new_waiter);
+        waiter.wait_count = wait_count;
+        waiter.attempt_count += 1;
+        ticket
+    }
+
+    /// Counts one of the events that `ticket` waits for.
+    fn finish_wait(&mut self, id: PartitionId, ticket: Ticket) {
+        let waiter = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket);
+        let waiter = waiter.expect("a ticket is live while it waits");
+        waiter.wait_count -= 1;
+        if waiter.wait_count == 0 {
+            self.events.push_back((id, StoreEvent::Ready(ticket)));
+        }
+    }
+
+    #[cold]
+    fn block_request(&mut self, call: Call) -> Ticket {
+        let ticket = self.begin_wait(call.partition, call.ticket, 1);
+        get_partition_mut(&mut self.partitions, call.partition).blocked_tickets.push(ticket);
+        ticket
+    }
+
+    fn unblock_requests(&mut self, id: PartitionId) {
+        let partition = get_partition_mut(&mut self.partitions, id);
+        if partition.is_open && !partition.is_clear_pending {
+            std::mem::take(&mut partition.blocked_tickets)
+                .into_iter()
+                .for_each(|ticket| self.finish_wait(id, ticket));
+        }
+    }
+
+    fn wait_for_loads(&mut self, call: Call, loads: Vec<Load>) -> Ticket {
+        assert!(!loads.is_empty(), "a miss names what is missing");
+        self.statistics.miss_count += 1;
+        let ticket = self.begin_wait(call.partition, call.ticket, loads.len());
+        let partition = get_partition_mut(&mut self.partitions, call.partition);
+        for load in loads {
+            let tickets = partition.loads.entry(load).or_insert_with_key(|load| {
+                self.queued_loads.push((partition.promotion, load.clone()));
+                Default::default()
+            });
+            tickets.push(ticket);
+        }
+        ticket
+    }
+}
+
+#[inline]
+fn get_partition(partitions: &[Option<Box<Partition>>], id: PartitionId) -> &Partition {
+    let partition = partitions.get(id as usize).and_then(Option::as_deref);
+    partition.unwrap_or_else(|| panic!("partition {id} is not promoted"))
+}
+
+#[inline]
+fn get_partition_mut(partitions: &mut [Option<Box<Partition>>], id: PartitionId) -> &mut Partition {
+    let partition = partitions.get_mut(id as usize).and_then(Option::as_deref_mut);
+    partition.unwrap_or_else(|| panic!("partition {id} is not promoted"))
+}

@@ -1,0 +1,130 @@
+//! The [`View`] of a cache for one attempt of one request.
+
+use std::cell::{Cell, RefCell};
+
+use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Miss, View};
+use rushkv_types::Version;
+
+use crate::cache::Cache;
+use crate::chunk::Point;
+use crate::elements::{KeyRange, ScanEnd, build_successor};
+use crate::load::{Load, PageRequest};
+use crate::object::Object;
+
+/// The most loads that one attempt starts. A later attempt finds the remaining misses.
+const MAX_LOADS: usize = 4096;
+/// The first element misses of an attempt read ahead. A request with more names scattered elements.
+const MAX_READ_AHEAD_LOADS: usize = 4;
+
+/// Reads committed state, or committed plus pending state, and records what it lacks and what it depends on.
+pub(crate) struct CacheView<'a> {
+    cache: &'a Cache,
+    sees_pending: bool,
+    /// The number of elements that a load reads from the first missing one on.
+    page_elements: usize,
+    /// The last lookup. A command on a collection reads the header and then the elements of the same key.
+    last_object: Cell<Option<(Key<'a>, &'a Object)>>,
+    /// The newest pending write that was read, or 0.
+    pub dependency: Cell<Version>,
+    pub loads: RefCell<Vec<Load>>,
+}
+
+impl<'a> CacheView<'a> {
+    #[inline]
+    pub fn new(cache: &'a Cache, sees_pending: bool, page_elements: usize) -> Self {
+        let (last_object, dependency, loads) = Default::default();
+        Self { cache, sees_pending, page_elements, last_object, dependency, loads }
+    }
+
+    #[inline]
+    fn find_object(&self, key: Key<'_>) -> Option<&'a Object> {
+        if let Some((_, object)) = self.last_object.get().filter(|(last_key, _)| *last_key == key) {
+            return Some(object);
+        }
+        let object = self.cache.find_object(key)?;
+        self.last_object.set(Some((Key { keyspace: key.keyspace, name: object.get_name() }, object)));
+        object.is_referenced.set(true);
+        if self.sees_pending
+            && let Some(overlay) = &object.overlay
+        {
+            self.dependency.set(self.dependency.get().max(overlay.last_version));
+        }
+        Some(object)
+    }
+
+    #[cold]
+    fn record_miss(&self, key: Key<'_>, page: Option<PageRequest>) -> Miss {
+        let load = Load { keyspace: key.keyspace, name: key.name.to_vec(), page };
+        let mut loads = self.loads.borrow_mut();
+        if loads.len() < MAX_LOADS && loads.last() != Some(&load) {
+            loads.push(load);
+        }
+        Miss
+    }
+}
+
+impl View for CacheView<'_> {
+    fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss> {
+        let header = match self.find_object(key) {
+            Some(object) if self.sees_pending => object.get_pending_header(),
+            Some(object) => object.get_header(),
+            None if self.cache.is_complete(key.keyspace) => Ok(None),
+            None => Err(Miss),
+        };
+        header.map_err(|Miss| self.record_miss(key, None))
+    }
+
+    fn get_element(&self, key: Key<'_>, element: &[u8]) -> Result<Option<&[u8]>, Miss> {
+        let point = match self.find_object(key) {
+            Some(object) if self.sees_pending => object.get_pending_element(element),
+            Some(object) => object.get_element(element),
+            None => Point::from_gap(self.cache.is_complete(key.keyspace)),
+        };
+        match point {
+            Point::Present(value) => Ok(Some(value)),
+            Point::Absent => Ok(None),
+            Point::Unknown => {
+                let end =
+                    (self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS).then(|| build_successor(element));
+                let page = PageRequest {
+                    start: element.to_vec(),
+                    end,
+                    is_reverse: false,
+                    limit: self.page_elements,
+                };
+                Err(self.record_miss(key, Some(page)))
+            }
+        }
+    }
+
+    fn scan_elements<'b>(
+        &'b self,
+        key: Key<'_>,
+        scan: ElementScan<'_>,
+        visit: ElementVisitor<'_, 'b>,
+    ) -> Result<(), Miss> {
+        let range = KeyRange { start: scan.start, end: Some(scan.end), is_reverse: scan.is_reverse };
+        let mut visit_count = 0;
+        let count_visit = |element, value| {
+            visit_count += 1;
+            visit(element, value) && (visit_count as u64) < scan.limit
+        };
+        let end = match self.find_object(key) {
+            Some(object) if self.sees_pending => object.scan_pending_elements(range, count_visit),
+            Some(object) => object.scan_elements(range, count_visit),
+            None => range.scan_uniformly(self.cache.is_complete(key.keyspace)),
+        };
+        let ScanEnd::Unknown { start, end } = end else { return Ok(()) };
+        // Geometric growth keeps the total cost of the abandoned attempts linear in the length of the scan.
+        let limit = self.page_elements.max(3 * visit_count);
+        Err(self.record_miss(key, Some(PageRequest { start, end, is_reverse: scan.is_reverse, limit })))
+    }
+
+    fn get_deletion_version(&self, key: Key<'_>) -> Version {
+        let write_version = self.find_object(key).map_or(0, |object| match &object.overlay {
+            Some(overlay) if self.sees_pending => overlay.last_version,
+            _ => object.pin.version,
+        });
+        if write_version > 0 { write_version } else { self.cache.deletion_floor }
+    }
+}
