@@ -231,6 +231,10 @@ impl Driver {
         if !timeout.is_zero() && !self.mailbox.begin_sleep() {
             timeout = Duration::ZERO;
         }
+        // `Poll` rounds a timeout up to whole milliseconds, which would multiply a short batching delay.
+        if !timeout.is_zero() && timeout < Duration::from_millis(1) {
+            system::wait_until_readable(&self.poll, std::mem::take(&mut timeout));
+        }
         let mut timeout = (deadline != Instant::NEVER || timeout.is_zero()).then_some(timeout);
         // A process that resumes after SIGSTOP gets EINTR. It must see what arrived before its timers run.
         while let Err(error) = self.poll.poll(&mut self.events, timeout) {

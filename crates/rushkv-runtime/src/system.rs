@@ -1,6 +1,7 @@
 //! Clocks, random numbers and process settings from the operating system.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::os::fd::AsRawFd;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ring::rand::{SecureRandom, SystemRandom};
 use rushkv_types::{Instant, WallTime};
@@ -42,6 +43,14 @@ pub fn raise_file_limit() -> u64 {
 pub(crate) fn lower_thread_priority(increment: i32) {
     // SAFETY: `nice` has no memory effects. A failure leaves the priority unchanged.
     unsafe { libc::nice(increment) };
+}
+
+/// Sleeps until `poll` has events or `timeout` has passed, without rounding `timeout` to milliseconds.
+pub(crate) fn wait_until_readable(poll: &mio::Poll, timeout: Duration) {
+    let mut descriptor = libc::pollfd { fd: poll.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    let timeout = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos().into() };
+    // SAFETY: both pointers are valid, and the signal mask may be null. An error only ends the sleep early.
+    unsafe { libc::ppoll(&mut descriptor, 1, &timeout, std::ptr::null()) };
 }
 
 /// Starts a named thread.
