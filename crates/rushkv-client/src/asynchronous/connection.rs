@@ -36,7 +36,7 @@ impl Connection {
                 Some(credentials) => credentials.write_auth_command(&mut request),
                 None => encode_request(&mut request, &["PING"]),
             }
-            let reply = connection.exchange_bytes(&request).await?;
+            let reply = decode_reply(&connection.exchange_bytes(&request, 1).await?)?;
             let Some(message) = reply.as_error().map(String::from_utf8_lossy) else { return Ok(connection) };
             let is_refusal = ["WRONGPASS", "NOAUTH", "ERR AUTH"].iter().any(|code| message.starts_with(code));
             Err(io::Error::new(
@@ -79,21 +79,49 @@ impl Connection {
     pub async fn execute_command(&mut self, arguments: &[impl AsRef<[u8]>]) -> io::Result<Reply<'static>> {
         let mut request = Vec::new();
         encode_request(&mut request, arguments);
-        run_with_timeout(&self.address.clone(), self.timeout, self.exchange_bytes(&request)).await
+        decode_reply(&self.exchange_pipeline(&request, 1).await?)
     }
 
-    async fn exchange_bytes(&mut self, request: &[u8]) -> io::Result<Reply<'static>> {
-        self.stream.write_all(request).await?;
-        self.stream.flush().await?;
-        let (mut input, mut framer) = (Vec::with_capacity(4096), ReplyFramer::default());
-        while framer.find_reply_length(&input).map_err(io::Error::other)?.is_none() {
-            if self.stream.read_buf(&mut input).await? == 0 {
-                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the server closed the connection"));
-            }
-        }
-        let (reply, _) = parse_reply(&input).map_err(io::Error::other)?.ok_or(ErrorKind::InvalidData)?;
-        Ok(reply.into_owned())
+    /// Sends the encoded `requests`, and returns the encoded bytes of the next `reply_count` replies.
+    pub async fn exchange_pipeline(&mut self, requests: &[u8], reply_count: usize) -> io::Result<Vec<u8>> {
+        run_with_timeout(&self.address.clone(), self.timeout, self.exchange_bytes(requests, reply_count))
+            .await
     }
+
+    async fn exchange_bytes(&mut self, requests: &[u8], reply_count: usize) -> io::Result<Vec<u8>> {
+        // Reading while writing keeps a server that applies backpressure from blocking a large pipeline.
+        let (mut reader, mut writer) = tokio::io::split(&mut self.stream);
+        let write_requests = async {
+            writer.write_all(requests).await?;
+            writer.flush().await
+        };
+        let read_replies = async {
+            let (mut input, mut framer, mut offset) = (Vec::with_capacity(4096), ReplyFramer::default(), 0);
+            for _ in 0..reply_count {
+                offset += loop {
+                    if let Some(length) =
+                        framer.find_reply_length(&input[offset..]).map_err(io::Error::other)?
+                    {
+                        break length;
+                    }
+                    if reader.read_buf(&mut input).await? == 0 {
+                        return Err(io::Error::new(
+                            ErrorKind::UnexpectedEof,
+                            "the server closed the connection",
+                        ));
+                    }
+                };
+            }
+            input.truncate(offset);
+            Ok(input)
+        };
+        Ok(tokio::try_join!(write_requests, read_replies)?.1)
+    }
+}
+
+fn decode_reply(bytes: &[u8]) -> io::Result<Reply<'static>> {
+    let (reply, _) = parse_reply(bytes).map_err(io::Error::other)?.ok_or(ErrorKind::InvalidData)?;
+    Ok(reply.into_owned())
 }
 
 /// Limits the duration of `operation`, and names `address` in every error except a refusal of credentials.
