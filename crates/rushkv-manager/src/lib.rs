@@ -1,8 +1,32 @@
-//! Configuration manager state machine on Raft.
+//! The configuration manager: a Raft group that stores the cluster map and decides where replicas live.
+//!
+//! The manager is off the data path. It arbitrates between competing configuration proposals, and healthy
+//! partitions serve without it.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `state` | The replicated state and its commands. Every safety check on a proposal is here |
+//! | `consensus` | Raft, its files, and the rules for managers that return with an old or empty disk |
+//! | `leader` | Server messages, handled by the leader of one term |
+//! | `publisher` | Map deltas to servers |
+//! | `liveness`, `load` | Soft state from heartbeats |
+//! | `supervisor`, `recovery` | The background job that places, recovers and plans partitions |
+//! | [`admin`] | Administrative requests |
+//!
+//! Timeouts affect only when a command is proposed. Each command is checked against the state when applied.
 
 pub mod admin;
+mod consensus;
+mod leader;
+mod liveness;
+mod load;
 mod manager;
+mod publisher;
+mod recovery;
 mod settings;
+mod state;
+mod supervisor;
+mod view;
 
 pub use manager::Manager;
 pub use settings::ManagerSettings;

@@ -1,37 +1,166 @@
-//! The manager node.
+//! The manager node: routes events to Raft and, while it leads, to the leader's soft state.
 
-use rushkv_types::driver::{Event, Host, Node};
+use rushkv_types::control::ToManager;
+use rushkv_types::driver::{Event, Host, JobOutput, Node};
+use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{ClusterMap, Instant};
+use rushkv_types::{ClusterMap, Instant, Random};
 
 use crate::ManagerSettings;
+use crate::admin::LeaderlessHandler;
+use crate::consensus::Consensus;
+use crate::leader::{Leader, LeaderOutput};
+use crate::state::Effects;
 
 /// One manager.
 pub struct Manager {
-    map: ClusterMap,
+    settings: ManagerSettings,
+    consensus: Consensus,
+    leader: Option<Leader>,
+    /// The number of times that `leader` has been created. Identifies the owner of a job.
+    leadership_count: u64,
+    leaderless: LeaderlessHandler,
+    /// The time by which a requested shutdown happens, even if the leadership has not passed on.
+    shutdown_deadline: Option<Instant>,
+    is_stopped: bool,
 }
 
 impl Manager {
     /// Recovers the manager's state from `storage`. `seed` must differ at every start.
-    pub fn open(_settings: ManagerSettings, _storage: Storage<'_>, _seed: u64) -> StorageResult<Self> {
-        Ok(Self { map: ClusterMap::default() })
+    pub fn open(settings: ManagerSettings, storage: Storage<'_>, seed: u64) -> StorageResult<Self> {
+        Ok(Self {
+            consensus: Consensus::open(settings.clone(), storage.disk, Random::new(seed))?,
+            settings,
+            leader: None,
+            leadership_count: 0,
+            leaderless: LeaderlessHandler::default(),
+            shutdown_deadline: None,
+            is_stopped: false,
+        })
     }
 
     /// Returns the map as of the last applied Raft entry.
     pub fn get_map(&self) -> &ClusterMap {
-        &self.map
+        &self.consensus.get_state().map
     }
 
     /// Returns whether this manager leads and answers servers.
     pub fn is_leader(&self) -> bool {
-        false
+        self.leader.is_some()
+    }
+
+    /// Returns whether this manager is a voter that has caught up since its start.
+    pub fn is_voting(&self) -> bool {
+        self.consensus.is_voting()
+    }
+
+    fn handle_frame(&mut self, host: &mut dyn Host, frame: &[u8]) -> Result<(), FrameError> {
+        match split_frame(frame)? {
+            (FrameKind::ToManager, body) => {
+                self.consensus.forward_frame(host, frame);
+                self.handle_server_message(host, body)
+            }
+            (FrameKind::Consensus, body) => {
+                let Some(forwarded) = self.consensus.handle_frame(host, body)? else { return Ok(()) };
+                match split_frame(&forwarded)? {
+                    (FrameKind::ToManager, body) => self.handle_server_message(host, body),
+                    _ => Err(FrameError::InvalidEnvelope),
+                }
+            }
+            _ => Err(FrameError::InvalidEnvelope),
+        }
+    }
+
+    fn handle_server_message(&mut self, host: &mut dyn Host, mut body: &[u8]) -> Result<(), FrameError> {
+        let message: ToManager = take_value(&mut body)?;
+        let now = host.read_clock();
+        self.leaderless.observe_message(&self.consensus, &message, now);
+        self.update_leadership(host, now);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_message(host, &mut self.consensus, message, now);
+        } else if let Err(error) =
+            self.leaderless.handle_message(host, &mut self.consensus, &self.settings.address, &message, now)
+        {
+            self.stop_manager(host, Err(error));
+        }
+        Ok(())
+    }
+
+    fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
+        let output = match self.consensus.handle_job(host, output) {
+            Ok(Some(output)) => output.downcast::<LeaderOutput>().expect("every job has a known owner"),
+            Ok(None) => return,
+            Err(error) => return self.stop_manager(host, Err(format!("the manager's disk failed: {error}"))),
+        };
+        let now = host.read_clock();
+        self.update_leadership(host, now);
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.id == output.leader_id) {
+            leader.handle_job(host, &mut self.consensus, output.result, now);
+        }
+    }
+
+    /// Creates or drops the leader's soft state, to match the state of Raft.
+    fn update_leadership(&mut self, host: &mut dyn Host, now: Instant) {
+        let state = self.consensus.get_state();
+        let may_lead = state.is_formed && !self.leaderless.is_behind_servers(&self.consensus);
+        let term = self.consensus.get_leader_term().filter(|_| may_lead);
+        if term != self.leader.as_ref().map(|leader| leader.term) {
+            self.leadership_count += 1;
+            self.leader =
+                term.map(|term| Leader::new(host, &self.settings, state, self.leadership_count, term, now));
+        }
+    }
+
+    fn stop_manager(&mut self, host: &mut dyn Host, result: Result<(), String>) {
+        self.is_stopped = true;
+        self.leader = None;
+        host.stop_node(result);
     }
 }
 
 impl Node for Manager {
-    fn handle_event(&mut self, _host: &mut dyn Host, _event: Event<'_>) {}
+    fn handle_event(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        match event {
+            _ if self.is_stopped => {}
+            Event::Frame(frame) => {
+                if let Err(error) = self.handle_frame(host, frame) {
+                    host.count_event("manager_frame_invalid");
+                    tracing::warn!(%error, "dropped a frame");
+                }
+            }
+            Event::JobFinished(output) => self.handle_job(host, output),
+            Event::ClientConnected(connection, _) => host.close_client(connection),
+            Event::ShutdownRequested if self.consensus.transfer_leadership() => {
+                self.shutdown_deadline.get_or_insert(host.read_clock() + self.settings.election_timeout);
+            }
+            Event::ShutdownRequested => self.stop_manager(host, Ok(())),
+            Event::PeerUnreachable(_)
+            | Event::ClientData(..)
+            | Event::ClientWritable(_)
+            | Event::ClientClosed(_) => {}
+        }
+    }
 
-    fn finish_turn(&mut self, _host: &mut dyn Host) -> Instant {
-        Instant::NEVER
+    fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {
+        if self.is_stopped {
+            return Instant::NEVER;
+        }
+        let now = host.read_clock();
+        let mut effects = Effects::default();
+        self.consensus.run_timers(host, now);
+        if let Err(error) = self.consensus.process_output(host, now, &mut effects) {
+            self.stop_manager(host, Err(error));
+            return Instant::NEVER;
+        }
+        let mut deadline = self.consensus.flush_writes(host);
+        self.update_leadership(host, now);
+        if let Some(leader) = &mut self.leader {
+            deadline = deadline.min(leader.finish_turn(host, &self.consensus, &effects, now));
+        }
+        // The old leader stays until it has a successor, whose election may need its vote.
+        if self.shutdown_deadline.is_some_and(|time| now >= time || self.consensus.is_following()) {
+            self.stop_manager(host, Ok(()));
+        }
+        deadline
     }
 }

@@ -1,5 +1,6 @@
 //! The settings of one manager.
 
+use rushkv_log::LogSettings;
 use rushkv_types::{Address, Duration};
 
 /// The settings of one manager. All managers of a cluster must use the same `election_timeout`.
@@ -21,23 +22,29 @@ pub struct ManagerSettings {
     pub checkpoint_bytes: usize,
     /// The number of applied Raft entries kept for lagging followers.
     pub retained_entry_count: usize,
-    /// The size of a log segment.
-    pub segment_bytes: usize,
+    /// The sizes of the log's files.
+    pub log: LogSettings,
 }
 
 impl ManagerSettings {
     /// Returns the default settings for the manager at `address`.
     pub fn new(address: Address, managers: Vec<Address>) -> Self {
+        Self { address, managers, ..Self::default() }
+    }
+}
+
+impl Default for ManagerSettings {
+    fn default() -> Self {
         Self {
-            address,
-            managers,
+            address: Address::new(),
+            managers: Vec::new(),
             election_timeout: Duration::from_millis(200),
             absence_timeout: Duration::from_secs(1),
             replacement_timeout: Duration::from_secs(60),
             stability_period: Duration::from_secs(2),
             checkpoint_bytes: 4 << 20,
             retained_entry_count: 1024,
-            segment_bytes: 1 << 20,
+            log: LogSettings { segment_bytes: 2 << 20, max_spare_segments: 4, ..LogSettings::default() },
         }
     }
 }

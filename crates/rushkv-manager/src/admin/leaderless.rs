@@ -1,0 +1,138 @@
+//! The requests that a manager answers although it does not lead: those that create or rescue a cluster.
+
+use std::collections::VecDeque;
+
+use rushkv_types::control::{ManagerRequest, ToManager};
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::{ClusterId, Duration, Instant};
+
+use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
+use crate::consensus::Consensus;
+
+/// A request that is still retransmitted after this time has evidently reached no leader.
+const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(1_500);
+const MAX_TRACKED_REQUEST_COUNT: usize = 64;
+
+/// A server of another cluster prevents `admin init` for this long after its last message.
+const FOREIGN_SERVER_RETENTION: Duration = Duration::from_secs(2);
+
+/// What a manager learns from servers, whether or not it leads.
+#[derive(Default)]
+pub struct LeaderlessHandler {
+    /// The highest map revision that a server of this cluster has reported.
+    seen_revision: u64,
+    /// The last server that belonged to a cluster that this manager does not know.
+    foreign_server: Option<(ClusterId, Instant)>,
+    first_seen_times: VecDeque<(u64, Instant)>,
+}
+
+impl LeaderlessHandler {
+    /// Records what `message` proves about the cluster's history.
+    pub fn observe_message(&mut self, consensus: &Consensus, message: &ToManager, now: Instant) {
+        let Some(cluster) = message.cluster else { return };
+        if consensus.get_state().group.is_some_and(|group| group.cluster == cluster) {
+            self.seen_revision = self.seen_revision.max(message.map_revision.min(u64::MAX / 2));
+        } else {
+            self.foreign_server = Some((cluster, now));
+        }
+    }
+
+    /// Returns whether a server has a newer map than this manager. For a leader this means that it has been
+    /// deposed, or that every manager's disk is old; it must not act in either case.
+    pub fn is_behind_servers(&self, consensus: &Consensus) -> bool {
+        self.seen_revision > consensus.get_state().map.revision
+    }
+
+    /// Answers `message` if it is an administrative request that no leader will answer. An error is fatal.
+    pub fn handle_message(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        own_address: &str,
+        message: &ToManager,
+        now: Instant,
+    ) -> Result<(), String> {
+        let ManagerRequest::Admin { request_id, ref body } = message.request else { return Ok(()) };
+        let is_unanswered = self.track_request(request_id, now) >= UNANSWERED_TIMEOUT;
+        let is_leaderless = consensus.get_leaderless_duration(now) >= UNANSWERED_TIMEOUT;
+        let is_stale_leader = consensus.get_leader_term().is_some() && self.is_behind_servers(consensus);
+        let is_uninitialized = consensus.get_state().group.is_none() && !consensus.has_peer_with_state(now);
+        let is_stuck = is_unanswered && (is_leaderless || is_stale_leader);
+        let is_forming = consensus.get_state().group.is_some() && !consensus.get_state().is_formed;
+        let reply = match parse_request(body) {
+            Err(message) => AdminReply::Error { message },
+            Ok(AdminRequest::Init { partition_count, server_count }) if is_uninitialized => {
+                if !consensus.is_founder() && !is_unanswered {
+                    return Ok(());
+                }
+                self.initialize_cluster(consensus, partition_count, server_count, now)
+            }
+            Ok(AdminRequest::Init { .. }) if is_forming || is_stuck => AdminReply::Pending {
+                message: "waiting for the managers to elect a leader and join it".to_owned(),
+            },
+            Ok(_) if is_uninitialized && is_unanswered => AdminReply::Error {
+                message: self
+                    .describe_foreign_server(now)
+                    .unwrap_or_else(|| "the cluster is not initialized; run `rushkv admin init`".to_owned()),
+            },
+            Ok(AdminRequest::RecoverManagers) => {
+                if is_stuck && consensus.has_latest_log(now) {
+                    host.count_event("manager_group_rebuilt");
+                    consensus.rebuild_group(request_id, self.seen_revision)?;
+                }
+                return Ok(());
+            }
+            Ok(_) if is_stuck => AdminReply::Error { message: describe_outage(is_stale_leader).to_owned() },
+            Ok(_) => return Ok(()),
+        };
+        let frame = encode_reply_frame(consensus.get_state(), own_address, request_id, &reply);
+        host.send_frame(&message.reply_address, FrameLane::Control, &frame);
+        Ok(())
+    }
+
+    fn initialize_cluster(
+        &self,
+        consensus: &mut Consensus,
+        partition_count: u32,
+        server_count: u32,
+        now: Instant,
+    ) -> AdminReply {
+        if let Some(message) = self.describe_foreign_server(now) {
+            return AdminReply::Error { message };
+        }
+        let message = consensus.create_group(partition_count, server_count, now).err();
+        AdminReply::Pending {
+            message: message.unwrap_or_else(|| "waiting for the managers to join".to_owned()),
+        }
+    }
+
+    fn describe_foreign_server(&self, now: Instant) -> Option<String> {
+        let (cluster, _) = self.foreign_server.filter(|(_, time)| now - *time < FOREIGN_SERVER_RETENTION)?;
+        Some(format!(
+            "running servers belong to cluster {cluster}, but no reachable manager has its state; \
+             start a manager that has it"
+        ))
+    }
+
+    /// Returns how long ago `request_id` was first seen.
+    fn track_request(&mut self, request_id: u64, now: Instant) -> Duration {
+        if let Some((_, time)) = self.first_seen_times.iter().find(|(id, _)| *id == request_id) {
+            return now - *time;
+        }
+        if self.first_seen_times.len() == MAX_TRACKED_REQUEST_COUNT {
+            self.first_seen_times.pop_front();
+        }
+        self.first_seen_times.push_back((request_id, now));
+        Duration::ZERO
+    }
+}
+
+fn describe_outage(is_stale_leader: bool) -> &'static str {
+    if is_stale_leader {
+        "the managers' disks are older than the servers' map; restore a newer disk, or run \
+         `rushkv admin recover --managers --accept-data-loss`"
+    } else {
+        "the managers have no leader; start the missing managers, or if their disks are lost or damaged, run \
+         `rushkv admin recover --managers --accept-data-loss`"
+    }
+}

@@ -1,0 +1,301 @@
+//! How the leader answers administrative requests.
+
+use std::collections::BTreeMap;
+
+use rushkv_placement::REPLICA_COUNT;
+use rushkv_types::control::ManagerReply;
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::{Address, Duration, Instant, PartitionId, StoreRecord, StoreState};
+
+use super::status::{build_plan, build_status};
+use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
+use crate::consensus::Consensus;
+use crate::leader::{JobResult, Leader, encode_server_frame};
+use crate::recovery::{Assessment, assess_partition, plan_data_loss};
+use crate::state::{AdminAction, ClusterState, Command, ManagerChange};
+use crate::view::ClusterView;
+
+/// Further requests are dropped, and retransmitted by their servers.
+const MAX_PENDING_REQUEST_COUNT: usize = 16;
+
+/// A verified member must have been absent for this long before a recovery may override it.
+const MIN_ABSENCE_BEFORE_DATA_LOSS: Duration = Duration::from_secs(3);
+
+struct PendingRequest {
+    reply_address: Address,
+    /// The Raft index of the request's command. Absent while a job runs.
+    index: Option<u64>,
+}
+
+/// The requests that wait for a job or for a Raft entry.
+#[derive(Default)]
+pub struct PendingRequests(BTreeMap<u64, PendingRequest>);
+
+impl PendingRequests {
+    /// Ends a request with `frame`.
+    pub fn send_reply(&mut self, host: &mut dyn Host, request_id: u64, frame: &[u8]) {
+        if let Some(request) = self.0.remove(&request_id) {
+            host.send_frame(&request.reply_address, FrameLane::Control, frame);
+        }
+    }
+}
+
+/// How a request proceeds.
+enum Decision {
+    Reply(AdminReply),
+    Apply(AdminAction),
+    ChangeManagers(ManagerChange),
+    /// The leader has not listened for long enough. The server will retransmit the request.
+    Postpone,
+}
+
+impl Leader {
+    /// Starts to answer a request, unless it is a retransmission of a pending one.
+    pub fn handle_admin_request(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        request_id: u64,
+        reply_address: Address,
+        body: &str,
+        now: Instant,
+    ) {
+        if self.requests.0.contains_key(&request_id) || self.requests.0.len() >= MAX_PENDING_REQUEST_COUNT {
+            return;
+        }
+        self.requests.0.insert(request_id, PendingRequest { reply_address, index: None });
+        if consensus.get_state().find_admin_reply(request_id).is_some() {
+            return self.send_stored_reply(host, consensus.get_state(), request_id);
+        }
+        let request = parse_request(body);
+        let (address, managers) = (self.address.clone(), consensus.describe_managers(now));
+        self.submit_job(host, consensus, now, move |view| {
+            let decision = request.and_then(|request| match request {
+                AdminRequest::Status => {
+                    let status = build_status(view, address.clone(), managers);
+                    Ok(Decision::Reply(AdminReply::Status(Box::new(status))))
+                }
+                AdminRequest::Remove { server }
+                    if managers.iter().any(|manager| manager.address == server) =>
+                {
+                    let is_down =
+                        managers.iter().any(|manager| manager.address == server && manager.state == "down");
+                    decide_manager_removal(&view.state, &server, is_down)
+                }
+                request => decide_request(view, request),
+            });
+            let command =
+                match decision.unwrap_or_else(|message| Decision::Reply(AdminReply::Error { message })) {
+                    Decision::Reply(reply) => {
+                        let frame = encode_reply_frame(&view.state, &address, request_id, &reply);
+                        return JobResult::Reply { request_id, frame };
+                    }
+                    Decision::Apply(action) => Some(Command::Admin { request_id, action }),
+                    Decision::ChangeManagers(change) => Some(Command::ChangeManagers(change)),
+                    Decision::Postpone => None,
+                };
+            JobResult::Command { request_id, command }
+        });
+    }
+
+    /// Proposes the command of a request. Without one, or if Raft refuses, a retransmission starts again.
+    pub fn propose_for_request(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        request_id: u64,
+        command: Option<Command>,
+    ) {
+        // The job may have seen a manager that has been removed since.
+        let command = command.filter(|command| match command {
+            Command::ChangeManagers(ManagerChange::Remove(id)) => {
+                consensus.get_state().managers.contains_key(id)
+            }
+            _ => true,
+        });
+        match command.and_then(|command| consensus.propose_command(host, &command)) {
+            Some(index) => {
+                self.requests.0.get_mut(&request_id).expect("the request is pending").index = Some(index)
+            }
+            None => drop(self.requests.0.remove(&request_id)),
+        }
+    }
+
+    /// Answers the requests whose commands have been applied.
+    pub fn answer_applied_requests(&mut self, host: &mut dyn Host, consensus: &Consensus) {
+        let is_applied = |request: &PendingRequest| {
+            request.index.is_some_and(|index| index <= consensus.get_applied_index())
+        };
+        while let Some((&request_id, _)) = self.requests.0.iter().find(|(_, request)| is_applied(request)) {
+            self.send_stored_reply(host, consensus.get_state(), request_id);
+        }
+    }
+
+    fn send_stored_reply(&mut self, host: &mut dyn Host, state: &ClusterState, request_id: u64) {
+        let frame = match state.find_admin_reply(request_id) {
+            Some(body) => encode_server_frame(
+                state,
+                &self.address,
+                ManagerReply::Admin { request_id, body: body.to_owned() },
+            ),
+            // A membership change stores no reply.
+            None => {
+                let reply = AdminReply::Done { message: "the manager is removed".to_owned() };
+                encode_reply_frame(state, &self.address, request_id, &reply)
+            }
+        };
+        self.requests.send_reply(host, request_id, &frame);
+    }
+}
+
+fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision, String> {
+    let set_state =
+        |record: &StoreRecord, state| Decision::Apply(AdminAction::SetStoreState(record.member.store, state));
+    Ok(match request {
+        AdminRequest::Init { partition_count, server_count } => {
+            decide_init(view, partition_count, server_count)?
+        }
+        AdminRequest::SetBalancePaused { is_paused } => {
+            Decision::Apply(AdminAction::SetBalancePaused(is_paused))
+        }
+        AdminRequest::PlanBalance => Decision::Reply(build_plan(view)),
+        AdminRequest::RecoverManagers => {
+            return Err("the managers have a leader; nothing was changed".to_owned());
+        }
+        AdminRequest::Activate { server } => match find_server(&view.state, &server)? {
+            record if record.state == StoreState::Replaced => {
+                return Err(format!("server {server} was replaced; it becomes active when it starts again"));
+            }
+            record => set_state(record, StoreState::Active),
+        },
+        AdminRequest::Drain { server } => {
+            let record = find_server(&view.state, &server)?;
+            check_drain(view, record)?;
+            set_state(record, StoreState::Draining)
+        }
+        _ if !view.is_complete => Decision::Postpone,
+        AdminRequest::Remove { server } => {
+            let record = find_server(&view.state, &server)?;
+            let store = record.member.store;
+            let replica_count =
+                view.state.map.partitions.iter().filter(|partition| partition.contains_store(store)).count();
+            if view.stores[&store].availability.is_working() && replica_count > 0 {
+                return Err(format!(
+                    "server {server} is up and has {replica_count} replicas; drain or stop it first"
+                ));
+            }
+            set_state(record, StoreState::Removed)
+        }
+        AdminRequest::Recover { partitions, accept_data_loss } => {
+            decide_recovery(view, partitions, accept_data_loss)?
+        }
+        AdminRequest::Status => unreachable!("the caller answers status requests"),
+    })
+}
+
+fn decide_init(view: &ClusterView, partition_count: u32, server_count: u32) -> Result<Decision, String> {
+    let state = &view.state;
+    let size = state.initial_size;
+    if state.map.partitions.is_empty() {
+        if (size.partition_count, size.server_count) != (partition_count, server_count) {
+            return Ok(Decision::Apply(AdminAction::SetInitialSize { partition_count, server_count }));
+        }
+        let up_count = view.stores.values().filter(|store| store.is_up).count();
+        let message = format!("waiting for servers: {up_count} of {server_count} have registered");
+        return Ok(Decision::Reply(AdminReply::Pending { message }));
+    }
+    let existing_count = state.map.partitions.len();
+    if existing_count != partition_count as usize {
+        return Err(format!(
+            "the cluster already exists, with {existing_count} partitions; nothing was changed"
+        ));
+    }
+    Ok(Decision::Reply(AdminReply::Done {
+        message: format!("the cluster is initialized with {existing_count} partitions"),
+    }))
+}
+
+fn check_drain(view: &ClusterView, record: &StoreRecord) -> Result<(), String> {
+    let address = &record.info.client_address;
+    if !view.state.map.is_current(record.member) {
+        return Err(format!("server {address} has been removed or replaced"));
+    }
+    let others = view.state.map.stores.values().filter(|other| other.member != record.member);
+    let remaining_count = others
+        .filter(|other| {
+            other.state == StoreState::Active && view.stores[&other.member.store].availability.is_working()
+        })
+        .count();
+    if remaining_count < REPLICA_COUNT {
+        return Err(format!(
+            "draining {address} would leave {remaining_count} working servers; {REPLICA_COUNT} are needed"
+        ));
+    }
+    Ok(())
+}
+
+fn decide_manager_removal(state: &ClusterState, address: &str, is_down: bool) -> Result<Decision, String> {
+    let id = state.managers.iter().find(|(_, record)| record.address == address).map(|(id, _)| *id);
+    id.filter(|_| is_down)
+        .map(|id| Decision::ChangeManagers(ManagerChange::Remove(id)))
+        .ok_or_else(|| format!("manager {address} is up; stop it first"))
+}
+
+fn decide_recovery(
+    view: &ClusterView,
+    mut partitions: Vec<PartitionId>,
+    accept_data_loss: bool,
+) -> Result<Decision, String> {
+    let map = &view.state.map;
+    let is_stuck = |partition: &PartitionId| {
+        let mut members = map.partitions[*partition as usize].iter_members();
+        matches!(assess_partition(view, *partition), Assessment::WaitingFor(_) | Assessment::DataLost)
+            && members.all(|member| {
+                !map.is_current(member) || view.stores[&member.store].absence >= MIN_ABSENCE_BEFORE_DATA_LOSS
+            })
+    };
+    partitions.sort_unstable();
+    partitions.dedup();
+    if let Some(partition) = partitions.iter().find(|partition| **partition as usize >= map.partitions.len())
+    {
+        return Err(format!(
+            "partition {partition} does not exist; the cluster has {}",
+            map.partitions.len()
+        ));
+    }
+    if let Some(partition) = partitions.iter().find(|partition| !is_stuck(partition)) {
+        return Err(format!(
+            "partition {partition} has, or just had, a member from which it can recover without loss"
+        ));
+    }
+    if partitions.is_empty() {
+        partitions = view.iter_partitions().filter(is_stuck).collect();
+    }
+    let recoveries = plan_data_loss(view, &partitions);
+    if recoveries.len() < partitions.len() {
+        return Err("no server is up and fit to become the primary".to_owned());
+    }
+    if accept_data_loss && !recoveries.is_empty() {
+        return Ok(Decision::Apply(AdminAction::AcceptDataLoss(recoveries)));
+    }
+    let partitions = recoveries.iter().map(|recovery| view.state.describe_recovery(recovery)).collect();
+    Ok(Decision::Reply(AdminReply::Recovery { is_applied: false, partitions }))
+}
+
+/// Returns the store with the given id or address. Of several at one address, the latest one is meant.
+fn find_server<'a>(state: &'a ClusterState, name: &str) -> Result<&'a StoreRecord, String> {
+    let matches = state.map.stores.values().filter(|record| {
+        record.info.client_address == name
+            || record.info.peer_address == name
+            || record.member.store.to_string() == name
+    });
+    let (current, gone): (Vec<_>, Vec<_>) = matches.partition(|record| state.map.is_current(record.member));
+    match current[..] {
+        [record] => Ok(record),
+        [] => gone
+            .into_iter()
+            .max_by_key(|record| record.state == StoreState::Removed)
+            .ok_or_else(|| format!("no server or manager has the address or id {name}")),
+        _ => Err(format!("{} stores have the address {name}; name one by its store id", current.len())),
+    }
+}

@@ -1,0 +1,219 @@
+//! Builds the replies that describe the cluster and the plan.
+
+use std::collections::BTreeMap;
+
+use rushkv_placement::{Move, Plan, REPLICA_COUNT};
+use rushkv_types::{Address, PartitionId, StoreId, StoreState};
+
+use super::{
+    AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
+};
+use crate::recovery::{Assessment, assess_partition};
+use crate::view::ClusterView;
+
+/// Describes the cluster.
+pub fn build_status(
+    view: &ClusterView,
+    manager_leader: Address,
+    managers: Vec<ManagerStatus>,
+) -> ClusterStatus {
+    let state = &view.state;
+    let plan = view.compute_plan(state.is_balance_paused);
+    let partitions: Vec<_> =
+        view.iter_partitions().map(|partition| describe_partition(view, &plan, partition)).collect();
+    let mut warnings = Vec::new();
+    if partitions.is_empty() {
+        warnings.push(format!("the initial placement waits for {} servers", state.initial_size.server_count));
+    }
+    if plan.is_repair_suspended {
+        warnings.push(
+            "many servers are down, so only urgent repairs run; start them, or `rushkv admin remove` each"
+                .to_owned(),
+        );
+    }
+    let initial_manager_count = state.initial_size.manager_count;
+    if managers.len() < initial_manager_count as usize {
+        warnings.push(format!(
+            "the group has {} of {initial_manager_count} managers; start another",
+            managers.len()
+        ));
+    }
+    for manager in managers.iter().filter(|manager| manager.state == "down") {
+        let address = &manager.address;
+        warnings.push(format!("manager {address} is down; start it, or `rushkv admin remove {address}`"));
+    }
+    ClusterStatus {
+        cluster: state.group.map(|group| group.cluster.to_string()).unwrap_or_default(),
+        revision: state.map.revision,
+        healthy: !partitions.is_empty() && partitions.iter().all(|partition| partition.problem.is_none()),
+        pending_moves: (plan.in_progress_count + plan.ready.len() + plan.deferred.len()) as u64,
+        is_balance_paused: state.is_balance_paused,
+        manager_leader,
+        warnings,
+        counters: state.counters,
+        managers,
+        servers: describe_servers(view, &partitions),
+        partitions,
+        events: state.events.iter_events().cloned().collect(),
+    }
+}
+
+/// Describes the moves that the planner would make, even while the balancer is paused.
+pub fn build_plan(view: &ClusterView) -> AdminReply {
+    let state = &view.state;
+    let describe_move = |planned: Move| {
+        let old_targets = &state.map.partitions[planned.partition as usize].targets;
+        let list_difference = |left: &[StoreId], right: &[StoreId]| {
+            left.iter()
+                .filter(|store| !right.contains(store))
+                .map(|store| state.get_address(*store).to_owned())
+                .collect()
+        };
+        PlannedMove {
+            partition: planned.partition,
+            reason: planned.reason.to_string(),
+            removed: list_difference(old_targets, &planned.targets),
+            added: list_difference(&planned.targets, old_targets),
+            new_primary: planned.preferred_primary.map(|store| state.get_address(store).to_owned()),
+        }
+    };
+    let plan = view.compute_plan(false);
+    let moves = plan.ready.into_iter().chain(plan.deferred).map(describe_move).collect();
+    AdminReply::Plan { is_paused: state.is_balance_paused, moves }
+}
+
+fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<ServerStatus> {
+    let map = &view.state.map;
+    let mut totals: BTreeMap<StoreId, ServerStatus> = BTreeMap::new();
+    for (configuration, partition) in map.partitions.iter().zip(partitions) {
+        for member in configuration.iter_members() {
+            let server = totals.entry(member.store).or_default();
+            server.replica_count += 1;
+            server.size_bytes += partition.size_bytes;
+            if member == configuration.primary {
+                server.primary_count += 1;
+                server.operation_rate += partition.operation_rate;
+            }
+        }
+        configuration.targets.iter().for_each(|store| _ = totals.entry(*store).or_default());
+    }
+    let servers = map.stores.iter().filter_map(|(store, record)| {
+        let (totals, activity) = (totals.remove(store), &view.stores[store]);
+        let state = match record.state {
+            StoreState::Replaced | StoreState::Removed if totals.is_none() => return None,
+            StoreState::Replaced => "replaced",
+            StoreState::Removed => "removed",
+            StoreState::Draining if totals.is_none() => "drained",
+            _ if !activity.is_up && !activity.availability.is_working() => "down",
+            _ if activity.is_unfit => "unfit",
+            StoreState::Draining => "draining",
+            StoreState::Active => "up",
+        };
+        Some(ServerStatus {
+            address: record.info.client_address.clone(),
+            peer_address: record.info.peer_address.clone(),
+            store: store.to_string(),
+            host: record.info.host.clone(),
+            zone: record.info.zone.clone(),
+            state: state.to_owned(),
+            ..totals.unwrap_or_default()
+        })
+    });
+    let mut servers: Vec<_> = servers.collect();
+    servers.sort_by(|left, right| {
+        (left.address.len(), &left.address).cmp(&(right.address.len(), &right.address))
+    });
+    servers
+}
+
+fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -> PartitionStatus {
+    let state = &view.state;
+    let configuration = &state.map.partitions[partition as usize];
+    let report = view.find_report(partition);
+    let is_serving = report.is_some_and(|report| report.is_serving)
+        && configuration.backups.iter().any(|backup| view.is_working_member(*backup));
+    let describe_copy = |&(receiver, sent_bytes): &(StoreId, u64)| CopyStatus {
+        receiver: state.get_address(receiver).to_owned(),
+        sent_bytes,
+    };
+    PartitionStatus {
+        id: partition,
+        epoch: configuration.epoch,
+        primary: state.get_address(configuration.primary.store).to_owned(),
+        backups: configuration
+            .backups
+            .iter()
+            .map(|backup| state.get_address(backup.store).to_owned())
+            .collect(),
+        is_serving,
+        operation_rate: report.map_or(0, |report| u64::from(report.read_rate) + u64::from(report.write_rate)),
+        size_bytes: view.loads.get(partition as usize).map_or(0, |load| load.size_bytes),
+        copies: report.iter().flat_map(|report| &report.copies).map(describe_copy).collect(),
+        problem: diagnose_partition(view, plan, partition, is_serving),
+    }
+}
+
+/// Returns what is wrong with `partition` and what to do about it.
+fn diagnose_partition(
+    view: &ClusterView,
+    plan: &Plan,
+    partition: PartitionId,
+    is_serving: bool,
+) -> Option<String> {
+    const ACCEPT_LOSS: &str = "`rushkv admin recover --accept-data-loss`";
+    let configuration = &view.state.map.partitions[partition as usize];
+    let join_addresses = |stores: &[StoreId]| {
+        let mut addresses: Vec<_> = stores.iter().map(|store| view.state.get_address(*store)).collect();
+        addresses.sort_unstable();
+        addresses.join(", ")
+    };
+    match assess_partition(view, partition) {
+        Assessment::NotNeeded => {}
+        Assessment::Possible { .. } => {
+            return Some("down: recovering from the members' logs; no action needed".to_owned());
+        }
+        Assessment::DataLost => {
+            return Some(format!(
+                "down: no intact log holds all committed writes; restore a disk, or run {ACCEPT_LOSS}"
+            ));
+        }
+        Assessment::WaitingFor(stores) => {
+            let addresses = join_addresses(&stores);
+            return Some(format!(
+                "down: start {addresses}; if a disk is lost, `rushkv admin remove` its server; as a last resort, {ACCEPT_LOSS}"
+            ));
+        }
+    }
+    if view.find_report(partition).is_some_and(|report| report.has_digest_mismatch) {
+        return Some(
+            "the replicas differ: run `rushkv admin verify`, then replace the server that differs".to_owned(),
+        );
+    }
+    let member_count = configuration.iter_members().filter(|member| view.is_working_member(*member)).count();
+    if is_serving && member_count >= REPLICA_COUNT {
+        return None;
+    }
+    let is_working = |store: &StoreId| {
+        view.stores[store].availability.is_working() && view.state.map.get_current_member(*store).is_some()
+    };
+    let (mut joining, absent): (Vec<_>, Vec<_>) = configuration.targets.iter().copied().partition(is_working);
+    joining.retain(|store| {
+        !configuration.iter_members().any(|member| member.store == *store && view.is_working_member(member))
+    });
+    let action = if !joining.is_empty() {
+        format!("{} is catching up; no action needed", join_addresses(&joining))
+    } else if member_count >= REPLICA_COUNT {
+        "the primary is reconciling or changing; check its log and the network if this lasts".to_owned()
+    } else if absent.is_empty() {
+        "there are too few servers; start another".to_owned()
+    } else if plan.is_repair_suspended {
+        format!("start or `rushkv admin remove` {}", join_addresses(&absent))
+    } else {
+        format!(
+            "{} is down; start it, or wait for the automatic repair, which needs a spare server",
+            join_addresses(&absent)
+        )
+    };
+    let condition = if is_serving { "degraded" } else { "not serving" };
+    Some(format!("{condition}, {member_count} of {REPLICA_COUNT} members work: {action}"))
+}

@@ -1,0 +1,206 @@
+//! The manager's files: a state file that holds an [`Image`] and a log position, and the log after it.
+//!
+//! The state file is a format version byte, the postcard body, and a CRC-32C of both. It is replaced by
+//! rename.
+
+use rushkv_log::{BatchNumber, Log, LogCompletion, LogPosition, replay_log};
+use rushkv_types::driver::{Host, JobLane, JobOutput};
+use rushkv_types::frame::append_value;
+use rushkv_types::storage::{Disk, StorageError, StorageResult};
+use rushkv_types::{Instant, Random};
+use serde::{Deserialize, Serialize};
+
+use super::storage::{Ballot, Image};
+use super::wire::StoredEntry;
+use crate::ManagerSettings;
+
+const STATE_FILE: &str = "manager-state";
+const TEMPORARY_FILE: &str = "manager-state.new";
+const FORMAT_VERSION: u8 = 1;
+
+/// One log record.
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    /// Replaces everything.
+    Image(Image),
+    /// Sets the ballot, and replaces the log from the first index of `entries`.
+    Append { ballot: Ballot, entries: Vec<StoredEntry> },
+}
+
+struct CheckpointResult(StorageResult<LogPosition>);
+
+enum Checkpoint {
+    Idle,
+    /// The image is written once the batch that holds the position is synced.
+    Waiting(Box<Image>, LogPosition, BatchNumber),
+    Writing,
+}
+
+/// The writer of the manager's files.
+pub struct DurableLog {
+    log: Log,
+    /// The position stored at start-up, before which the previous run can be trimmed.
+    initial_position: Option<LogPosition>,
+    checkpoint: Checkpoint,
+    checkpoint_bytes: usize,
+    bytes_since_checkpoint: usize,
+    last_batch: BatchNumber,
+}
+
+impl DurableLog {
+    /// Recovers the image from `disk`, and starts a new run of the log.
+    pub fn open(
+        disk: &dyn Disk,
+        settings: &ManagerSettings,
+        random: &mut Random,
+    ) -> StorageResult<(Self, Image)> {
+        let (old_position, image) = read_state_file(disk)?.unzip();
+        let mut image = image.unwrap_or_default();
+        let mut is_intact = true;
+        let replay = replay_log(disk, old_position, &mut |bytes| {
+            is_intact = is_intact && apply_record(&mut image, bytes).is_some();
+        })?;
+        if replay.is_damaged || !is_intact {
+            tracing::error!("the manager's log is damaged; continuing from the last intact record");
+            image.is_damaged = true;
+        }
+        let (log, position) = Log::create(disk, settings.log, random.draw_u64(), old_position)?;
+        write_state_file(disk, position, &image)?;
+        let durable_log = Self {
+            log,
+            initial_position: Some(position),
+            checkpoint: Checkpoint::Idle,
+            checkpoint_bytes: settings.checkpoint_bytes,
+            bytes_since_checkpoint: 0,
+            last_batch: 0,
+        };
+        Ok((durable_log, image))
+    }
+
+    /// Buffers `record`.
+    pub fn append_record(&mut self, record: &Record) {
+        let mut bytes = Vec::new();
+        append_value(&mut bytes, record);
+        self.bytes_since_checkpoint += bytes.len();
+        self.last_batch = self.log.append_record(&[&bytes]);
+    }
+
+    /// Returns the batch that holds the latest record.
+    pub fn get_last_batch(&self) -> BatchNumber {
+        self.last_batch
+    }
+
+    /// Returns whether `batch` is durable.
+    pub fn is_synced(&self, batch: BatchNumber) -> bool {
+        batch <= self.log.get_synced_batch()
+    }
+
+    /// Returns the size of the records that are not yet durable.
+    pub fn get_unsynced_bytes(&self) -> usize {
+        self.log.get_unsynced_bytes()
+    }
+
+    /// Submits buffered records, advances the checkpoint, and returns the time of the next required call.
+    /// `build_image` must return the state after the latest record.
+    pub fn flush_records(&mut self, host: &mut dyn Host, build_image: impl FnOnce() -> Image) -> Instant {
+        if let Some(position) = self.initial_position.take() {
+            self.log.trim_segments(host, position);
+        }
+        self.checkpoint = match std::mem::replace(&mut self.checkpoint, Checkpoint::Idle) {
+            Checkpoint::Idle if self.bytes_since_checkpoint >= self.checkpoint_bytes => {
+                self.bytes_since_checkpoint = 0;
+                let (position, batch) = self.log.mark_position();
+                Checkpoint::Waiting(Box::new(build_image()), position, batch)
+            }
+            Checkpoint::Waiting(image, position, batch) if self.is_synced(batch) => {
+                host.submit_job(
+                    JobLane::EngineWrite,
+                    Box::new(move |storage| {
+                        let result = write_state_file(storage.disk, position, &image);
+                        Box::new(CheckpointResult(result.map(|()| position)))
+                    }),
+                );
+                Checkpoint::Writing
+            }
+            unchanged => unchanged,
+        };
+        self.log.flush_batch(host);
+        self.log.get_deadline()
+    }
+
+    /// Processes the output of a job, or returns it if it belongs to another component.
+    pub fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) -> StorageResult<Option<JobOutput>> {
+        let output = match output.downcast::<LogCompletion>() {
+            Ok(completion) => return self.log.handle_completion(host, completion).map(|()| None),
+            Err(output) => output,
+        };
+        let result = match output.downcast::<CheckpointResult>() {
+            Ok(result) => result.0,
+            Err(output) => return Ok(Some(output)),
+        };
+        self.checkpoint = Checkpoint::Idle;
+        match result {
+            Ok(position) => {
+                host.count_event("manager_checkpoint_written");
+                self.log.trim_segments(host, position);
+            }
+            Err(StorageError::NoSpace) => tracing::warn!("the disk is full; the checkpoint is postponed"),
+            Err(error) => return Err(error),
+        }
+        Ok(None)
+    }
+}
+
+/// Applies one record to `image`, or returns `None` if it is malformed or does not continue the log.
+fn apply_record(image: &mut Image, bytes: &[u8]) -> Option<()> {
+    match postcard::from_bytes(bytes).ok()? {
+        Record::Image(replacement) => *image = replacement,
+        Record::Append { ballot, entries } => {
+            if let Some(first) = entries.first() {
+                let offset = first.point.index.checked_sub(image.applied.index + 1)? as usize;
+                image.entries.get(..offset)?;
+                image.entries.truncate(offset);
+                image.entries.extend(entries);
+            }
+            image.ballot = ballot;
+        }
+    }
+    Some(())
+}
+
+/// Returns the contents of the state file. A file with a bad checksum counts as an empty disk: the manager
+/// then takes a new id, so nothing that it promised earlier matters.
+fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image)>> {
+    if !disk.list_files()?.iter().any(|(name, _)| name == STATE_FILE) {
+        return Ok(None);
+    }
+    let bytes = disk.read_file(STATE_FILE)?;
+    let contents =
+        bytes.split_last_chunk().filter(|(body, checksum)| crc32c::crc32c(body).to_le_bytes() == **checksum);
+    match contents {
+        Some(([FORMAT_VERSION, body @ ..], _)) => postcard::from_bytes(body)
+            .map(Some)
+            .map_err(|error| StorageError::Corrupt(format!("{STATE_FILE}: {error}"))),
+        Some(([version, ..], _)) => Err(StorageError::Corrupt(format!(
+            "{STATE_FILE} has format version {version}; this build supports version {FORMAT_VERSION}"
+        ))),
+        _ => {
+            tracing::error!("{STATE_FILE} has a bad checksum; starting as an empty manager");
+            disk.rename_file(STATE_FILE, &format!("{STATE_FILE}.damaged"))?;
+            Ok(None)
+        }
+    }
+}
+
+fn write_state_file(disk: &dyn Disk, position: LogPosition, image: &Image) -> StorageResult<()> {
+    let mut bytes = vec![FORMAT_VERSION];
+    append_value(&mut bytes, &(position, image));
+    bytes.extend_from_slice(&crc32c::crc32c(&bytes).to_le_bytes());
+    if disk.list_files()?.iter().any(|(name, _)| name == TEMPORARY_FILE) {
+        disk.remove_file(TEMPORARY_FILE)?;
+    }
+    disk.write_at(TEMPORARY_FILE, 0, &bytes)?;
+    disk.sync_file(TEMPORARY_FILE)?;
+    disk.rename_file(TEMPORARY_FILE, STATE_FILE)?;
+    disk.sync_directory()
+}

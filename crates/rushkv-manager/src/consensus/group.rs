@@ -1,0 +1,287 @@
+//! The life cycle of the manager group: creation, joining, replacement and the operator's override.
+//!
+//! A group always starts with one voter. Every other manager announces that it is empty, is added as a
+//! learner under a new id, and is promoted when it has caught up. Its predecessor at the same address is
+//! removed first.
+
+use std::collections::BTreeSet;
+
+use raft::StateRole;
+use rushkv_types::driver::Host;
+use rushkv_types::{Address, ClusterId, Duration, Instant};
+
+use super::storage::{Image, LogPoint, decode_command};
+use super::verification::{Answer, Verification};
+use super::wire::{Body, Hello};
+use super::{Consensus, QUARANTINE_TICKS, build_empty_image, get_tick};
+use crate::admin::{AdminReply, ManagerStatus};
+use crate::state::{ClusterState, Command, Effects, GroupId, InitialSize, ManagerChange, ManagerId};
+
+const MAX_MANAGER_COUNT: usize = 15;
+
+/// The interval between hellos while no manager waits for one.
+const IDLE_HELLO_TICKS: u32 = 5;
+
+impl Consensus {
+    /// Returns whether this manager is the one that creates the group.
+    pub fn is_founder(&self) -> bool {
+        self.settings.managers.iter().all(|address| *address >= self.settings.address)
+    }
+
+    /// Returns whether any manager that answers has state.
+    pub fn has_peer_with_state(&self, now: Instant) -> bool {
+        self.peers.iter_announcements(now).any(|(_, peer)| peer.group.is_some())
+    }
+
+    /// Creates the group if all managers have confirmed that they are empty. Otherwise returns what it
+    /// waits for.
+    pub fn create_group(
+        &mut self,
+        partition_count: u32,
+        server_count: u32,
+        now: Instant,
+    ) -> Result<(), String> {
+        assert!(self.get_state().group.is_none(), "the group exists");
+        let others = self.list_configured_addresses();
+        let quarantine_end = self.get_quarantine_end();
+        let is_confirmed = |address: &&Address| {
+            let announcement = self.peers.find_announcement(address, now);
+            announcement.is_some_and(|peer| peer.group.is_none() && peer.not_before >= quarantine_end)
+        };
+        if now < quarantine_end {
+            return Err("the managers are starting".to_owned());
+        }
+        if let Some(address) = others.iter().find(|address| !is_confirmed(address)) {
+            return Err(format!("waiting for manager {address}"));
+        }
+        if !self.is_founder() {
+            return Err("waiting for the first manager to create the cluster".to_owned());
+        }
+        let size = InitialSize { partition_count, server_count, manager_count: others.len() as u32 + 1 };
+        let (cluster, id) = (ClusterId(self.random.draw_u64()), self.random.draw_u64() | 1);
+        tracing::info!(%cluster, "created the cluster");
+        let state = ClusterState::create_cluster(cluster, size, id, self.settings.address.clone());
+        self.lead_new_group(id, LogPoint { term: 1, index: 1 }, state);
+        Ok(())
+    }
+
+    /// Returns whether no manager that answers has a more recent log than this one.
+    pub fn has_latest_log(&self, now: Instant) -> bool {
+        let own_rank =
+            (self.get_state().group.map(|group| group.generation), self.get_last_entry(), self.node.raft.id);
+        own_rank.0.is_some()
+            && self.peers.iter_announcements(now).all(|(_, peer)| {
+                (peer.group.map(|group| group.generation), peer.hello.last_entry, peer.id) < own_rank
+            })
+    }
+
+    /// Returns how long this manager has known no leader, or zero if another manager knows one.
+    pub fn get_leaderless_duration(&self, now: Instant) -> Duration {
+        let has_leader = self.peers.iter_announcements(now).any(|(_, peer)| peer.hello.has_leader);
+        if has_leader || self.started_at.is_none() { Duration::ZERO } else { now - self.leader_seen_at }
+    }
+
+    /// Starts a new generation of the group from this manager's whole log. `seen_revision` is the highest
+    /// map revision that a server has reported. The reply to `request_id` is kept in the new state.
+    pub fn rebuild_group(&mut self, request_id: u64, seen_revision: u64) -> Result<(), String> {
+        let mut state = ClusterState::clone(self.get_state());
+        for entry in self.node.store().get_unapplied_entries() {
+            if let Some((time, command)) = decode_command(entry)? {
+                state.apply_command(time, command, &mut Effects::default());
+            }
+        }
+        let address = self.settings.address.clone();
+        let mut message = format!("manager {address} rebuilt the manager group; running managers rejoin it");
+        if seen_revision > state.map.revision {
+            message += ". Some configuration changes were lost: restart every server";
+        }
+        tracing::warn!("{message}");
+        let id = self.random.draw_u64() | 1;
+        state.rebuild_group(id, address, seen_revision);
+        state.events.record_event(format!("operator: {message}"), None, &mut Effects::default());
+        state.store_admin_reply(request_id, &AdminReply::Done { message });
+        let point = LogPoint { term: self.node.raft.term + 1, index: self.get_last_entry().index + 1 };
+        self.lead_new_group(id, point, state);
+        Ok(())
+    }
+
+    /// Describes each member of the group.
+    pub fn describe_managers(&self, now: Instant) -> Vec<ManagerStatus> {
+        let members = self.get_state().managers.iter();
+        let mut statuses: Vec<_> = members
+            .map(|(id, record)| {
+                let state = match self.peers.find_announcement(&record.address, now) {
+                    _ if *id == self.node.raft.id => "leader",
+                    None => "down",
+                    Some(peer) if !record.is_voter || peer.id != *id => "learner",
+                    Some(peer) if !peer.hello.is_verified => "unverified",
+                    Some(_) => "follower",
+                };
+                ManagerStatus { address: record.address.clone(), state: state.to_owned() }
+            })
+            .collect();
+        statuses.sort_by(|left, right| left.address.cmp(&right.address));
+        statuses
+    }
+
+    /// Forwards a server's frame if the leader joined at an address that servers were not started with.
+    pub fn forward_frame(&self, host: &mut dyn Host, frame: &[u8]) {
+        if let Some(leader) = self.get_state().managers.get(&self.node.raft.leader_id)
+            && leader.address != self.settings.address
+            && !self.settings.managers.contains(&leader.address)
+        {
+            self.send_body(host, &leader.address, Body::Forward(frame.to_vec()));
+        }
+    }
+
+    /// Starts to pass the leadership on, and returns whether there is a successor.
+    pub fn transfer_leadership(&mut self) -> bool {
+        let successor = self.choose_successor().filter(|_| self.node.raft.state == StateRole::Leader);
+        successor.inspect(|id| self.node.transfer_leader(*id)).is_some()
+    }
+
+    /// Returns the other voter with the longest known log.
+    pub(super) fn choose_successor(&self) -> Option<ManagerId> {
+        let raft = &self.node.raft;
+        let voters =
+            self.get_state().managers.iter().filter(|(id, record)| record.is_voter && **id != raft.id);
+        voters.map(|(id, _)| *id).max_by_key(|id| raft.prs().get(*id).map(|progress| progress.matched))
+    }
+
+    pub(super) fn send_hellos(&mut self, host: &mut dyn Host, now: Instant) {
+        let is_awaited = !self.verification.is_verified()
+            || !self.get_state().is_formed
+            || self.peers.iter_announcements(now).any(|(_, peer)| !peer.hello.is_verified);
+        self.next_hello_at = now + get_tick(&self.settings) * if is_awaited { 1 } else { IDLE_HELLO_TICKS };
+        let raft = &self.node.raft;
+        let hello = Hello {
+            term: self.durable_term,
+            last_entry: self.get_last_entry(),
+            is_leader: raft.state == StateRole::Leader && raft.term == self.durable_term,
+            has_leader: raft.leader_id != raft::INVALID_ID,
+            is_verified: self.verification.is_verified(),
+            fence_term: match self.verification {
+                Verification::Pending { fence_term, .. } => fence_term,
+                Verification::Verified { .. } => 0,
+            },
+            applied_index: self.get_applied_index(),
+            members: self.get_state().managers.keys().copied().collect(),
+        };
+        let mut addresses = self.list_configured_addresses();
+        addresses.extend(self.get_state().managers.values().map(|record| record.address.clone()));
+        addresses.extend(self.peers.list_recent_addresses(now));
+        addresses.remove(&self.settings.address);
+        for address in &addresses {
+            self.send_body(host, address, Body::Hello(hello.clone()));
+        }
+    }
+
+    pub(super) fn handle_hello(
+        &mut self,
+        host: &mut dyn Host,
+        group: Option<GroupId>,
+        hello: &Hello,
+        now: Instant,
+    ) {
+        let (Some(own_group), Some(group)) = (self.get_state().group, group) else { return };
+        if group.cluster != own_group.cluster || group.generation < own_group.generation {
+            return;
+        }
+        let is_removed =
+            hello.applied_index > self.get_applied_index() && !hello.members.contains(&self.node.raft.id);
+        // A rebuilt group counts once it has a leader, because it is durable then.
+        let is_obsolete = if group == own_group { is_removed } else { hello.is_leader };
+        if is_obsolete {
+            tracing::warn!("this manager is no longer a member; discarding its state to rejoin");
+            host.count_event("manager_state_discarded");
+            let image = build_empty_image(&mut self.random);
+            self.replace_image(image);
+            self.next_hello_at = now;
+            return;
+        }
+        let raft = &mut self.node.raft;
+        if group == own_group && hello.fence_term > raft.term && raft.leader_id == raft::INVALID_ID {
+            host.count_event("manager_fence_term_adopted");
+            raft.become_follower(hello.fence_term, raft::INVALID_ID);
+        }
+    }
+
+    pub(super) fn update_verification(&mut self, host: &mut dyn Host, now: Instant) {
+        let quarantine_end = self.get_quarantine_end();
+        if now < quarantine_end || self.verification.permits_vote(u64::MAX, self.get_last_entry()) {
+            return;
+        }
+        let state = self.node.store().state.as_ref();
+        // An image from the time of creation does not list the managers that joined afterwards.
+        let mut addresses = if state.is_formed { BTreeSet::new() } else { self.list_configured_addresses() };
+        let others = state.managers.iter().filter(|(id, _)| **id != self.node.raft.id);
+        addresses.extend(others.map(|(_, record)| record.address.clone()));
+        let get_answer = |address: &Address| match self.peers.find_announcement(address, now) {
+            Some(peer) if peer.not_before < quarantine_end => Answer::Silent,
+            Some(peer) if peer.group.is_none() => Answer::Gone(None),
+            Some(peer) if peer.group != state.group => Answer::Silent,
+            Some(peer) if state.is_formed && !state.managers.contains_key(&peer.id) => {
+                Answer::Gone(Some(&peer.hello))
+            }
+            Some(peer) => Answer::Present(&peer.hello),
+            None => Answer::Silent,
+        };
+        let answers: Vec<_> = addresses.iter().map(get_answer).collect();
+        if self.node.store().is_damaged && !answers.iter().any(|answer| matches!(answer, Answer::Present(_)))
+        {
+            return;
+        }
+        let was_verified = self.verification.is_verified();
+        self.verification.process_answers(&answers, now);
+        if let Verification::Verified { voted_term, .. } = self.verification
+            && !was_verified
+        {
+            tracing::info!("compared the log with the other managers; taking part in Raft again");
+            host.count_event(if self.is_voting() {
+                "manager_verified_current"
+            } else {
+                "manager_verified_behind"
+            });
+            self.node.mut_store().is_damaged = false;
+            if voted_term > self.node.raft.term {
+                self.node.raft.become_follower(voted_term, raft::INVALID_ID);
+            }
+        }
+    }
+
+    /// Proposes the next membership change, if one is needed.
+    pub(super) fn maintain_group(&mut self, host: &mut dyn Host, now: Instant) {
+        let members = &self.get_state().managers;
+        let raft = &self.node.raft;
+        let change = self.peers.iter_announcements(now).find_map(|(address, peer)| {
+            let predecessor =
+                members.iter().find(|(_, record)| record.address == *address).map(|(id, _)| *id);
+            match (members.get(&peer.id), predecessor) {
+                (Some(record), _) => {
+                    let has_caught_up = raft.prs().get(peer.id)?.matched >= raft.raft_log.committed;
+                    (!record.is_voter && has_caught_up).then_some(ManagerChange::Promote(peer.id))
+                }
+                (None, _) if peer.group.is_some() => None,
+                (None, Some(id)) => (id != raft.id).then_some(ManagerChange::Remove(id)),
+                (None, None) => (members.len() < MAX_MANAGER_COUNT)
+                    .then(|| ManagerChange::AddLearner(peer.id, address.clone())),
+            }
+        });
+        if let Some(change) = change {
+            self.propose_command(host, &Command::ChangeManagers(change));
+        }
+    }
+
+    fn lead_new_group(&mut self, id: ManagerId, point: LogPoint, state: ClusterState) {
+        self.replace_image(Image::from_state(id, point, state));
+        self.node.campaign().expect("a sole voter can campaign");
+    }
+
+    fn get_quarantine_end(&self) -> Instant {
+        self.started_at.map_or(Instant::NEVER, |start| start + get_tick(&self.settings) * QUARANTINE_TICKS)
+    }
+
+    fn list_configured_addresses(&self) -> BTreeSet<Address> {
+        self.settings.managers.iter().filter(|address| **address != self.settings.address).cloned().collect()
+    }
+}

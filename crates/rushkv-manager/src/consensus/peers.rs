@@ -1,0 +1,128 @@
+//! What this manager knows about the others, and the rule that bounds the age of their frames.
+//!
+//! Every frame echoes the latest clock reading that its sender received from the addressee. The addressee
+//! therefore knows, on its own clock, a time before which the frame did not exist, and drops a frame that
+//! may be older than the *message lifetime*. Nothing that a manager sent before a restart can take effect
+//! later than one lifetime after it.
+
+use std::collections::BTreeMap;
+
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::frame::{FrameKind, encode_frame};
+use rushkv_types::{Address, Duration, Instant};
+
+use super::wire::{Body, Envelope, Hello, Stamp};
+use crate::state::{GroupId, ManagerId};
+
+const MAX_PEER_COUNT: usize = 32;
+
+/// A peer that has been silent for this long is forgotten.
+const PEER_RETENTION: Duration = Duration::from_secs(10);
+
+/// The latest hello of another manager.
+#[derive(Clone, Debug)]
+pub struct Announcement {
+    pub id: ManagerId,
+    pub group: Option<GroupId>,
+    pub hello: Hello,
+    /// A reading of this manager's clock that precedes the hello.
+    pub not_before: Instant,
+    stamp: Stamp,
+}
+
+#[derive(Default)]
+struct Peer {
+    stamp: Stamp,
+    heard_at: Instant,
+    announcement: Option<Announcement>,
+}
+
+/// The other managers, by address.
+pub struct Peers {
+    own_address: Address,
+    boot_id: u64,
+    lifetime: Duration,
+    peers: BTreeMap<Address, Peer>,
+}
+
+impl Peers {
+    /// Creates an empty table for the run `boot_id`.
+    pub fn new(own_address: Address, boot_id: u64, lifetime: Duration) -> Self {
+        Self { own_address, boot_id, lifetime, peers: BTreeMap::new() }
+    }
+
+    /// Records the sender's stamp, and returns whether it is from another run than the previous frame.
+    pub fn record_stamp(&mut self, envelope: &Envelope, now: Instant) -> bool {
+        if !self.peers.contains_key(&envelope.sender) {
+            if self.peers.len() == MAX_PEER_COUNT {
+                return true;
+            }
+            self.peers.insert(envelope.sender.clone(), Peer::default());
+        }
+        let peer = self.peers.get_mut(&envelope.sender).expect("the peer was just inserted");
+        let is_other_run = peer.stamp.boot_id != envelope.stamp.boot_id;
+        if is_other_run || peer.stamp.time < envelope.stamp.time {
+            peer.stamp = envelope.stamp;
+        }
+        peer.heard_at = now;
+        is_other_run
+    }
+
+    /// Returns whether `envelope` was provably sent to this run within the message lifetime.
+    pub fn is_fresh(&self, envelope: &Envelope, now: Instant) -> bool {
+        envelope.echo.boot_id == self.boot_id && now - envelope.echo.time < self.lifetime
+    }
+
+    /// Keeps the hello of a fresh `envelope`, unless a later one has arrived.
+    pub fn record_hello(&mut self, envelope: &Envelope, hello: &Hello) {
+        let Some(peer) = self.peers.get_mut(&envelope.sender) else { return };
+        let stamp = envelope.stamp;
+        if peer
+            .announcement
+            .as_ref()
+            .is_some_and(|old| old.stamp.boot_id == stamp.boot_id && old.stamp.time > stamp.time)
+        {
+            return;
+        }
+        let (id, group, not_before) = (envelope.sender_id, envelope.group, envelope.echo.time);
+        peer.announcement = Some(Announcement { id, group, hello: hello.clone(), not_before, stamp });
+    }
+
+    /// Iterates over the announcements that are younger than the message lifetime.
+    pub fn iter_announcements(&self, now: Instant) -> impl Iterator<Item = (&Address, &Announcement)> {
+        self.peers.iter().filter_map(move |(address, peer)| {
+            let announcement = peer.announcement.as_ref()?;
+            (now - announcement.not_before < self.lifetime).then_some((address, announcement))
+        })
+    }
+
+    /// Returns the announcement of the manager at `address`, if it is younger than the message lifetime.
+    pub fn find_announcement(&self, address: &str, now: Instant) -> Option<&Announcement> {
+        self.iter_announcements(now).find(|(candidate, _)| *candidate == address).map(|(_, found)| found)
+    }
+
+    /// Forgets silent peers, and returns the addresses of the rest.
+    pub fn list_recent_addresses(&mut self, now: Instant) -> Vec<Address> {
+        self.peers.retain(|_, peer| now - peer.heard_at < PEER_RETENTION);
+        self.peers.keys().cloned().collect()
+    }
+
+    /// Sends `body` to the manager at `address`.
+    pub fn send_body(
+        &self,
+        host: &mut dyn Host,
+        address: &str,
+        identity: (ManagerId, Option<GroupId>),
+        body: Body,
+    ) {
+        let envelope = Envelope {
+            sender: self.own_address.clone(),
+            sender_id: identity.0,
+            group: identity.1,
+            stamp: Stamp { boot_id: self.boot_id, time: host.read_clock() },
+            echo: self.peers.get(address).map(|peer| peer.stamp).unwrap_or_default(),
+            body,
+        };
+        host.send_frame(address, FrameLane::Control, &encode_frame(FrameKind::Consensus, &envelope));
+    }
+}

@@ -1,0 +1,158 @@
+//! The rule that lets a restarted manager, whose disk may be old, take part in Raft again.
+//!
+//! An old disk has forgotten votes and acknowledgements. The manager ignores Raft until it has learned an
+//! upper bound on both:
+//!
+//! 1. It waits out a *quarantine*, after which its old messages have expired and every election in which it
+//!    voted has ended.
+//! 2. It collects hellos from a majority of the other managers. That set intersects every quorum to which
+//!    it belonged. A manager that came back empty is not needed and does not count.
+//! 3. No leader may still count an old acknowledgement. Either the leader of the highest term is among
+//!    those managers, and has reset this manager's progress, or they all move to a higher *fence term*.
+//!
+//! From then on it acknowledges entries. It votes only in later terms, and only for a log that is as recent
+//! as the most recent one it has seen.
+
+use rushkv_types::{Duration, Instant};
+
+use super::storage::LogPoint;
+use super::wire::Hello;
+
+/// How long a bare majority of unverified managers waits for the others, in case several disks are old.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What one of the other managers has said since the quarantine.
+#[derive(Clone, Copy, Debug)]
+pub enum Answer<'a> {
+    Silent,
+    /// The member has lost its disk. Its successor's hello is included if that has state.
+    Gone(Option<&'a Hello>),
+    Present(&'a Hello),
+}
+
+/// Whether a manager may take part in Raft.
+#[derive(Clone, Copy, Debug)]
+pub enum Verification {
+    Pending {
+        /// The term to which the others must advance, or 0.
+        fence_term: u64,
+        majority_since: Option<Instant>,
+    },
+    Verified {
+        /// The highest term in which the manager may have voted.
+        voted_term: u64,
+        /// An upper bound on the committed entries that the manager may have acknowledged.
+        floor: LogPoint,
+    },
+}
+
+impl Verification {
+    /// The state after a restart.
+    pub const RESTARTED: Self = Self::Pending { fence_term: 0, majority_since: None };
+
+    /// The state of a manager with a new id, which has promised nothing.
+    pub const NEW: Self = Self::Verified { voted_term: 0, floor: LogPoint { term: 0, index: 0 } };
+
+    /// Advances the state, given one answer for each of the other managers.
+    pub fn process_answers(&mut self, answers: &[Answer<'_>], now: Instant) {
+        let remaining_count = answers.iter().filter(|answer| !matches!(answer, Answer::Gone(_))).count();
+        let required_count = remaining_count.min(answers.len() / 2 + 1);
+        let count_present = |condition: &dyn Fn(&Hello) -> bool| {
+            answers
+                .iter()
+                .filter(|answer| matches!(answer, Answer::Present(hello) if condition(hello)))
+                .count()
+        };
+        let hellos = answers.iter().filter_map(|answer| match answer {
+            Answer::Silent => None,
+            Answer::Gone(hello) => *hello,
+            Answer::Present(hello) => Some(*hello),
+        });
+        let present_count = count_present(&|_| true);
+        if present_count < required_count {
+            return;
+        }
+        let highest_term = hellos.clone().map(|hello| hello.term).max().unwrap_or(0);
+        let latest_entry = hellos.clone().map(|hello| hello.last_entry).max().unwrap_or_default();
+        match self {
+            // The bound may name an uncommitted entry whose only holder has failed since.
+            Self::Verified { floor, .. } => *floor = latest_entry.min(*floor),
+            Self::Pending { fence_term, majority_since } => {
+                if present_count < remaining_count
+                    && count_present(&|hello| hello.is_verified) < required_count
+                    && now - *majority_since.get_or_insert(now) < STRAGGLER_TIMEOUT
+                {
+                    return;
+                }
+                if !hellos.clone().any(|hello| hello.is_leader && hello.term == highest_term) {
+                    if *fence_term == 0 {
+                        *fence_term = highest_term + 1;
+                    }
+                    if count_present(&|hello| hello.term >= *fence_term) < required_count {
+                        return;
+                    }
+                }
+                *self = Self::Verified { voted_term: highest_term, floor: latest_entry };
+            }
+        }
+    }
+
+    /// Returns whether the manager may vote in `term` for a log that ends with `last_entry`.
+    pub fn permits_vote(&self, term: u64, last_entry: LogPoint) -> bool {
+        matches!(*self, Self::Verified { voted_term, floor } if term > voted_term && last_entry >= floor)
+    }
+
+    /// Returns whether the manager may acknowledge entries.
+    pub fn is_verified(&self) -> bool {
+        matches!(self, Self::Verified { .. })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_hello(term: u64, index: u64, is_leader: bool) -> Hello {
+        Hello {
+            term,
+            last_entry: LogPoint { term: 3, index },
+            is_leader,
+            is_verified: true,
+            ..Hello::default()
+        }
+    }
+
+    #[test]
+    fn leader_alone_does_not_verify_one_of_three() {
+        let mut verification = Verification::RESTARTED;
+        let leader = build_hello(3, 9, true);
+        verification.process_answers(&[Answer::Present(&leader), Answer::Silent], Instant::ZERO);
+        assert!(!verification.is_verified());
+        verification.process_answers(&[Answer::Present(&leader), Answer::Gone(None)], Instant::ZERO);
+        assert!(verification.permits_vote(4, leader.last_entry));
+        assert!(!verification.permits_vote(3, leader.last_entry));
+        assert!(!verification.permits_vote(4, LogPoint { term: 3, index: 8 }));
+    }
+
+    #[test]
+    fn majority_without_leader_must_reach_the_fence_term() {
+        let mut verification = Verification::RESTARTED;
+        for (term, is_expected) in [(3, false), (3, false), (4, true)] {
+            let hello = build_hello(term, 9, false);
+            let present = Answer::Present(&hello);
+            verification.process_answers(&[present, present, present, Answer::Silent], Instant::ZERO);
+            assert_eq!(verification.is_verified(), is_expected);
+        }
+    }
+
+    #[test]
+    fn empty_manager_does_not_count_toward_the_majority() {
+        let mut verification = Verification::RESTARTED;
+        let leader = build_hello(3, 9, true);
+        let follower = build_hello(3, 9, false);
+        let answers =
+            [Answer::Present(&leader), Answer::Present(&follower), Answer::Gone(None), Answer::Silent];
+        verification.process_answers(&answers, Instant::ZERO);
+        assert!(!verification.is_verified());
+    }
+}

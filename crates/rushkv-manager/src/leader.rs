@@ -1,0 +1,297 @@
+//! What the leader of one term does for servers: heartbeats, registrations, proposals and map pushes.
+
+use std::collections::BTreeMap;
+
+use rushkv_types::control::{FromManager, Heartbeat, ManagerReply, ManagerRequest, Proposal, ToManager};
+use rushkv_types::driver::{FrameLane, Host, JobLane};
+use rushkv_types::frame::{FrameKind, encode_frame};
+use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, StoreId, StoreInfo};
+
+use crate::ManagerSettings;
+use crate::admin::PendingRequests;
+use crate::consensus::Consensus;
+use crate::liveness::Liveness;
+use crate::publisher::Publisher;
+use crate::state::{ClusterState, Command, Effects};
+use crate::supervisor::{Findings, Supervisor, inspect_cluster};
+use crate::view::ClusterView;
+
+/// Every running server has sent a heartbeat within this time.
+pub const HEARTBEAT_WINDOW: Duration = Duration::from_millis(300);
+
+/// The bound on the total length of a server's addresses and domain names.
+const MAX_STORE_INFO_BYTES: usize = 2048;
+
+/// The output of a leader's job.
+pub struct LeaderOutput {
+    pub leader_id: u64,
+    pub result: JobResult,
+}
+
+/// What a leader's job has computed.
+pub enum JobResult {
+    Findings(Findings),
+    /// The encoded reply to an administrative request.
+    Reply {
+        request_id: u64,
+        frame: Vec<u8>,
+    },
+    /// The command that carries out an administrative request.
+    Command {
+        request_id: u64,
+        command: Option<Command>,
+    },
+}
+
+/// The soft state of one term of leadership.
+pub struct Leader {
+    /// Distinguishes this instance from earlier ones, whose jobs may still be running.
+    pub id: u64,
+    pub term: u64,
+    pub address: Address,
+    pub liveness: Liveness,
+    pub requests: PendingRequests,
+    publisher: Publisher,
+    supervisor: Supervisor,
+    /// The proposal in the Raft log for each partition, and the same for registrations: the precondition,
+    /// and the index of the entry. Retransmissions are dropped until that entry is applied.
+    proposed_epochs: BTreeMap<PartitionId, (Epoch, u64)>,
+    proposed_registrations: BTreeMap<StoreId, u64>,
+    absence_timeout: Duration,
+    last_turn_at: Instant,
+}
+
+impl Leader {
+    /// Starts a term, and tells every server where the leader is.
+    pub fn new(
+        host: &mut dyn Host,
+        settings: &ManagerSettings,
+        state: &ClusterState,
+        id: u64,
+        term: u64,
+        now: Instant,
+    ) -> Self {
+        tracing::info!(term, "this manager is the leader");
+        host.count_event("manager_leader_elected");
+        let frame = encode_server_frame(
+            state,
+            &settings.address,
+            ManagerReply::Map(state.build_delta(state.map.revision)),
+        );
+        for record in state.map.stores.values().filter(|record| state.map.is_current(record.member)) {
+            host.send_frame(&record.info.peer_address, FrameLane::Control, &frame);
+        }
+        Self {
+            id,
+            term,
+            address: settings.address.clone(),
+            liveness: Liveness::new(settings, now),
+            requests: PendingRequests::default(),
+            publisher: Publisher::default(),
+            supervisor: Supervisor::default(),
+            proposed_epochs: BTreeMap::new(),
+            proposed_registrations: BTreeMap::new(),
+            absence_timeout: settings.absence_timeout,
+            last_turn_at: now,
+        }
+    }
+
+    /// Processes a message from a server.
+    pub fn handle_message(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        message: ToManager,
+        now: Instant,
+    ) {
+        self.detect_freeze(now);
+        let ToManager { cluster, sender, reply_address, map_revision, request } = message;
+        let state = consensus.get_state();
+        if let ManagerRequest::Heartbeat(Heartbeat { sent_at, .. }) = request {
+            let frame = encode_server_frame(state, &self.address, ManagerReply::Heartbeat { sent_at });
+            host.send_frame(&reply_address, FrameLane::Control, &frame);
+        }
+        if cluster.is_some() && cluster != state.group.map(|group| group.cluster) {
+            return host.count_event("manager_foreign_store_refused");
+        }
+        self.publisher.record_revision(sender.store, &reply_address, map_revision, state.map.revision, now);
+        match request {
+            ManagerRequest::Heartbeat(heartbeat) => {
+                self.handle_heartbeat(host, consensus, sender, heartbeat, now)
+            }
+            ManagerRequest::Register { info, boot_id, previous_incarnation } => {
+                if self.permits_registration(consensus, sender.store, &info, now)
+                    && state.is_registration_applicable(sender.store, boot_id, previous_incarnation)
+                {
+                    let command =
+                        Command::Register { store: sender.store, info, boot_id, previous_incarnation };
+                    if let Some(index) = consensus.propose_command(host, &command) {
+                        self.proposed_registrations.insert(sender.store, index);
+                        self.liveness.record_registration(sender.store, now);
+                    }
+                }
+            }
+            ManagerRequest::Propose(proposals) => self.handle_proposals(host, consensus, sender, proposals),
+            ManagerRequest::Admin { request_id, body } => {
+                self.handle_admin_request(host, consensus, request_id, reply_address, &body, now);
+            }
+        }
+    }
+
+    /// Processes the output of one of this term's jobs.
+    pub fn handle_job(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        result: JobResult,
+        now: Instant,
+    ) {
+        match result {
+            JobResult::Findings(findings) => {
+                for command in self.supervisor.finish_run(findings, now) {
+                    if let Some(index) = consensus.propose_command(host, &command) {
+                        self.supervisor.awaited_index = index;
+                    }
+                }
+            }
+            JobResult::Reply { request_id, frame } => self.requests.send_reply(host, request_id, &frame),
+            JobResult::Command { request_id, command } => {
+                self.propose_for_request(host, consensus, request_id, command);
+            }
+        }
+    }
+
+    /// Acts on the commands applied in this turn, and returns the time of the next required turn.
+    pub fn finish_turn(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &Consensus,
+        effects: &Effects,
+        now: Instant,
+    ) -> Instant {
+        self.detect_freeze(now);
+        let state = consensus.get_state();
+        effects.involved_stores.iter().for_each(|store| self.publisher.prioritize_store(*store));
+        let deadline = self.publisher.send_deltas(host, state, &self.address, now);
+        effects.faulty_stores.iter().for_each(|store| self.liveness.record_fault(*store, now));
+        effects.event_names.iter().for_each(|name| host.count_event(name));
+        effects.descriptions.iter().for_each(|description| tracing::info!("{description}"));
+        self.answer_applied_requests(host, consensus);
+        if !effects.involved_stores.is_empty() {
+            self.supervisor.request_run();
+        }
+        if self.supervisor.try_start_run(consensus.get_applied_index(), now) {
+            let can_place = state.map.partitions.is_empty()
+                && self.liveness.get_listening_duration(now) >= HEARTBEAT_WINDOW
+                && !self.publisher.has_unregistered_server(state, now);
+            self.submit_job(host, consensus, now, move |view| {
+                JobResult::Findings(inspect_cluster(view, can_place))
+            });
+        }
+        deadline
+    }
+
+    /// Runs `compute` in the background on a view of the cluster.
+    pub fn submit_job(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &Consensus,
+        now: Instant,
+        compute: impl FnOnce(&ClusterView) -> JobResult + Send + 'static,
+    ) {
+        let (view, leader_id) = (self.build_view(consensus, now), self.id);
+        host.submit_job(
+            JobLane::Bulk,
+            Box::new(move |_| Box::new(LeaderOutput { leader_id, result: compute(&view) })),
+        );
+    }
+
+    fn build_view(&mut self, consensus: &Consensus, now: Instant) -> ClusterView {
+        let state = consensus.get_state().clone();
+        ClusterView {
+            stores: self.liveness.build_views(&state.map, now),
+            loads: self.liveness.loads.list_loads(),
+            is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
+            state,
+        }
+    }
+
+    fn detect_freeze(&mut self, now: Instant) {
+        let gap = now - std::mem::replace(&mut self.last_turn_at, now);
+        if gap >= self.absence_timeout / 2 {
+            self.liveness.excuse_silence(gap, now);
+        }
+    }
+
+    fn handle_heartbeat(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        sender: Member,
+        heartbeat: Heartbeat,
+        now: Instant,
+    ) {
+        let state = consensus.get_state();
+        if state.map.stores.get(&sender.store).is_none_or(|record| record.member != sender) {
+            return;
+        }
+        let snapshot_count =
+            heartbeat.report.as_ref().map_or(0, |report| report.replaced_replica_count.min(1 << 40));
+        if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {
+            self.supervisor.request_run();
+        }
+        if state.count_new_snapshots(sender, snapshot_count) > 0 {
+            consensus.propose_command(host, &Command::CountSnapshots { member: sender, snapshot_count });
+        }
+    }
+
+    /// A delayed request of a dead store must not replace the store that now runs at its address.
+    fn permits_registration(
+        &self,
+        consensus: &Consensus,
+        store: StoreId,
+        info: &StoreInfo,
+        now: Instant,
+    ) -> bool {
+        let fields = [&info.client_address, &info.peer_address, &info.host, &info.zone];
+        let mut replaced_stores = consensus.get_state().iter_replaced_stores(store, &info.peer_address);
+        fields.iter().map(|field| field.len()).sum::<usize>() <= MAX_STORE_INFO_BYTES
+            && self
+                .proposed_registrations
+                .get(&store)
+                .is_none_or(|index| *index <= consensus.get_applied_index())
+            && replaced_stores.all(|other| self.liveness.get_silence(other, now) >= HEARTBEAT_WINDOW)
+    }
+
+    fn handle_proposals(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        proposer: Member,
+        mut proposals: Vec<Proposal>,
+    ) {
+        let applied_index = consensus.get_applied_index();
+        proposals.retain(|proposal| {
+            let earlier = self.proposed_epochs.get(&proposal.partition);
+            consensus.get_state().get_proposal_base(proposer, proposal).is_some()
+                && earlier
+                    .is_none_or(|&(epoch, index)| epoch != proposal.base_epoch || index <= applied_index)
+        });
+        if proposals.is_empty() {
+            return;
+        }
+        let bases: Vec<_> =
+            proposals.iter().map(|proposal| (proposal.partition, proposal.base_epoch)).collect();
+        if let Some(index) = consensus.propose_command(host, &Command::Propose { proposer, proposals }) {
+            self.proposed_epochs
+                .extend(bases.into_iter().map(|(partition, epoch)| (partition, (epoch, index))));
+        }
+    }
+}
+
+/// Returns the frame that carries `reply` from the manager at `sender` to a server.
+pub fn encode_server_frame(state: &ClusterState, sender: &str, reply: ManagerReply) -> Vec<u8> {
+    // A server joins a cluster durably, so it must not learn the id before the managers hold it durably.
+    let cluster = state.group.filter(|_| state.is_formed).map(|group| group.cluster);
+    encode_frame(FrameKind::FromManager, &FromManager { cluster, sender: sender.to_owned(), reply })
+}

@@ -1,0 +1,213 @@
+//! The leader's soft state about servers: heartbeats, reports and recent faults. A new leader starts empty.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rushkv_placement::Availability;
+use rushkv_types::control::{Heartbeat, ReplicaPosition, StoreReport};
+use rushkv_types::{ClusterMap, Duration, Instant, Member, StoreId};
+
+use crate::ManagerSettings;
+use crate::load::LoadTable;
+
+/// Reports that follow the previous one sooner than this are not load samples.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
+/// Faults within this time of the previous one count as the same fault.
+const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
+/// One fault is forgotten for each period of this length without a fault.
+const FAULT_DECAY_PERIOD: Duration = Duration::from_secs(120);
+/// Limits the stability period to 128 times its base.
+const MAX_FAULT_COUNT: u32 = 8;
+
+/// What the leader has heard from the current incarnation of one store.
+#[derive(Clone, Default)]
+struct StoreActivity {
+    incarnation: u64,
+    /// The sender's clock at the latest heartbeat, and at the latest report.
+    heartbeat_sent_at: Instant,
+    report_sent_at: Instant,
+    /// Absent until the first heartbeat to this leader.
+    heard_at: Option<Instant>,
+    /// The last time at which the store was up and fit, or was assumed to be.
+    working_at: Instant,
+    stable_at: Instant,
+    fault_at: Instant,
+    fault_count: u32,
+    is_unfit: bool,
+    report: Arc<StoreReport>,
+    /// Sorted by partition.
+    positions: Arc<[ReplicaPosition]>,
+}
+
+/// One store, as a background job sees it.
+#[derive(Clone)]
+pub struct StoreView {
+    pub availability: Availability,
+    /// The current incarnation has sent a heartbeat within the absence timeout.
+    pub is_up: bool,
+    /// How long the store has not been both up and fit.
+    pub absence: Duration,
+    pub is_unfit: bool,
+    pub report: Arc<StoreReport>,
+    positions: Arc<[ReplicaPosition]>,
+}
+
+impl StoreView {
+    /// Returns the log position that the store reports for `partition`.
+    pub fn find_position(&self, partition: u32) -> Option<&ReplicaPosition> {
+        let index = self.positions.binary_search_by_key(&partition, |position| position.partition).ok()?;
+        (self.is_up && !self.is_unfit).then(|| &self.positions[index])
+    }
+}
+
+/// The activity of all registered stores.
+pub struct Liveness {
+    stores: BTreeMap<StoreId, StoreActivity>,
+    pub loads: LoadTable,
+    /// The time since which this leader has been listening without interruption.
+    listening_since: Instant,
+    absence_timeout: Duration,
+    replacement_timeout: Duration,
+    stability_period: Duration,
+}
+
+impl Liveness {
+    /// Starts to listen at `now`.
+    pub fn new(settings: &ManagerSettings, now: Instant) -> Self {
+        Self {
+            stores: BTreeMap::new(),
+            loads: LoadTable::default(),
+            listening_since: now,
+            absence_timeout: settings.absence_timeout,
+            replacement_timeout: settings.replacement_timeout,
+            stability_period: settings.stability_period,
+        }
+    }
+
+    /// Returns how long this leader has been listening without interruption.
+    pub fn get_listening_duration(&self, now: Instant) -> Duration {
+        now - self.listening_since
+    }
+
+    /// Records that this manager was frozen for `gap`, so the servers' silence proves nothing.
+    pub fn excuse_silence(&mut self, gap: Duration, now: Instant) {
+        self.listening_since = now;
+        for activity in self.stores.values_mut() {
+            activity.working_at = now.min(activity.working_at + gap);
+        }
+    }
+
+    /// Records a heartbeat of the latest incarnation of a store. Returns whether it may enable a recovery.
+    pub fn record_heartbeat(
+        &mut self,
+        map: &ClusterMap,
+        sender: Member,
+        heartbeat: Heartbeat,
+        now: Instant,
+    ) -> bool {
+        let (absence_timeout, stability_period) = (self.absence_timeout, self.stability_period);
+        let activity = self.get_activity(sender.store);
+        if activity.incarnation != sender.incarnation {
+            activity.incarnation = sender.incarnation;
+            (activity.heartbeat_sent_at, activity.report_sent_at) = (Instant::ZERO, Instant::ZERO);
+            activity.report = Arc::default();
+            activity.stable_at = activity.stable_at.max(now + stability_period);
+        } else if heartbeat.sent_at < activity.heartbeat_sent_at {
+            return false;
+        }
+        let is_fault =
+            heartbeat.is_unfit || activity.heard_at.is_some() && now - activity.working_at >= absence_timeout;
+        activity.heartbeat_sent_at = heartbeat.sent_at;
+        activity.heard_at = Some(now);
+        activity.is_unfit = heartbeat.is_unfit;
+        if !heartbeat.is_unfit {
+            activity.working_at = now;
+        }
+        let mut positions = heartbeat.positions;
+        positions.sort_by_key(|position| position.partition);
+        let has_positions = !positions.is_empty();
+        activity.positions = positions.into();
+        if let Some(mut report) = heartbeat.report {
+            report.primaries.sort_by_key(|primary| primary.partition);
+            let is_full_interval = heartbeat.sent_at - activity.report_sent_at >= MIN_SAMPLE_INTERVAL;
+            let report = Arc::new(report);
+            activity.report_sent_at = heartbeat.sent_at;
+            activity.report = report.clone();
+            for primary in &report.primaries {
+                if map
+                    .partitions
+                    .get(primary.partition as usize)
+                    .is_some_and(|current| current.primary == sender)
+                {
+                    self.loads.record_report(primary, is_full_interval);
+                }
+            }
+        }
+        if is_fault {
+            self.record_fault(sender.store, now);
+        }
+        has_positions
+    }
+
+    /// Delays the time at which `store` receives primaries again, for longer after each recent fault.
+    pub fn record_fault(&mut self, store: StoreId, now: Instant) {
+        let stability_period = self.stability_period;
+        let activity = self.get_activity(store);
+        let quiet_duration = now - activity.fault_at;
+        if activity.fault_count == 0 || quiet_duration >= FAULT_MERGE_WINDOW {
+            let forgotten_count = (quiet_duration.as_secs() / FAULT_DECAY_PERIOD.as_secs()) as u32;
+            activity.fault_count =
+                MAX_FAULT_COUNT.min(activity.fault_count.saturating_sub(forgotten_count) + 1);
+        }
+        activity.fault_at = now;
+        activity.stable_at = now + stability_period * (1 << (activity.fault_count - 1));
+    }
+
+    /// Returns how long ago `store` sent a heartbeat, or how long the leader has listened if it sent none.
+    pub fn get_silence(&self, store: StoreId, now: Instant) -> Duration {
+        let heard_at = self.stores.get(&store).and_then(|activity| activity.heard_at);
+        now - heard_at.unwrap_or(Instant::ZERO).max(self.listening_since)
+    }
+
+    /// Returns a view of every store in `map`.
+    pub fn build_views(&mut self, map: &ClusterMap, now: Instant) -> BTreeMap<StoreId, StoreView> {
+        let (absence_timeout, replacement_timeout) = (self.absence_timeout, self.replacement_timeout);
+        let views = map.stores.iter().map(|(&store, record)| {
+            let activity = self.get_activity(store);
+            let is_latest = activity.incarnation == record.member.incarnation;
+            let is_up = is_latest && activity.heard_at.is_some_and(|time| now - time < absence_timeout);
+            let absence = now - activity.working_at;
+            let availability = if absence >= replacement_timeout.max(absence_timeout) {
+                Availability::Lost
+            } else if absence >= absence_timeout {
+                Availability::Absent
+            } else if is_up && now >= activity.stable_at {
+                Availability::Stable
+            } else {
+                Availability::Unstable
+            };
+            let (report, positions) = (activity.report.clone(), activity.positions.clone());
+            (
+                store,
+                StoreView { availability, is_up, absence, is_unfit: activity.is_unfit, report, positions },
+            )
+        });
+        views.collect()
+    }
+
+    /// Counts a registration as a sign of life, so that a new store is never absent before its heartbeat.
+    pub fn record_registration(&mut self, store: StoreId, now: Instant) {
+        let absence_timeout = self.absence_timeout;
+        let activity = self.get_activity(store);
+        let was_absent = activity.heard_at.is_some() && now - activity.working_at >= absence_timeout;
+        activity.working_at = now;
+        if was_absent {
+            self.record_fault(store, now);
+        }
+    }
+
+    fn get_activity(&mut self, store: StoreId) -> &mut StoreActivity {
+        let working_at = self.listening_since;
+        self.stores.entry(store).or_insert_with(|| StoreActivity { working_at, ..StoreActivity::default() })
+    }
+}

@@ -1,0 +1,171 @@
+//! Pushes map deltas to servers.
+//!
+//! The stores that a change involves receive it in the same turn. All others receive the accumulated
+//! changes in a periodic sweep, whose interval grows with the cluster. Each turn sends a bounded amount, and
+//! stores at the same revision share one encoded frame.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rushkv_types::control::ManagerReply;
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::{Address, Duration, Instant, StoreId};
+
+use crate::leader::encode_server_frame;
+use crate::state::ClusterState;
+
+const MAX_SUBSCRIBER_COUNT: usize = 16_384;
+/// A server that has been silent for this long receives no pushes; it catches up at its next message.
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
+const SWEEP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
+const MAX_FRAMES_PER_TURN: usize = 64;
+const MAX_BYTES_PER_TURN: usize = 1 << 20;
+/// The pause after a turn that reached its bound.
+const TURN_PAUSE: Duration = Duration::from_micros(500);
+
+/// A delta is sent again when the server still lacks it after this time, plus the time for its bytes.
+const RESEND_TIMEOUT: Duration = Duration::from_millis(20);
+const RESEND_TIMEOUT_PER_KIB: Duration = Duration::from_micros(250);
+
+/// An urgent delta starts at the revision that the server has confirmed, if that is at most this old. It
+/// then applies even if an earlier delta was lost.
+const MAX_REPEATED_REVISION_COUNT: u64 = 64;
+
+struct Subscriber {
+    address: Address,
+    heard_at: Instant,
+    confirmed_revision: u64,
+    sent_revision: u64,
+    /// The oldest unconfirmed delta's revision, and the time at which it counts as lost.
+    outstanding: Option<(u64, Instant)>,
+    is_urgent: bool,
+}
+
+/// The servers' revisions and the queues of those that lag.
+#[derive(Default)]
+pub struct Publisher {
+    subscribers: BTreeMap<StoreId, Subscriber>,
+    urgent_queue: VecDeque<StoreId>,
+    sweep_queue: VecDeque<StoreId>,
+    swept_revision: u64,
+    next_sweep_at: Instant,
+    /// The frames that lead to `cached_revision`, by base revision. Emptied when the queues are.
+    cached_frames: BTreeMap<u64, Vec<u8>>,
+    cached_revision: u64,
+}
+
+impl Publisher {
+    /// Records that the server at `address` has the map at `revision`.
+    pub fn record_revision(
+        &mut self,
+        store: StoreId,
+        address: &str,
+        revision: u64,
+        latest_revision: u64,
+        now: Instant,
+    ) {
+        if self.subscribers.len() >= MAX_SUBSCRIBER_COUNT && !self.subscribers.contains_key(&store) {
+            self.subscribers.retain(|_, subscriber| now - subscriber.heard_at < SUBSCRIPTION_TIMEOUT);
+            return;
+        }
+        let subscriber = self.subscribers.entry(store).or_insert_with(|| Subscriber {
+            address: address.to_owned(),
+            heard_at: now,
+            confirmed_revision: revision,
+            sent_revision: revision,
+            outstanding: None,
+            is_urgent: false,
+        });
+        address.clone_into(&mut subscriber.address);
+        subscriber.heard_at = now;
+        subscriber.confirmed_revision = revision;
+        subscriber.sent_revision = subscriber.sent_revision.max(revision);
+        match subscriber.outstanding {
+            Some((expected, lost_at)) if revision < expected && now < lost_at => return,
+            // Later deltas may be in flight; the next message shows whether they arrived.
+            Some((expected, _)) if revision >= expected => {
+                subscriber.outstanding = (revision < subscriber.sent_revision)
+                    .then(|| (subscriber.sent_revision, now + RESEND_TIMEOUT));
+            }
+            _ => {
+                subscriber.sent_revision = revision;
+                subscriber.outstanding = None;
+            }
+        }
+        if subscriber.sent_revision < latest_revision {
+            self.prioritize_store(store);
+        }
+    }
+
+    /// Sends `store` the latest map ahead of the sweep.
+    pub fn prioritize_store(&mut self, store: StoreId) {
+        if let Some(subscriber) = self.subscribers.get_mut(&store)
+            && !std::mem::replace(&mut subscriber.is_urgent, true)
+        {
+            self.urgent_queue.push_back(store);
+        }
+    }
+
+    /// Returns whether a running server has not registered yet.
+    pub fn has_unregistered_server(&self, state: &ClusterState, now: Instant) -> bool {
+        self.subscribers.iter().any(|(store, subscriber)| {
+            now - subscriber.heard_at < SUBSCRIPTION_TIMEOUT && !state.map.stores.contains_key(store)
+        })
+    }
+
+    /// Sends the deltas that are due, and returns the time of the next required call.
+    pub fn send_deltas(
+        &mut self,
+        host: &mut dyn Host,
+        state: &ClusterState,
+        own_address: &str,
+        now: Instant,
+    ) -> Instant {
+        let revision = state.map.revision;
+        if self.cached_revision != revision {
+            self.cached_revision = revision;
+            self.cached_frames.clear();
+        }
+        if self.swept_revision < revision && self.sweep_queue.is_empty() && now >= self.next_sweep_at {
+            self.swept_revision = revision;
+            self.next_sweep_at =
+                now + MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32);
+            self.sweep_queue.extend(self.subscribers.keys());
+        }
+        let (mut frame_count, mut byte_count) = (0, 0);
+        while let Some(store) = self.urgent_queue.pop_front().or_else(|| self.sweep_queue.pop_front()) {
+            let Some(subscriber) = self.subscribers.get_mut(&store) else { continue };
+            let is_urgent = std::mem::take(&mut subscriber.is_urgent);
+            if subscriber.sent_revision >= revision || now - subscriber.heard_at >= SUBSCRIPTION_TIMEOUT {
+                continue;
+            }
+            // The initial placement is one revision, and too large to repeat.
+            let is_repeatable = subscriber
+                .outstanding
+                .is_none_or(|(_, lost_at)| lost_at - now <= 2 * RESEND_TIMEOUT)
+                && subscriber.sent_revision - subscriber.confirmed_revision <= MAX_REPEATED_REVISION_COUNT;
+            let base = if is_urgent && is_repeatable {
+                subscriber.confirmed_revision
+            } else {
+                subscriber.sent_revision
+            };
+            let frame = self.cached_frames.entry(base).or_insert_with(|| {
+                encode_server_frame(state, own_address, ManagerReply::Map(state.build_delta(base)))
+            });
+            host.send_frame(&subscriber.address, FrameLane::Control, frame);
+            let lost_at = now + RESEND_TIMEOUT + RESEND_TIMEOUT_PER_KIB * (frame.len() >> 10) as u32;
+            let (expected, earlier_lost_at) = subscriber.outstanding.unwrap_or((revision, lost_at));
+            let is_large = lost_at - now > 2 * RESEND_TIMEOUT;
+            subscriber.outstanding = Some((expected, if is_large { lost_at } else { earlier_lost_at }));
+            subscriber.sent_revision = revision;
+            frame_count += 1;
+            byte_count += frame.len();
+            if frame_count >= MAX_FRAMES_PER_TURN || byte_count >= MAX_BYTES_PER_TURN {
+                return now + TURN_PAUSE;
+            }
+        }
+        self.cached_frames.clear();
+        if self.swept_revision < revision { self.next_sweep_at } else { Instant::NEVER }
+    }
+}

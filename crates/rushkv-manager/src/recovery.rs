@@ -1,0 +1,106 @@
+//! Chooses a primary for a partition that has no working verified member.
+//!
+//! A restarted member may have an old disk, so one log alone proves nothing. Two do: every committed entry
+//! was on every member, and at most one disk is assumed to be old. Any two members also include a backup,
+//! whose restart ended the old primary's lease and its ability to commit.
+
+use std::collections::BTreeMap;
+
+use rushkv_types::control::ReplicaPosition;
+use rushkv_types::{Configuration, Duration, EntryId, Member, PartitionId, StoreId};
+
+use crate::state::Recovery;
+use crate::view::ClusterView;
+
+/// How long two witnesses wait for a third member that is down, and for one that is up.
+const ABSENT_WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
+const STARTING_WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state of one partition, with respect to recovery.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Assessment {
+    /// A verified member works. It serves, or takes over by itself.
+    NotNeeded,
+    /// The recovery is safe. It should wait for `delay`, in case another member answers.
+    Possible { recovery: Recovery, delay: Duration },
+    /// These members must answer, or be removed.
+    WaitingFor(Vec<StoreId>),
+    /// Every remaining log is damaged or ends below a committed entry.
+    DataLost,
+}
+
+/// Decides whether and how `partition` can be recovered without data loss.
+pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessment {
+    let map = &view.state.map;
+    let configuration = &map.partitions[partition as usize];
+    if configuration.iter_members().any(|member| view.is_working_member(member)) {
+        return Assessment::NotNeeded;
+    }
+    let mut witnesses = Vec::new();
+    let mut silent_stores = Vec::new();
+    for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
+        let Some(current) = map.get_current_member(member.store) else { continue };
+        match view.stores[&member.store].find_position(partition) {
+            Some(position) if position.epoch == configuration.epoch && current != member => {
+                witnesses.push((current, position));
+            }
+            _ => silent_stores.push(member.store),
+        }
+    }
+    let intact_count = witnesses.iter().filter(|(_, position)| !position.is_damaged).count();
+    if intact_count < 2 && !silent_stores.is_empty() {
+        return Assessment::WaitingFor(silent_stores);
+    }
+    // A damaged log is still a prefix of what its store held, so it may be chosen once all have answered.
+    let candidates =
+        witnesses.iter().filter(|(_, position)| !position.is_damaged || silent_stores.is_empty());
+    let best = candidates.max_by_key(|(member, position)| rank_position(configuration, *member, position));
+    match best {
+        Some(&(primary, position)) if intact_count > 0 && position.last_entry >= configuration.committed => {
+            let get_delay = |store: &StoreId| match view.stores[store].is_up {
+                true => STARTING_WITNESS_TIMEOUT,
+                false => ABSENT_WITNESS_TIMEOUT,
+            };
+            Assessment::Possible {
+                recovery: Recovery {
+                    partition,
+                    base_epoch: configuration.epoch,
+                    primary,
+                    last_entry: position.last_entry,
+                },
+                delay: silent_stores.iter().map(get_delay).max().unwrap_or_default(),
+            }
+        }
+        _ if silent_stores.is_empty() => Assessment::DataLost,
+        _ => Assessment::WaitingFor(silent_stores),
+    }
+}
+
+/// Returns the recovery that loses least, for each of `partitions`: from the latest log on any working
+/// store, member or not, or else from nothing on the store with the fewest such recoveries.
+pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<Recovery> {
+    let map = &view.state.map;
+    let is_usable = |store: &StoreId| view.stores[store].is_up && !view.stores[store].is_unfit;
+    let members =
+        map.stores.keys().filter(|store| is_usable(store)).filter_map(|store| map.get_current_member(*store));
+    let mut assigned_counts: BTreeMap<Member, u32> = members.map(|member| (member, 0)).collect();
+    let recoveries = partitions.iter().filter_map(|&partition| {
+        let configuration = &map.partitions[partition as usize];
+        let positions = assigned_counts
+            .keys()
+            .filter_map(|member| Some((*member, view.stores[&member.store].find_position(partition)?)));
+        let best = positions.max_by_key(|(member, position)| rank_position(configuration, *member, position));
+        let (primary, last_entry) = match best {
+            Some((member, position)) => (member, position.last_entry),
+            None => (*assigned_counts.iter().min_by_key(|(_, count)| **count)?.0, EntryId::default()),
+        };
+        *assigned_counts.get_mut(&primary)? += 1;
+        Some(Recovery { partition, base_epoch: configuration.epoch, primary, last_entry })
+    });
+    recoveries.collect()
+}
+
+/// Ranks logs by their last entry. Ties go to the former primary, which keeps the cluster balanced.
+fn rank_position(configuration: &Configuration, member: Member, position: &ReplicaPosition) -> impl Ord {
+    (position.last_entry, !position.is_damaged, member.store == configuration.primary.store)
+}

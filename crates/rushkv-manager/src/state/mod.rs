@@ -1,0 +1,301 @@
+//! The replicated state, and the commands that change it.
+//!
+//! A command carries its own preconditions (an epoch, an incarnation or a request id), which are checked
+//! when it is applied. A command that was built from stale soft state, or proposed twice, has no effect.
+
+mod configuration;
+mod events;
+mod stores;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rushkv_placement::Move;
+use rushkv_types::control::Proposal;
+use rushkv_types::{
+    Address, ClusterId, ClusterMap, EntryId, Epoch, MapDelta, Member, PartitionId, StoreId, StoreInfo,
+    StoreState, WallTime,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{AdminReply, Counters, encode_reply};
+use events::EventLog;
+
+/// The number of administrative replies kept for retransmitted requests.
+const MAX_ADMIN_REPLY_COUNT: usize = 64;
+
+/// The increment of revisions, epochs and incarnations that exceeds any lost part of the Raft log.
+const LOST_HISTORY_INCREMENT: u64 = 1 << 30;
+
+/// A manager's Raft id. An empty disk gets a new one.
+pub type ManagerId = u64;
+
+/// One member of the manager group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManagerRecord {
+    pub address: Address,
+    pub is_voter: bool,
+}
+
+/// Identifies one Raft history. Managers of different groups exchange no Raft messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupId {
+    pub cluster: ClusterId,
+    /// The number of times that an operator has rebuilt the group.
+    pub generation: u64,
+}
+
+/// The parameters of `admin init`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct InitialSize {
+    pub partition_count: u32,
+    pub server_count: u32,
+    pub manager_count: u32,
+}
+
+/// A change to the manager group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ManagerChange {
+    AddLearner(ManagerId, Address),
+    Promote(ManagerId),
+    Remove(ManagerId),
+}
+
+/// The appointment of a primary for a partition that has no working verified member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub partition: PartitionId,
+    pub base_epoch: Epoch,
+    pub primary: Member,
+    pub last_entry: EntryId,
+}
+
+/// An operator's change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AdminAction {
+    SetStoreState(StoreId, StoreState),
+    SetBalancePaused(bool),
+    SetInitialSize { partition_count: u32, server_count: u32 },
+    AcceptDataLoss(Vec<Recovery>),
+}
+
+/// The body of a Raft entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Register {
+        store: StoreId,
+        info: StoreInfo,
+        boot_id: u64,
+        previous_incarnation: u64,
+    },
+    /// The initial placement: the stores of each partition, primary first.
+    Place(Vec<Vec<StoreId>>),
+    Propose {
+        proposer: Member,
+        proposals: Vec<Proposal>,
+    },
+    Move(Vec<Move>),
+    Recover(Vec<Recovery>),
+    /// The number of snapshots that `member` has installed over existing replicas.
+    CountSnapshots {
+        member: Member,
+        snapshot_count: u64,
+    },
+    Admin {
+        request_id: u64,
+        action: AdminAction,
+    },
+    ChangeManagers(ManagerChange),
+}
+
+/// What the leader must do after commands were applied.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// Stores that need the new map at once, in priority order. May contain duplicates.
+    pub involved_stores: Vec<StoreId>,
+    /// Stores that were evicted or lost a primary role through a fault.
+    pub faulty_stores: Vec<StoreId>,
+    /// The names of rare events, for `Host::count_event`.
+    pub event_names: Vec<&'static str>,
+    /// The descriptions of new entries in the reconfiguration log.
+    pub descriptions: Vec<String>,
+}
+
+/// The state that Raft replicates.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// Absent while this manager has no state.
+    pub group: Option<GroupId>,
+    pub managers: BTreeMap<ManagerId, ManagerRecord>,
+    pub initial_size: InitialSize,
+    /// All initial managers have joined. Servers are not answered earlier.
+    pub is_formed: bool,
+    pub map: ClusterMap,
+    /// Evicted stores that still hold the data of a partition.
+    pub former_members: BTreeMap<PartitionId, Vec<StoreId>>,
+    /// The last `Command::CountSnapshots` of each store, with its incarnation.
+    snapshot_counts: BTreeMap<StoreId, (u64, u64)>,
+    /// The number of partitions for each pair of primary and first backup.
+    succession_counts: BTreeMap<(StoreId, StoreId), u32>,
+    /// The revision of the last change to each record.
+    partition_revisions: Vec<u64>,
+    store_revisions: BTreeMap<StoreId, u64>,
+    pub is_balance_paused: bool,
+    pub counters: Counters,
+    pub events: EventLog,
+    admin_replies: VecDeque<(u64, String)>,
+}
+
+impl ClusterState {
+    /// Returns the state of a new cluster whose only manager is `id`.
+    pub fn create_cluster(cluster: ClusterId, size: InitialSize, id: ManagerId, address: Address) -> Self {
+        Self {
+            group: Some(GroupId { cluster, generation: 0 }),
+            managers: BTreeMap::from([(id, ManagerRecord { address, is_voter: true })]),
+            initial_size: size,
+            is_formed: size.manager_count == 1,
+            ..Self::default()
+        }
+    }
+
+    /// Starts a new generation whose only manager is `id`. If a server has seen `seen_revision`, which this
+    /// state lacks, no configuration can be trusted: every member becomes unverified, so that each
+    /// partition is recovered from its members' logs.
+    pub fn rebuild_group(&mut self, id: ManagerId, address: Address, seen_revision: u64) {
+        self.group.as_mut().expect("an empty manager cannot rebuild the group").generation += 1;
+        self.managers = BTreeMap::from([(id, ManagerRecord { address, is_voter: true })]);
+        self.is_formed = true;
+        if seen_revision <= self.map.revision {
+            return;
+        }
+        self.map.revision = seen_revision + LOST_HISTORY_INCREMENT;
+        self.partition_revisions.fill(self.map.revision);
+        self.store_revisions.values_mut().for_each(|revision| *revision = self.map.revision);
+        self.map
+            .partitions
+            .iter_mut()
+            .for_each(|configuration| configuration.epoch += LOST_HISTORY_INCREMENT);
+        for record in self.map.stores.values_mut() {
+            record.member.incarnation += LOST_HISTORY_INCREMENT;
+            record.boot_id = 0;
+        }
+    }
+
+    /// Applies one committed command. `time` is the clock of the leader that proposed it.
+    pub fn apply_command(&mut self, time: WallTime, command: Command, effects: &mut Effects) {
+        self.events.set_time(time);
+        match command {
+            Command::Register { store, info, boot_id, previous_incarnation } => {
+                self.register_store(store, info, boot_id, previous_incarnation, effects);
+            }
+            Command::Place(placement) => self.place_partitions(placement, effects),
+            Command::Propose { proposer, proposals } => {
+                effects.involved_stores.push(proposer.store);
+                proposals.into_iter().for_each(|proposal| self.apply_proposal(proposer, proposal, effects));
+            }
+            Command::Move(moves) => moves.into_iter().for_each(|planned| self.apply_move(planned, effects)),
+            Command::Recover(recoveries) => {
+                recoveries.into_iter().for_each(|recovery| self.apply_recovery(recovery, effects));
+            }
+            Command::CountSnapshots { member, snapshot_count } => {
+                let new_count = self.count_new_snapshots(member, snapshot_count);
+                if new_count > 0 {
+                    self.counters.copies += new_count;
+                    self.snapshot_counts.insert(member.store, (member.incarnation, snapshot_count));
+                }
+            }
+            Command::Admin { request_id, action } => {
+                if self.find_admin_reply(request_id).is_none() {
+                    let reply = self.apply_admin_action(action, effects);
+                    self.store_admin_reply(request_id, &reply);
+                }
+            }
+            Command::ChangeManagers(change) => self.change_managers(change, effects),
+        }
+    }
+
+    /// Returns how many of the `snapshot_count` snapshots of `member` are not in the counters yet.
+    pub fn count_new_snapshots(&self, member: Member, snapshot_count: u64) -> u64 {
+        match self.snapshot_counts.get(&member.store) {
+            Some(&(incarnation, _)) if incarnation > member.incarnation => 0,
+            Some(&(incarnation, counted)) if incarnation == member.incarnation => {
+                snapshot_count.saturating_sub(counted)
+            }
+            _ => snapshot_count,
+        }
+    }
+
+    /// Returns every record that changed after `base_revision`.
+    pub fn build_delta(&self, base_revision: u64) -> MapDelta {
+        let stores = self.store_revisions.iter().filter(|(_, revision)| **revision > base_revision);
+        let partitions = self.partition_revisions.iter().enumerate();
+        MapDelta {
+            base_revision,
+            revision: self.map.revision,
+            stores: stores.map(|(store, _)| self.map.stores[store].clone()).collect(),
+            partitions: partitions
+                .filter(|(_, revision)| **revision > base_revision)
+                .map(|(index, _)| (index as PartitionId, self.map.partitions[index].clone()))
+                .collect(),
+        }
+    }
+
+    /// Returns the JSON reply to a request that has been applied.
+    pub fn find_admin_reply(&self, request_id: u64) -> Option<&str> {
+        self.admin_replies.iter().find(|(id, _)| *id == request_id).map(|(_, body)| body.as_str())
+    }
+
+    /// Keeps `reply` for retransmissions of the request.
+    pub fn store_admin_reply(&mut self, request_id: u64, reply: &AdminReply) {
+        if self.admin_replies.len() == MAX_ADMIN_REPLY_COUNT {
+            self.admin_replies.pop_front();
+        }
+        self.admin_replies.push_back((request_id, encode_reply(reply)));
+    }
+
+    /// Returns the client address of `store`.
+    pub fn get_address(&self, store: StoreId) -> &str {
+        self.map.stores.get(&store).map_or("unknown", |record| &record.info.client_address)
+    }
+
+    fn apply_admin_action(&mut self, action: AdminAction, effects: &mut Effects) -> AdminReply {
+        let message = match action {
+            AdminAction::SetStoreState(store, state) => self.set_store_state(store, state, effects),
+            AdminAction::SetBalancePaused(is_paused) => {
+                self.is_balance_paused = is_paused;
+                format!("the balancer is {}", if is_paused { "paused" } else { "running" })
+            }
+            AdminAction::SetInitialSize { partition_count, server_count } => {
+                self.initial_size = InitialSize { partition_count, server_count, ..self.initial_size };
+                return AdminReply::Pending { message: format!("waiting for {server_count} servers") };
+            }
+            AdminAction::AcceptDataLoss(mut recoveries) => {
+                recoveries.retain(|recovery| self.is_recovery_applicable(recovery));
+                let partitions = recoveries.iter().map(|recovery| self.describe_recovery(recovery)).collect();
+                recoveries.into_iter().for_each(|recovery| self.apply_data_loss(recovery, effects));
+                return AdminReply::Recovery { is_applied: true, partitions };
+            }
+        };
+        self.events.record_event(format!("operator: {message}"), None, effects);
+        AdminReply::Done { message }
+    }
+
+    fn change_managers(&mut self, change: ManagerChange, effects: &mut Effects) {
+        let (address, outcome) = match change {
+            ManagerChange::AddLearner(id, address) => {
+                self.managers.insert(id, ManagerRecord { address: address.clone(), is_voter: false });
+                (address, "joined as a learner")
+            }
+            ManagerChange::Promote(id) => {
+                let record = self.managers.get_mut(&id).expect("only a member is promoted");
+                record.is_voter = true;
+                (record.address.clone(), "became a voter")
+            }
+            ManagerChange::Remove(id) => {
+                (self.managers.remove(&id).expect("only a member is removed").address, "was removed")
+            }
+        };
+        let voter_count = self.managers.values().filter(|record| record.is_voter).count();
+        self.is_formed |= voter_count >= self.initial_size.manager_count as usize;
+        self.events.record_event(format!("manager {address} {outcome}"), None, effects);
+    }
+}

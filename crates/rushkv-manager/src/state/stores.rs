@@ -1,0 +1,85 @@
+//! Changes to store records.
+
+use rushkv_types::{Member, StoreId, StoreInfo, StoreRecord, StoreState};
+
+use super::{ClusterState, Effects};
+
+impl ClusterState {
+    /// Returns whether a registration with these parameters would take effect.
+    pub fn is_registration_applicable(
+        &self,
+        store: StoreId,
+        boot_id: u64,
+        previous_incarnation: u64,
+    ) -> bool {
+        self.map.stores.get(&store).is_none_or(|record| {
+            record.member.incarnation == previous_incarnation
+                && (record.boot_id != boot_id || record.state == StoreState::Replaced)
+        })
+    }
+
+    /// Iterates over the stores other than `store` that a registration at `peer_address` would replace.
+    pub fn iter_replaced_stores(&self, store: StoreId, peer_address: &str) -> impl Iterator<Item = StoreId> {
+        let records = self.map.stores.values().filter(move |record| record.info.peer_address == peer_address);
+        records.map(|record| record.member).filter_map(move |member| {
+            (member.store != store && self.map.is_current(member)).then_some(member.store)
+        })
+    }
+
+    pub(super) fn register_store(
+        &mut self,
+        store: StoreId,
+        info: StoreInfo,
+        boot_id: u64,
+        previous_incarnation: u64,
+        effects: &mut Effects,
+    ) {
+        if !self.is_registration_applicable(store, boot_id, previous_incarnation) {
+            return;
+        }
+        let replaced_stores: Vec<_> = self.iter_replaced_stores(store, &info.peer_address).collect();
+        for replaced_store in replaced_stores {
+            effects.event_names.push("manager_store_replaced");
+            let description = self.set_store_state(replaced_store, StoreState::Replaced, effects);
+            self.events.record_event(description, None, effects);
+        }
+        let previous = self.map.stores.get(&store);
+        let state = match previous.map(|record| record.state) {
+            None | Some(StoreState::Replaced) => StoreState::Active,
+            Some(state) => state,
+        };
+        let incarnation = previous.map_or(0, |record| record.member.incarnation) + 1;
+        let description =
+            format!("server {} started (store {store}, incarnation {incarnation})", info.client_address);
+        self.events.record_event(description, None, effects);
+        let member = Member { store, incarnation };
+        self.put_store(StoreRecord { member, boot_id, info, state }, effects);
+    }
+
+    /// Changes the state of a registered store, and returns a description of the change.
+    pub(super) fn set_store_state(
+        &mut self,
+        store: StoreId,
+        state: StoreState,
+        effects: &mut Effects,
+    ) -> String {
+        let record = StoreRecord { state, ..self.map.stores[&store].clone() };
+        let outcome = match state {
+            StoreState::Active => "is active",
+            StoreState::Draining => "is draining",
+            StoreState::Replaced => "was replaced by another store at its address",
+            StoreState::Removed => "is removed",
+        };
+        let description = format!("server {} (store {store}) {outcome}", record.info.client_address);
+        self.put_store(record, effects);
+        description
+    }
+
+    fn put_store(&mut self, record: StoreRecord, effects: &mut Effects) {
+        let store = record.member.store;
+        self.map.revision += 1;
+        self.store_revisions.insert(store, self.map.revision);
+        self.map.stores.insert(store, record);
+        effects.involved_stores.push(store);
+    }
+}

@@ -1,0 +1,112 @@
+//! The leader's periodic job: initial placement, recovery and planning.
+
+use std::collections::BTreeMap;
+
+use rushkv_placement::{Move, place_partitions};
+use rushkv_types::{Duration, Instant, PartitionId, StoreId, StoreState};
+
+use crate::recovery::{Assessment, assess_partition};
+use crate::state::{Command, Recovery};
+use crate::view::ClusterView;
+
+/// The interval between runs while anything is changing, and otherwise.
+const BUSY_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Lengthens both intervals in a large cluster, so that the job uses a small share of one core.
+const INTERVAL_PER_PARTITION: Duration = Duration::from_micros(10);
+
+/// The result of one run.
+#[derive(Default)]
+pub struct Findings {
+    placement: Option<Vec<Vec<StoreId>>>,
+    recoveries: Vec<(Recovery, Duration)>,
+    moves: Vec<Move>,
+    is_busy: bool,
+    partition_count: u32,
+}
+
+/// Schedules the job, and turns its findings into commands.
+#[derive(Default)]
+pub struct Supervisor {
+    is_running: bool,
+    finished_at: Instant,
+    is_busy: bool,
+    partition_count: u32,
+    /// The Raft index of the last command. The next run must see its effect.
+    pub awaited_index: u64,
+    /// When each partition that waits for another witness became recoverable.
+    recoverable_since: BTreeMap<PartitionId, Instant>,
+}
+
+impl Supervisor {
+    /// Shortens the time until the next run.
+    pub fn request_run(&mut self) {
+        self.is_busy = true;
+    }
+
+    /// Returns whether a run should start now, and if so counts it as started.
+    pub fn try_start_run(&mut self, applied_index: u64, now: Instant) -> bool {
+        let interval = if self.is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL };
+        let is_due = now - self.finished_at >= interval + INTERVAL_PER_PARTITION * self.partition_count;
+        if self.is_running || !is_due || applied_index < self.awaited_index {
+            return false;
+        }
+        self.is_running = true;
+        self.is_busy = false;
+        true
+    }
+
+    /// Ends a run, and returns the commands to propose.
+    pub fn finish_run(&mut self, findings: Findings, now: Instant) -> Vec<Command> {
+        self.is_running = false;
+        self.finished_at = now;
+        self.is_busy |= findings.is_busy;
+        self.partition_count = findings.partition_count;
+        let earlier_times = std::mem::take(&mut self.recoverable_since);
+        let mut recoveries = Vec::new();
+        for (recovery, delay) in findings.recoveries {
+            let since = earlier_times.get(&recovery.partition).copied().unwrap_or(now);
+            if now - since >= delay {
+                recoveries.push(recovery);
+            } else {
+                self.recoverable_since.insert(recovery.partition, since);
+            }
+        }
+        let commands = [
+            findings.placement.map(Command::Place),
+            (!recoveries.is_empty()).then_some(Command::Recover(recoveries)),
+            (!findings.moves.is_empty()).then_some(Command::Move(findings.moves)),
+        ];
+        commands.into_iter().flatten().collect()
+    }
+}
+
+/// The body of the job. `can_place` says that every running server has registered.
+pub fn inspect_cluster(view: &ClusterView, can_place: bool) -> Findings {
+    let state = &view.state;
+    if state.map.partitions.is_empty() {
+        let records = state.map.stores.values();
+        let stores: Vec<_> = records
+            .filter(|record| record.state == StoreState::Active && view.stores[&record.member.store].is_up)
+            .cloned()
+            .collect();
+        let is_ready = can_place && stores.len() >= state.initial_size.server_count as usize;
+        let placement = is_ready.then(|| place_partitions(&stores, state.initial_size.partition_count));
+        return Findings { placement, is_busy: true, ..Findings::default() };
+    }
+    let recoveries: Vec<_> = view
+        .iter_partitions()
+        .filter_map(|partition| match assess_partition(view, partition) {
+            Assessment::Possible { recovery, delay } => Some((recovery, delay)),
+            _ => None,
+        })
+        .collect();
+    let plan = if view.is_complete { view.compute_plan(state.is_balance_paused) } else { Default::default() };
+    Findings {
+        placement: None,
+        is_busy: !(recoveries.is_empty() && plan.ready.is_empty() && plan.deferred.is_empty()),
+        recoveries,
+        moves: plan.ready,
+        partition_count: state.map.partitions.len() as u32,
+    }
+}

@@ -1,0 +1,58 @@
+//! An immutable view of the replicated state and the soft state, for work that scans every partition.
+//!
+//! Planning, recovery and status replies run as background jobs on such a view, so they never delay a
+//! proposal. Their results carry epochs, and are ignored if the map has changed in the meantime.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
+use rushkv_types::control::PrimaryReport;
+use rushkv_types::{Member, PartitionId, StoreId};
+
+use crate::liveness::StoreView;
+use crate::state::ClusterState;
+
+/// The cluster at one moment.
+pub struct ClusterView {
+    pub state: Arc<ClusterState>,
+    /// One element for every store in the map.
+    pub stores: BTreeMap<StoreId, StoreView>,
+    pub loads: Vec<PartitionLoad>,
+    /// The leader has listened long enough for silence to mean absence.
+    pub is_complete: bool,
+}
+
+impl ClusterView {
+    /// Returns whether `member` is verified and its store works.
+    pub fn is_working_member(&self, member: Member) -> bool {
+        self.stores[&member.store].availability.is_working() && self.state.map.is_current(member)
+    }
+
+    /// Returns the latest report of the current primary of `partition`.
+    pub fn find_report(&self, partition: PartitionId) -> Option<&PrimaryReport> {
+        let configuration = &self.state.map.partitions[partition as usize];
+        let store = &self.stores[&configuration.primary.store];
+        let reports = &store.report.primaries;
+        let report = &reports[reports.binary_search_by_key(&partition, |report| report.partition).ok()?];
+        let is_current =
+            self.is_working_member(configuration.primary) && report.epoch >= configuration.primary_epoch;
+        (store.is_up && is_current).then_some(report)
+    }
+
+    /// Iterates over all partitions.
+    pub fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        0..self.state.map.partitions.len() as PartitionId
+    }
+
+    /// Runs the planner.
+    pub fn compute_plan(&self, is_balance_paused: bool) -> Plan {
+        plan_moves(PlanInput {
+            map: &self.state.map,
+            availability: &self.stores.iter().map(|(store, view)| (*store, view.availability)).collect(),
+            loads: &self.loads,
+            former_members: &self.state.former_members,
+            is_balance_paused,
+        })
+    }
+}

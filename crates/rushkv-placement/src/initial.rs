@@ -1,0 +1,76 @@
+//! The placement of a new cluster.
+
+use std::collections::BTreeMap;
+
+use rushkv_types::{ClusterMap, Configuration, EntryId, StoreId, StoreRecord};
+
+use crate::model::{Model, Partition, StoreList};
+use crate::{Availability, PlanInput, REPLICA_COUNT, plan_moves};
+
+/// The bound on the planner runs that refine the greedy placement.
+const MAX_REFINEMENT_COUNT: usize = 16;
+
+/// Returns the stores of each partition, primary first. `stores` must be active and at least two.
+pub fn place_partitions(stores: &[StoreRecord], partition_count: u32) -> Vec<Vec<StoreId>> {
+    assert!(stores.len() >= 2, "a placement needs two stores, not {}", stores.len());
+    let stores = stores.iter().map(|record| (record.member.store, record.clone())).collect();
+    let mut map = ClusterMap { stores, ..ClusterMap::default() };
+    let availability = map.stores.keys().map(|store| (*store, Availability::Stable)).collect();
+    let former_members = BTreeMap::new();
+    let empty_map = ClusterMap::default();
+    let input = PlanInput {
+        map: &empty_map,
+        availability: &availability,
+        loads: &[],
+        former_members: &former_members,
+        is_balance_paused: false,
+    };
+    let mut placement =
+        place_greedily(Model::new(PlanInput { map: &map, ..input }), partition_count as usize);
+    // Moves cost nothing yet, so the cluster starts in the state in which the planner would leave it.
+    for _ in 0..MAX_REFINEMENT_COUNT {
+        map.partitions = placement.iter().map(|stores| build_first_configuration(&map, stores)).collect();
+        let plan = plan_moves(PlanInput { map: &map, ..input });
+        if plan.ready.is_empty() {
+            break;
+        }
+        for planned in plan.ready.into_iter().chain(plan.deferred) {
+            let stores = &mut placement[planned.partition as usize];
+            let primary = planned.preferred_primary.unwrap_or(stores[0]);
+            *stores = planned.targets;
+            stores.sort_by_key(|store| *store != primary);
+        }
+    }
+    placement
+}
+
+fn place_greedily(mut model: Model, partition_count: usize) -> Vec<Vec<StoreId>> {
+    model.set_partition_count(partition_count);
+    for index in 0..partition_count {
+        let mut targets = StoreList::new();
+        while targets.len() < REPLICA_COUNT
+            && let Some(store) = model.choose_receiver(index, &targets, false, |_, _| true)
+        {
+            targets.push(store);
+        }
+        targets.sort_by_key(|store| model.stores[*store].primaries.len());
+        model.add_partition(Partition { primary: targets[0], targets, ..Partition::default() });
+    }
+    let list_ids =
+        |partition: &Partition| partition.targets.iter().map(|store| model.stores[*store].id).collect();
+    model.partitions.iter().map(list_ids).collect()
+}
+
+/// Returns the first configuration of a partition on `stores`, primary first.
+pub fn build_first_configuration(map: &ClusterMap, stores: &[StoreId]) -> Configuration {
+    Configuration {
+        epoch: 1,
+        primary_epoch: 1,
+        recovery_epoch: 0,
+        primary: map.stores[&stores[0]].member,
+        backups: stores[1..].iter().map(|store| map.stores[store].member).collect(),
+        targets: stores.to_vec(),
+        preferred_primary: None,
+        committed: EntryId::default(),
+    }
+}
