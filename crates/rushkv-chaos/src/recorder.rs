@@ -1,6 +1,6 @@
 //! Sends generated requests from many clients, and records their history.
 //!
-//! Each client has one request in flight, and pauses between requests to approximate the configured rate. A
+//! Each client has one request or pipeline in flight, and pauses between requests to approximate the configured rate. A
 //! client skips a request if too many others of its protocol are waiting on the same hash key. So a stalled
 //! partition never absorbs all clients, and the search for a linearization stays tractable.
 
@@ -15,7 +15,8 @@ use rushkv_check::history::{
     build_audit_requests,
 };
 use rushkv_client::{CallError, Client, ClientConfig};
-use rushkv_types::Random;
+use rushkv_resp::native::Watches;
+use rushkv_types::{Random, get_hash_key};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
@@ -29,6 +30,7 @@ const NATIVE_INSTANCE_COUNT: usize = 4;
 const CLIENT_IDS_PER_RECORDER: u64 = 1000;
 const MAX_REQUESTS_PER_HASH_KEY: usize = 4;
 const MAX_UNCERTAIN_WRITES_PER_HASH_KEY: usize = 6;
+const MAX_PIPELINE_LENGTH: usize = 4;
 const MAX_CONCURRENT_AUDITS: usize = 64;
 const THREAD_COUNT: usize = 2;
 
@@ -52,7 +54,13 @@ impl RecorderSettings {
     pub fn new(client: ClientConfig, seed: u64) -> Self {
         let start_time = read_wall_clock();
         let namespace = format!("chaos{:x}", start_time / 1_000_000);
-        let generator = GeneratorSettings { namespace, start_time, hash_key_count: 32, ..Default::default() };
+        let generator = GeneratorSettings {
+            namespace,
+            start_time,
+            hash_key_count: 32,
+            has_watches: true,
+            ..Default::default()
+        };
         Self { client, generator, recorder_index: 0, seed, rate: 4000 }
     }
 }
@@ -84,7 +92,7 @@ struct HashKeyLoad {
 #[derive(Default)]
 struct Records {
     history: History,
-    loads: HashMap<String, HashKeyLoad>,
+    loads: HashMap<Vec<u8>, HashKeyLoad>,
     slowest_operation: Option<Operation>,
     unanswered_count: u64,
 }
@@ -105,39 +113,63 @@ impl Shared {
         self.records.lock().expect("the recorder's mutex is poisoned")
     }
 
-    /// Sends `request` through `sender` and records it, unless its hash key is at a limit.
-    async fn record_request(&self, client: u64, sender: &mut Sender, request: Request) -> Option<Operation> {
+    /// Sends and records `requests`, which share a hash key. Returns nothing if that hash key is at a limit.
+    async fn record_requests(
+        &self,
+        client: u64,
+        sender: &mut Sender,
+        requests: &[Request],
+    ) -> Vec<Operation> {
         let is_native = matches!(sender, Sender::Native(_));
-        let hash_key = request.get_first_key().split('}').next().unwrap_or_default().to_owned();
-        let index = {
+        let hash_key = get_hash_key(requests[0].get_first_key().as_bytes());
+        let indexes = {
             let mut records = self.lock_records();
-            let load = records.loads.entry(hash_key.clone()).or_default();
+            let load = records.loads.entry(hash_key.to_vec()).or_default();
             let is_too_uncertain = load.uncertain_write_count >= MAX_UNCERTAIN_WRITES_PER_HASH_KEY;
             let request_count = &mut load.request_counts[usize::from(is_native)];
-            if *request_count >= MAX_REQUESTS_PER_HASH_KEY || (is_too_uncertain && request.is_write()) {
-                return None;
+            if *request_count >= MAX_REQUESTS_PER_HASH_KEY
+                || (is_too_uncertain && requests.iter().any(Request::is_write))
+            {
+                return Vec::new();
             }
-            *request_count += 1;
-            records.history.begin_operation(client, request.clone(), self.read_clock())
+            *request_count += requests.len();
+            records.history.begin_pipeline(client, requests, self.read_clock())
         };
-        let outcome = sender.execute_request(&request).await;
+        let outcomes = match sender {
+            Sender::Native(client) => vec![execute_native_request(client, &requests[0]).await],
+            Sender::Stock(client) => client.execute_pipeline(requests).await,
+        };
+        assert_eq!(outcomes.len(), requests.len(), "only a stock client can send a pipeline");
         let now = self.read_clock();
 
         let mut records = self.lock_records();
-        let operation = records.history.complete_operation(index, outcome, now).clone();
-        let load = records.loads.entry(hash_key).or_default();
-        load.request_counts[usize::from(is_native)] -= 1;
-        load.uncertain_write_count +=
-            usize::from(operation.outcome == Outcome::Uncertain && request.is_write());
-        if is_native {
-            records.unanswered_count += u64::from(!matches!(operation.outcome, Outcome::Completed { .. }));
-            let get_latency = |operation: &Operation| operation.completed_at - operation.invoked_at;
-            if records.slowest_operation.as_ref().map(get_latency) < Some(get_latency(&operation)) {
-                records.slowest_operation = Some(operation.clone());
+        let complete_operation = |(index, outcome)| {
+            let operation = records.history.complete_operation(index, outcome, now).clone();
+            let load = records.loads.get_mut(hash_key).expect("the request was admitted");
+            load.request_counts[usize::from(is_native)] -= 1;
+            load.uncertain_write_count +=
+                usize::from(operation.outcome == Outcome::Uncertain && operation.request.is_write());
+            if is_native {
+                records.observe_availability(&operation);
             }
-        }
-        Some(operation)
+            operation
+        };
+        indexes.zip(outcomes).map(complete_operation).collect()
     }
+}
+
+impl Records {
+    fn observe_availability(&mut self, operation: &Operation) {
+        self.unanswered_count += u64::from(!is_answered(operation));
+        let get_latency = |operation: &Operation| operation.completed_at - operation.invoked_at;
+        if self.slowest_operation.as_ref().map(get_latency) < Some(get_latency(operation)) {
+            self.slowest_operation = Some(operation.clone());
+        }
+    }
+}
+
+fn is_answered(operation: &Operation) -> bool {
+    matches!(operation.outcome, Outcome::Completed { .. })
 }
 
 enum Sender {
@@ -145,26 +177,24 @@ enum Sender {
     Stock(Box<StockClient>),
 }
 
-impl Sender {
-    async fn execute_request(&mut self, request: &Request) -> Outcome {
-        let client = match self {
-            Self::Native(client) => client,
-            Self::Stock(client) => return client.execute_request(request).await,
-        };
-        let mut commands = Vec::new();
-        request.encode_commands(&mut commands);
-        let call = client.submit_request(rushkv_client::Request {
-            slot: request.compute_slot(),
-            is_write: request.is_write(),
-            is_transaction: request.is_transaction(),
-            commands: &commands,
-            ..Default::default()
-        });
-        match call.await {
-            Ok(response) => Outcome::from_resp(&response.bytes, response.version),
-            Err(CallError::NotApplied(_)) => Outcome::Failed,
-            Err(CallError::Uncertain(_)) => Outcome::Uncertain,
-        }
+async fn execute_native_request(client: &Client, request: &Request) -> Outcome {
+    let (mut commands, mut watches) = (Vec::new(), Vec::new());
+    request.encode_commands(&mut commands);
+    if let Some((key, version)) = request.get_watch() {
+        Watches::append_watch(&mut watches, key.as_bytes(), version);
+    }
+    let call = client.submit_request(rushkv_client::Request {
+        slot: request.compute_slot(),
+        is_write: request.is_write(),
+        is_transaction: request.is_transaction(),
+        is_resp3: false,
+        watches: Watches::parse_watches(&watches).expect("`append_watch` produced the list"),
+        commands: &commands,
+    });
+    match call.await {
+        Ok(response) => Outcome::from_resp(&response.bytes, response.version),
+        Err(CallError::NotApplied(_)) => Outcome::Failed,
+        Err(CallError::Uncertain(_)) => Outcome::Uncertain,
     }
 }
 
@@ -237,9 +267,10 @@ impl Recorder {
                 let mut sender = Sender::Native(audit_client.clone());
                 audits.spawn(async move {
                     for request in requests {
-                        let operation = shared.record_request(audit_client_id, &mut sender, request).await;
+                        let operations =
+                            shared.record_requests(audit_client_id, &mut sender, &[request]).await;
                         // An unanswered read already fails the run, and each further one costs a timeout.
-                        if !matches!(operation, Some(Operation { outcome: Outcome::Completed { .. }, .. })) {
+                        if !operations.first().is_some_and(is_answered) {
                             break;
                         }
                     }
@@ -275,10 +306,20 @@ impl Worker {
                 shared.origin.0.elapsed().as_micros() as u64 + self.random.draw_below(self.max_pause_us);
             let wake_time = shared.origin.0 + Duration::from_micros(wake_us.next_multiple_of(TICK_US));
             tokio::time::sleep_until(wake_time.into()).await;
-            let request = self.generator.generate_request(shared.read_clock());
-            if let Some(operation) = shared.record_request(self.id, &mut self.sender, request).await {
+            let requests = self.generate_requests(shared.read_clock());
+            for operation in shared.record_requests(self.id, &mut self.sender, &requests).await {
                 self.generator.observe_outcome(&operation);
             }
         }
+    }
+
+    /// Returns one request, or sometimes a short pipeline for a stock client.
+    fn generate_requests(&mut self, now: Timestamp) -> Vec<Request> {
+        let mut requests = vec![self.generator.generate_request(now)];
+        let can_pipeline = matches!(self.sender, Sender::Stock(_)) && requests[0].get_watch().is_none();
+        while can_pipeline && requests.len() < MAX_PIPELINE_LENGTH && self.random.draw_chance(2, 5) {
+            requests.push(self.generator.generate_pipelined_request(&requests[0], now));
+        }
+        requests
     }
 }
