@@ -86,7 +86,9 @@ impl Cache {
                 set.object_bytes -= object.get_byte_count();
                 object
             }
-            None => set.table.insert_entry(hash, Object::new(key.name, set.is_complete)),
+            None => set
+                .table
+                .insert_entry(hash, Object::new(key.name, set.is_complete.then_some(self.deletion_floor))),
         };
         update(object);
         set.object_bytes += object.get_byte_count();
@@ -122,35 +124,33 @@ impl Cache {
     }
 
     /// Examines the bucket under the clock hand. An object that has not been read since the last revolution is
-    /// evicted whole. A large collection that stays loses its cold segments.
-    pub fn run_eviction_step(&mut self, horizon: Horizon, workspace: &mut Workspace) -> EvictionStep {
+    /// evicted whole. A large collection loses its cold segments instead, until it is small.
+    pub fn run_eviction_step(&mut self, horizon: Horizon, workspace: &Workspace) -> EvictionStep {
         let set = &mut self.sets[self.hand_index];
         let mut step = EvictionStep { cost: 1, ..EvictionStep::default() };
         if let Some(object) = set.table.get_hand_entry() {
             let byte_count = object.get_byte_count();
-            if !object.is_referenced.get() && object.overlay.is_none() && horizon.is_evictable(object.pin) {
-                let mut object = set.table.remove_hand_entry();
+            if let Some(elements) =
+                object.elements.as_mut().filter(|elements| elements.get_segment_count() > 1)
+            {
+                let (evicted_count, is_finished) =
+                    elements.evict_segments(horizon, SEGMENTS_PER_STEP, workspace.chunk_entries);
+                step = EvictionStep { evicted_count, cost: 16 * SEGMENTS_PER_STEP, ..step };
+                set.object_bytes = set.object_bytes - byte_count + object.get_byte_count();
+                if !is_finished {
+                    return step;
+                }
+            } else if !object.is_referenced.replace(false)
+                && object.overlay.is_none()
+                && horizon.is_evictable(object.pin)
+            {
+                let object = set.table.remove_hand_entry();
                 set.object_bytes -= byte_count;
                 set.is_complete &= object.is_absent();
                 if object.is_absent() {
                     self.deletion_floor = self.deletion_floor.max(object.pin.version);
                 }
-                object.discard_elements(workspace);
                 step.evicted_count = 1;
-            } else {
-                let mut is_finished = true;
-                if let Some(elements) =
-                    object.elements.as_mut().filter(|elements| elements.get_segment_count() > 1)
-                {
-                    (step.evicted_count, is_finished) =
-                        elements.evict_segments(horizon, SEGMENTS_PER_STEP, workspace.chunk_entries);
-                    step.cost = 4 * SEGMENTS_PER_STEP;
-                    set.object_bytes = set.object_bytes - byte_count + object.get_byte_count();
-                }
-                if !is_finished {
-                    return step;
-                }
-                object.is_referenced.set(false);
             }
         }
         if set.table.advance_hand() {

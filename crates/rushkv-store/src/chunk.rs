@@ -5,10 +5,15 @@
 //! other entry that has no value and adds no information is removed, so a deletion inside a known range leaves
 //! no tombstone.
 //!
+//! An entry also has the version of the last write to its key or inside its gap. Members are ordered by hash, so
+//! writes to a large collection touch all its chunks, and eviction must be able to keep just the written entries.
+//!
 //! The layout is a slotted page: keys and values are appended to one buffer, and a sorted array of slots
 //! points into it. An insertion moves only slots, and a scan reads independent addresses.
 
 use std::cmp::Ordering;
+
+use rushkv_types::Version;
 
 /// The knowledge about one element key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,12 +41,14 @@ pub(crate) struct Entry<'a> {
     pub point: Point<'a>,
     /// No element exists between `key` and the next entry, both excluded.
     pub is_gap_known: bool,
+    /// An upper bound of the versions of the writes that this entry records, or 0.
+    pub version: Version,
 }
 
 impl<'a> Entry<'a> {
     /// Returns an entry that starts a known or an unknown range at `key`.
     pub fn new_marker(key: &'a [u8], is_known: bool) -> Self {
-        Self { key, point: Point::from_gap(is_known), is_gap_known: is_known }
+        Self { key, point: Point::from_gap(is_known), is_gap_known: is_known, version: 0 }
     }
 
     fn is_redundant(&self, is_previous_gap_known: bool) -> bool {
@@ -53,18 +60,35 @@ const GAP_KNOWN: u32 = 1 << 31;
 const POINT_KNOWN: u32 = 1 << 30;
 const PRESENT: u32 = 1 << 29;
 const LENGTH_MASK: u32 = PRESENT - 1;
+const KEY_LENGTH_BITS: u32 = 18;
+/// Larger versions are stored as this one, and are never considered persisted.
+const MAX_STORED_VERSION: Version = Version::MAX >> KEY_LENGTH_BITS;
 
 #[derive(Clone, Copy, Debug)]
 struct Slot {
+    /// The version, above the key length.
+    version_and_key_length: u64,
     offset: u32,
-    key_length: u32,
     /// The value length and the three flags.
     state: u32,
 }
 
 impl Slot {
+    fn get_key_length(self) -> usize {
+        self.version_and_key_length as usize & ((1 << KEY_LENGTH_BITS) - 1)
+    }
+
+    fn get_version(self) -> Version {
+        self.version_and_key_length >> KEY_LENGTH_BITS
+    }
+
+    fn raise_version(&mut self, version: Version) {
+        let version = version.min(MAX_STORED_VERSION).max(self.get_version());
+        self.version_and_key_length = version << KEY_LENGTH_BITS | self.get_key_length() as u64;
+    }
+
     fn get_byte_count(self) -> usize {
-        self.key_length as usize + (self.state & LENGTH_MASK) as usize
+        self.get_key_length() + (self.state & LENGTH_MASK) as usize
     }
 
     fn is_gap_known(self) -> bool {
@@ -83,9 +107,9 @@ pub(crate) struct Chunk {
 
 impl Chunk {
     /// Returns a chunk that starts at `lower_bound` and is either known to be empty or unknown.
-    pub fn new(lower_bound: &[u8], is_known: bool) -> Self {
+    pub fn new(lower_bound: &[u8], is_known: bool, version: Version) -> Self {
         let mut chunk = Self::default();
-        chunk.push_entry(Entry::new_marker(lower_bound, is_known));
+        chunk.push_entry(Entry { version, ..Entry::new_marker(lower_bound, is_known) });
         chunk
     }
 
@@ -105,19 +129,19 @@ impl Chunk {
     pub fn get_entry(&self, index: usize) -> Entry<'_> {
         let slot = self.slots[index];
         let bytes = &self.bytes[slot.offset as usize..][..slot.get_byte_count()];
-        let (key, value) = bytes.split_at(slot.key_length as usize);
+        let (key, value) = bytes.split_at(slot.get_key_length());
         let point = match slot.state & PRESENT {
             0 => Point::from_gap(slot.state & POINT_KNOWN != 0),
             _ => Point::Present(value),
         };
-        Entry { key, point, is_gap_known: slot.is_gap_known() }
+        Entry { key, point, is_gap_known: slot.is_gap_known(), version: slot.get_version() }
     }
 
     /// Returns the index of the entry at `key`, or the index at which it would be inserted.
     #[inline]
     pub fn search_key(&self, key: &[u8]) -> Result<usize, usize> {
         self.slots
-            .binary_search_by(|slot| self.bytes[slot.offset as usize..][..slot.key_length as usize].cmp(key))
+            .binary_search_by(|slot| self.bytes[slot.offset as usize..][..slot.get_key_length()].cmp(key))
     }
 
     /// Returns the knowledge about `key`, which must not be below the lower bound.
@@ -130,11 +154,11 @@ impl Chunk {
     }
 
     /// Records that `key`, which must not be below the lower bound, has `value` or is absent.
-    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>) {
+    pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>, version: Version) {
         let position = self.search_key(key);
         let (Ok(index) | Err(index)) = position;
         let is_gap_known = self.slots[position.unwrap_or_else(|index| index - 1)].is_gap_known();
-        let entry = Entry { key, point: Point::from_value(value), is_gap_known };
+        let entry = Entry { key, point: Point::from_value(value), is_gap_known, version };
         if position.is_ok() {
             self.live_bytes -= self.slots.remove(index).get_byte_count();
         }
@@ -142,6 +166,8 @@ impl Chunk {
             self.reserve_space(key.len() + value.map_or(0, <[u8]>::len));
             let slot = self.write_entry(entry);
             self.slots.insert(index, slot);
+        } else {
+            self.slots[index - 1].raise_version(version);
         }
         if self.bytes.capacity() > 2 * self.live_bytes + 128 {
             self.compact_bytes(self.live_bytes / 4);
@@ -151,7 +177,9 @@ impl Chunk {
     /// Appends `entry`, whose key must exceed all others, unless it is redundant.
     #[inline]
     pub fn push_entry(&mut self, entry: Entry<'_>) {
-        if self.slots.last().is_none_or(|last| !entry.is_redundant(last.is_gap_known())) {
+        if let Some(last) = self.slots.last_mut().filter(|last| entry.is_redundant(last.is_gap_known())) {
+            last.raise_version(entry.version);
+        } else {
             let slot = self.write_entry(entry);
             self.slots.push(slot);
         }
@@ -161,6 +189,17 @@ impl Chunk {
     pub fn append_chunk(&mut self, next: &Self) {
         (0..next.get_entry_count()).for_each(|index| self.push_entry(next.get_entry(index)));
         self.compact_bytes(0);
+    }
+
+    /// Returns a chunk that knows only what the writes after `persisted_version` changed.
+    pub fn copy_unpersisted_entries(&self, persisted_version: Version) -> Self {
+        let mut copy = Self::default();
+        for entry in (0..self.slots.len()).map(|index| self.get_entry(index)) {
+            let is_persisted = entry.version <= persisted_version.min(MAX_STORED_VERSION - 1);
+            copy.push_entry(if is_persisted { Entry::new_marker(entry.key, false) } else { entry });
+        }
+        copy.release_spare_capacity();
+        copy
     }
 
     /// Moves the entries from `index` on into a new chunk.
@@ -200,11 +239,21 @@ impl Chunk {
             };
             let (top, bottom) = (top.filter(|_| order.is_le()), bottom.filter(|_| order.is_ge()));
             let key = top.or(bottom).expect("one of the chunks has an entry left").key;
-            let top = top.unwrap_or_else(|| Entry::new_marker(key, self.slots[index - 1].is_gap_known()));
+            let top = top.unwrap_or_else(|| match self.slots[index - 1] {
+                slot if slot.is_gap_known() => {
+                    Entry { version: slot.get_version(), ..Entry::new_marker(key, true) }
+                }
+                _ => Entry::new_marker(key, false),
+            });
             let bottom =
                 bottom.unwrap_or_else(|| Entry::new_marker(key, lower.slots[lower_index - 1].is_gap_known()));
             let point = if top.point == Point::Unknown { bottom.point } else { top.point };
-            visit(Entry { key, point, is_gap_known: top.is_gap_known || bottom.is_gap_known });
+            visit(Entry {
+                key,
+                point,
+                is_gap_known: top.is_gap_known || bottom.is_gap_known,
+                version: top.version,
+            });
             index += usize::from(order.is_le());
             lower_index += usize::from(order.is_ge());
         }
@@ -218,12 +267,15 @@ impl Chunk {
             Point::Present(value) => (value, POINT_KNOWN | PRESENT),
         };
         assert!(value.len() <= LENGTH_MASK as usize, "an element value has {} bytes", value.len());
+        assert!(entry.key.len() >> KEY_LENGTH_BITS == 0, "an element key has {} bytes", entry.key.len());
         let offset = u32::try_from(self.bytes.len()).expect("a chunk is smaller than 4 GiB");
         self.bytes.extend_from_slice(entry.key);
         self.bytes.extend_from_slice(value);
         self.live_bytes += entry.key.len() + value.len();
         let state = flags | value.len() as u32 | if entry.is_gap_known { GAP_KNOWN } else { 0 };
-        Slot { offset, key_length: entry.key.len() as u32, state }
+        let mut slot = Slot { version_and_key_length: entry.key.len() as u64, offset, state };
+        slot.raise_version(entry.version);
+        slot
     }
 
     /// Makes room for one entry. Growth by a quarter wastes less of the cache budget than doubling.

@@ -10,6 +10,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use rushkv_types::Version;
 
+use crate::Ticket;
 use crate::chunk::{Chunk, Entry, Point};
 use crate::pin::{Horizon, Pin};
 
@@ -21,13 +22,14 @@ const TREE_BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<Box<
 #[derive(Debug)]
 struct Segment {
     chunk: Chunk,
-    pin: Pin,
+    /// See [`Pin::ticket`].
+    ticket: Ticket,
     is_referenced: Cell<bool>,
 }
 
 impl Segment {
-    fn new(chunk: Chunk, pin: Pin) -> Self {
-        Self { chunk, pin, is_referenced: Cell::new(false) }
+    fn new(chunk: Chunk, ticket: Ticket) -> Self {
+        Self { chunk, ticket, is_referenced: Cell::new(false) }
     }
 
     fn get_lower_bound(&self) -> &[u8] {
@@ -98,7 +100,7 @@ pub(crate) fn build_successor(key: &[u8]) -> Vec<u8> {
 impl Elements {
     /// Returns a collection that is either known to be empty or unknown.
     pub fn new(is_known: bool, pin: Pin) -> Self {
-        Self { first: Segment::new(Chunk::new(&[], is_known), pin), tree: None }
+        Self { first: Segment::new(Chunk::new(&[], is_known, pin.version), pin.ticket), tree: None }
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -134,8 +136,7 @@ impl Elements {
     /// Records a committed put or deletion.
     pub fn set_value(&mut self, key: &[u8], value: Option<&[u8]>, version: Version, chunk_entries: usize) {
         let (is_oversized, entry_count) = self.update_segment(key, |segment| {
-            segment.chunk.set_value(key, value);
-            segment.pin.version = version;
+            segment.chunk.set_value(key, value, version);
             (is_oversized(&segment.chunk, chunk_entries), segment.chunk.get_entry_count())
         });
         if is_oversized {
@@ -145,31 +146,31 @@ impl Elements {
         }
     }
 
-    /// Fills the unknown parts of `start..end` from `page`, and adds `pin` to the segments in that range.
+    /// Fills the unknown parts of `start..end` from `page`, and pins the segments in that range for `ticket`.
     pub fn merge_page(
         &mut self,
         page: &Chunk,
         start: &[u8],
         end: Option<&[u8]>,
-        pin: Pin,
+        ticket: Ticket,
         chunk_entries: usize,
     ) {
         let mut position = Some(start.to_vec());
         while let Some(key) = position.filter(|key| end.is_none_or(|end| key.as_slice() < end)) {
             position = self.find_next_segment(&key).map(|segment| segment.get_lower_bound().to_vec());
             let segment = self.find_segment(Included(&key));
-            let pin = segment.pin.merge_with(pin);
+            let ticket = segment.ticket.max(ticket);
             let mut builder = ChunkBuilder { full: Vec::new(), current: Chunk::default(), chunk_entries };
             segment.chunk.merge_over(page, position.as_deref(), |entry| builder.push_entry(entry));
             let mut chunks = builder.finish_chunks();
             let first = chunks.next().expect("a merge keeps the lower bound");
-            self.update_segment(&key, |segment| (segment.chunk, segment.pin) = (first, pin));
-            chunks.for_each(|chunk| self.insert_segment(Segment::new(chunk, pin)));
+            self.update_segment(&key, |segment| (segment.chunk, segment.ticket) = (first, ticket));
+            chunks.for_each(|chunk| self.insert_segment(Segment::new(chunk, ticket)));
         }
     }
 
     /// Advances a clock sweep over at most `segment_count` segments. Returns the number of segments that it
-    /// evicted, and whether it reached the end of the collection.
+    /// reduced to their unpersisted entries, and whether it reached the end of the collection.
     pub fn evict_segments(
         &mut self,
         horizon: Horizon,
@@ -182,13 +183,11 @@ impl Elements {
             let Some(key) = cursor else { break };
             cursor = self.find_next_segment(&key).map(|segment| segment.get_lower_bound().into());
             let segment = self.find_segment(Included(&key));
-            if segment.is_referenced.replace(false) || !horizon.is_evictable(segment.pin) {
+            if segment.is_referenced.replace(false) || segment.ticket >= horizon.oldest_ticket {
                 continue;
             }
-            let chunk = Chunk::new(segment.get_lower_bound(), false);
-            let is_unknown =
-                segment.chunk.get_entry_count() == 1 && segment.chunk.get_entry(0) == chunk.get_entry(0);
-            evicted_count += u64::from(!is_unknown);
+            let chunk = segment.chunk.copy_unpersisted_entries(horizon.persisted_version);
+            evicted_count += u64::from(chunk.get_allocated_bytes() < segment.chunk.get_allocated_bytes());
             self.update_segment(&key, |segment| segment.chunk = chunk);
             self.merge_with_previous(&key, chunk_entries);
         }
@@ -308,7 +307,7 @@ impl Elements {
         while is_oversized(&self.find_segment(Included(key)).chunk, chunk_entries) {
             let upper = self.update_segment(key, |segment| {
                 let chunk = segment.chunk.split_off(segment.chunk.get_entry_count() / 2);
-                Segment { chunk, pin: segment.pin, is_referenced: segment.is_referenced.clone() }
+                Segment { chunk, ticket: segment.ticket, is_referenced: segment.is_referenced.clone() }
             });
             self.insert_segment(upper);
         }
@@ -335,7 +334,7 @@ impl Elements {
         }
         self.update_segment(key, |previous| {
             previous.chunk.append_chunk(&segment.chunk);
-            previous.pin = previous.pin.merge_with(segment.pin);
+            previous.ticket = previous.ticket.max(segment.ticket);
         });
     }
 }

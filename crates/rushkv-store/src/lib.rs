@@ -34,6 +34,8 @@ mod pin;
 mod scan;
 mod store;
 mod table;
+#[cfg(test)]
+mod tests;
 mod view;
 
 pub use api::{

@@ -13,7 +13,6 @@ use crate::chunk::{Chunk, Entry, Point};
 use crate::elements::build_successor;
 use crate::layout::{self, Area};
 use crate::object::{OwnedHeader, Workspace};
-use crate::pin::Pin;
 
 /// A page ends early once it has this many bytes per requested element, or [`MAX_PAGE_BYTES`].
 const PAGE_BYTES_PER_ELEMENT: usize = 2048;
@@ -113,12 +112,11 @@ impl Loaded {
                 }
             };
             if let Some(Page { chunk, start, end }) = page {
-                let pin = Pin { version: 0, ticket };
                 object.get_or_create_elements().merge_page(
                     chunk,
                     start,
                     end.as_deref(),
-                    pin,
+                    ticket,
                     workspace.chunk_entries,
                 );
             }
@@ -145,6 +143,7 @@ fn read_page(engine: &dyn Engine, prefix: &[u8], request: &PageRequest) -> Stora
             key: &key[prefix.len()..],
             point: Point::Present(value),
             is_gap_known: true,
+            version: 0,
         });
         is_truncated = found.get_entry_count() >= request.limit || found.get_live_bytes() >= max_bytes;
         !is_truncated
@@ -156,7 +155,7 @@ fn read_page(engine: &dyn Engine, prefix: &[u8], request: &PageRequest) -> Stora
         if request.is_reverse { start = last_key.to_vec() } else { end = Some(build_successor(last_key)) }
     }
     let get_entry = |index| found.get_entry(if request.is_reverse { entry_count - 1 - index } else { index });
-    let mut chunk = if start.is_empty() { Chunk::default() } else { Chunk::new(&[], false) };
+    let mut chunk = if start.is_empty() { Chunk::default() } else { Chunk::new(&[], false, 0) };
     if entry_count == 0 || get_entry(0).key != start {
         chunk.push_entry(Entry::new_marker(&start, true));
     }

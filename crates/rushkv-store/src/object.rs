@@ -56,22 +56,23 @@ pub(crate) struct Object {
     /// While `elements` is `None`: whether the key is known to have no elements, or nothing is known.
     is_known_empty: bool,
     pub is_referenced: Cell<bool>,
-    /// At least as strong as the pin of every segment of `elements`.
+    /// Covers every segment of `elements`.
     pub pin: Pin,
     pub elements: Option<Box<Elements>>,
     pub overlay: Option<Box<Overlay>>,
 }
 
 impl Object {
-    /// Returns an object that is either known to be absent or unknown.
-    pub fn new(name: &[u8], is_known: bool) -> Self {
+    /// Returns an object that is known to have been absent since `absent_version`, or else unknown.
+    pub fn new(name: &[u8], absent_version: Option<Version>) -> Self {
+        let is_known = absent_version.is_some();
         Self {
             bytes: name.into(),
             name_length: name.len() as u32,
             header_state: if is_known { HeaderState::Absent } else { HeaderState::Unknown },
             is_known_empty: is_known,
             is_referenced: Cell::new(false),
-            pin: Pin::default(),
+            pin: Pin { version: absent_version.unwrap_or(0), ticket: 0 },
             elements: None,
             overlay: None,
         }
@@ -247,7 +248,7 @@ impl Object {
     }
 
     /// Frees the elements, outside the event loop if there are many.
-    pub fn discard_elements(&mut self, workspace: &mut Workspace) {
+    fn discard_elements(&mut self, workspace: &mut Workspace) {
         if let Some(elements) = self.elements.take().filter(|elements| elements.get_segment_count() > 16) {
             workspace.garbage.push(elements);
         }

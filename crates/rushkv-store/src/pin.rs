@@ -9,20 +9,13 @@ use rushkv_types::Version;
 
 use crate::Ticket;
 
-/// The reasons to keep an object or a segment.
+/// The reasons to keep an object.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Pin {
     /// The last write that changed it.
     pub version: Version,
     /// The newest ticket that existed when a load last filled it.
     pub ticket: Ticket,
-}
-
-impl Pin {
-    /// Returns a pin that holds as long as either of the two.
-    pub fn merge_with(self, other: Self) -> Self {
-        Self { version: self.version.max(other.version), ticket: self.ticket.max(other.ticket) }
-    }
 }
 
 /// The pins of one partition that have been released.

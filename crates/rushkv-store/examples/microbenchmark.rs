@@ -1,0 +1,153 @@
+//! Measures the store alone, on one thread, with all data cached: a workload's requests, their commits and their
+//! checkpoints, and then appends and page reads on a small and a large inbox.
+//!
+//! Usage: `cargo run --release -p rushkv-store --example microbenchmark -- workloads/peak.json`
+
+#[path = "../src/tests/host.rs"]
+mod host;
+
+use std::time::{Duration, Instant};
+
+use host::TestHost;
+use rushkv_check::workload::{Generator, Preloader, Workload};
+use rushkv_commands::{Request, RequestBody, resolve_command};
+use rushkv_resp::{Protocol, encode_request, split_arguments};
+use rushkv_store::{Call, MemoryEngine, Outcome, Store, StoreSettings, apply_payloads};
+use rushkv_types::storage::WriteBatch;
+use rushkv_types::{ReplicaId, Version};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const WALL_TIME: u64 = 1_800_000_000_000;
+/// The number of requests between two commits.
+const TURN_REQUESTS: usize = 200;
+
+struct Benchmark {
+    store: Store,
+    version: Version,
+    reply: Vec<u8>,
+    payload_bytes: Vec<u8>,
+    payload_ends: Vec<usize>,
+    longest_turn: Duration,
+}
+
+impl Benchmark {
+    fn new() -> Self {
+        let mut store =
+            Store::new(StoreSettings { memory_bytes: usize::MAX / 2, ..StoreSettings::default() }, 1);
+        let mut host = TestHost::default();
+        store.promote_partition(&mut host, 0, ReplicaId(1), 0, 0, Box::new(|_| {}));
+        let output = host.run_job(0, &MemoryEngine::new());
+        store.handle_job(&mut host, output);
+        let (reply, payload_bytes, payload_ends, longest_turn) = Default::default();
+        Self { store, version: 0, reply, payload_bytes, payload_ends, longest_turn }
+    }
+
+    /// Parses, executes and commits RESP requests. Returns the nanoseconds per request.
+    fn run_requests(&mut self, frames: &[Vec<u8>]) -> u128 {
+        self.payload_bytes.clear();
+        self.payload_ends.clear();
+        let mut elapsed = Duration::ZERO;
+        for turn in frames.chunks(TURN_REQUESTS) {
+            let (start, previous_version) = (Instant::now(), self.version);
+            turn.iter().for_each(|frame| self.run_request(frame));
+            self.store.commit_version(0, previous_version);
+            self.reply.clear();
+            self.longest_turn = self.longest_turn.max(start.elapsed());
+            elapsed += start.elapsed();
+        }
+        self.store.commit_version(0, self.version);
+        elapsed.as_nanos() / frames.len() as u128
+    }
+
+    fn run_request(&mut self, frame: &[u8]) {
+        let arguments = split_arguments(frame);
+        let body = RequestBody::Command(resolve_command(&arguments).expect("the command is valid"));
+        let request = Request { body, envelope: None, protocol: Protocol::Resp2 };
+        let next_version = Some(self.version + 1);
+        let call =
+            Call { partition: 0, next_version, wall_time: WALL_TIME, ticket: None, sees_pending: false };
+        match self.store.execute_request(call, &request, &mut self.reply) {
+            Outcome::Write(payload) => {
+                self.version += 1;
+                self.payload_bytes.extend_from_slice(payload);
+                self.payload_ends.push(self.payload_bytes.len());
+            }
+            outcome => assert!(matches!(outcome, Outcome::Read | Outcome::WaitForCommit(_)), "{outcome:?}"),
+        }
+    }
+
+    fn report_checkpoint(&self) {
+        let starts = std::iter::once(&0).chain(&self.payload_ends);
+        let payloads: Vec<_> =
+            starts.zip(&self.payload_ends).map(|(&start, &end)| &self.payload_bytes[start..end]).collect();
+        let (start, mut batch) = (Instant::now(), WriteBatch::default());
+        apply_payloads(&MemoryEngine::new(), ReplicaId(1), &payloads, &mut batch)
+            .expect("the payloads are valid");
+        let (write_count, operation_count) = (payloads.len(), batch.iter_operations().len());
+        let nanoseconds = start.elapsed().as_nanos() / write_count as u128;
+        println!(
+            "  checkpoint: {nanoseconds} ns per write, {write_count} writes, {operation_count} engine operations"
+        );
+    }
+}
+
+fn read_resident_megabytes() -> usize {
+    let status = std::fs::read_to_string("/proc/self/statm").expect("the system is Linux");
+    status
+        .split(' ')
+        .nth(1)
+        .and_then(|pages| pages.parse::<usize>().ok())
+        .expect("statm has the resident size")
+        >> 8
+}
+
+fn measure_workload(workload: &Workload) {
+    let (mut benchmark, mut preloader) = (Benchmark::new(), Preloader::new(workload, 0, 1));
+    loop {
+        let draw_frame = || {
+            let mut frame = Vec::new();
+            preloader.generate_operation(&mut frame).map(|_| frame)
+        };
+        match std::iter::from_fn(draw_frame).take(2_000).collect::<Vec<_>>() {
+            frames if frames.is_empty() => break,
+            frames => benchmark.run_requests(&frames),
+        };
+    }
+    let used_megabytes = benchmark.store.get_statistics().used_bytes >> 20;
+    println!("preload: {used_megabytes} MiB accounted, {} MiB resident", read_resident_megabytes());
+    println!("  longest turn of {TURN_REQUESTS} requests: {:?}", benchmark.longest_turn);
+    let mut generator = Generator::new(workload, 0, 1.0, None);
+    for _ in 0..3 {
+        let mut frames = vec![Vec::new(); 1_000_000];
+        for frame in &mut frames {
+            generator.generate_operation(WALL_TIME, frame);
+        }
+        println!("workload: {} ns per request", benchmark.run_requests(&frames));
+        benchmark.report_checkpoint();
+    }
+}
+
+fn measure_inbox(message_count: usize) {
+    let encode_command = |command: String| {
+        let mut frame = Vec::new();
+        encode_request(&mut frame, &command.split(' ').collect::<Vec<_>>());
+        frame
+    };
+    let encode_append = |index| encode_command(format!("ZADD inbox {index} message-{index:032}"));
+    let mut benchmark = Benchmark::new();
+    benchmark.run_requests(&(0..message_count).map(encode_append).collect::<Vec<_>>());
+    let indexes = message_count..message_count + 200_000;
+    let pairs = indexes.flat_map(|index| [encode_append(index), encode_command("ZPOPMIN inbox".into())]);
+    let write_ns = 2 * benchmark.run_requests(&pairs.collect::<Vec<_>>());
+    let read_ns = benchmark.run_requests(&vec![encode_command("ZREVRANGE inbox 0 19".into()); 200_000]);
+    println!("inbox of {message_count}: append and trim {write_ns} ns, newest page {read_ns} ns");
+}
+
+fn main() {
+    let path = std::env::args().nth(1).expect("the argument is a workload file");
+    let text = std::fs::read_to_string(path).expect("the workload file is readable");
+    measure_workload(&Workload::parse_json(&text).expect("the workload is valid"));
+    [30, 1_000_000].into_iter().for_each(measure_inbox);
+}

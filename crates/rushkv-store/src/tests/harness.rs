@@ -1,0 +1,179 @@
+//! A server with one partition, whose jobs, commits and checkpoints happen when a test says so.
+
+use rushkv_commands::{Request, RequestBody, resolve_command};
+use rushkv_resp::Protocol;
+use rushkv_types::driver::JobOutput;
+use rushkv_types::storage::{Engine, Scan, WriteBatch, get_replica_range};
+use rushkv_types::{Duration, PartitionId, ReplicaId, Version, WallTime};
+
+use super::host::TestHost;
+use crate::{
+    Call, MemoryEngine, Outcome, PayloadSource, Store, StoreEvent, StoreSettings, Ticket, apply_payloads,
+};
+
+pub const PARTITION: PartitionId = 3;
+/// Its last byte exercises the computation of prefix bounds.
+pub const REPLICA: ReplicaId = ReplicaId(0x1ff);
+
+pub fn write_checkpoint(engine: &MemoryEngine, payloads: &[Vec<u8>]) -> WriteBatch {
+    let mut batch = WriteBatch::default();
+    apply_payloads(engine, REPLICA, &payloads.iter().map(Vec::as_slice).collect::<Vec<_>>(), &mut batch)
+        .unwrap();
+    engine.write_batch(&batch).unwrap();
+    batch
+}
+
+pub fn dump_replica(engine: &MemoryEngine) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let (range, mut entries) = (get_replica_range(REPLICA), Vec::new());
+    let scan = Scan { start: &range.start, end: &range.end, is_reverse: false, snapshot: None };
+    let mut collect_entry = |key: &[u8], value: &[u8]| {
+        entries.push((key.to_vec(), value.to_vec()));
+        true
+    };
+    engine.scan_range(scan, &mut collect_entry).unwrap();
+    entries
+}
+
+/// Calls `run` with the request for `command`, whose arguments are separated by spaces.
+pub fn with_request<T>(command: &str, run: impl FnOnce(&Request<'_>) -> T) -> T {
+    let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+    let body = RequestBody::Command(resolve_command(&arguments).unwrap());
+    run(&Request { body, envelope: None, protocol: Protocol::Resp2 })
+}
+
+pub struct Harness {
+    pub store: Store,
+    pub host: TestHost,
+    pub engine: MemoryEngine,
+    pub wall_time: WallTime,
+    /// The payload of version `n` is at index `n - 1`.
+    pub log: Vec<Vec<u8>>,
+    pub committed_version: Version,
+    /// The version that the engine holds.
+    pub applied_version: Version,
+    /// The applied version that the store has been told.
+    pub persisted_version: Version,
+}
+
+impl Harness {
+    /// Returns a harness whose partition is promoted, but not open until the first job has run.
+    pub fn new(settings: StoreSettings, seed: u64) -> Self {
+        let mut harness = Self {
+            store: Store::new(settings, seed),
+            host: TestHost::default(),
+            engine: MemoryEngine::new(),
+            wall_time: 1_000_000,
+            log: Vec::new(),
+            committed_version: 0,
+            applied_version: 0,
+            persisted_version: 0,
+        };
+        harness.promote_again();
+        harness
+    }
+
+    pub fn get_last_version(&self) -> Version {
+        self.log.len() as Version
+    }
+
+    pub fn build_call(&self, ticket: Option<Ticket>) -> Call {
+        let next_version = Some(self.get_last_version() + 1);
+        Call { partition: PARTITION, next_version, wall_time: self.wall_time, ticket, sees_pending: false }
+    }
+
+    pub fn build_payload_source(&self) -> PayloadSource {
+        let first_version = self.persisted_version + 1;
+        let payloads = self.log[self.persisted_version as usize..].to_vec();
+        Box::new(move |visit| {
+            (first_version..).zip(payloads).for_each(|(version, payload)| visit(version, &payload))
+        })
+    }
+
+    /// Demotes the partition, drops the uncommitted writes, and promotes it with an empty cache.
+    pub fn promote_again(&mut self) {
+        self.store.demote_partition(&mut self.host, PARTITION);
+        self.log.truncate(self.committed_version as usize);
+        let (applied, committed, payloads) =
+            (self.persisted_version, self.committed_version, self.build_payload_source());
+        self.store.promote_partition(&mut self.host, PARTITION, REPLICA, applied, committed, payloads);
+    }
+
+    pub fn commit_version(&mut self, version: Version) {
+        self.committed_version = version;
+        self.store.commit_version(PARTITION, version);
+    }
+
+    pub fn apply_version(&mut self, version: Version) -> WriteBatch {
+        let first_index = std::mem::replace(&mut self.applied_version, version) as usize;
+        write_checkpoint(&self.engine, &self.log[first_index..version as usize])
+    }
+
+    pub fn report_persisted(&mut self) {
+        self.persisted_version = self.applied_version;
+        self.store.mark_persisted(PARTITION, self.persisted_version);
+    }
+
+    /// Commits and persists everything.
+    pub fn run_checkpoint(&mut self) -> WriteBatch {
+        self.commit_version(self.get_last_version());
+        let batch = self.apply_version(self.committed_version);
+        self.report_persisted();
+        batch
+    }
+
+    pub fn run_job(&mut self, index: usize) -> JobOutput {
+        self.host.run_job(index, &self.engine)
+    }
+
+    pub fn deliver_output(&mut self, output: JobOutput) {
+        assert!(self.store.handle_job(&mut self.host, output).is_none());
+    }
+
+    pub fn finish_turn(&mut self) {
+        self.host.now += Duration::from_millis(20);
+        self.store.finish_turn(&mut self.host, self.wall_time);
+    }
+
+    /// Ends the turn, completes all jobs, and returns the events.
+    pub fn run_turn(&mut self) -> Vec<StoreEvent> {
+        self.finish_turn();
+        while !self.host.jobs.is_empty() {
+            let output = self.run_job(0);
+            self.deliver_output(output);
+        }
+        std::iter::from_fn(|| self.store.poll_event()).collect()
+    }
+
+    /// Runs `command` through its loads, and returns its reply and the version that the reply waits for.
+    pub fn submit_command(&mut self, command: &str) -> (String, Version) {
+        let (mut ticket, mut reply) = (None, Vec::new());
+        for _ in 0..20 {
+            let call = self.build_call(ticket);
+            let version = match with_request(command, |request| {
+                self.store.execute_request(call, request, &mut reply)
+            }) {
+                Outcome::Read => 0,
+                Outcome::WaitForCommit(version) => version,
+                Outcome::Write(payload) => {
+                    self.log.push(payload.to_vec());
+                    self.get_last_version()
+                }
+                Outcome::Waiting(new_ticket) => {
+                    assert!(self.run_turn().contains(&StoreEvent::Ready(new_ticket)));
+                    ticket = Some(new_ticket);
+                    continue;
+                }
+                Outcome::WriteRefused => unreachable!("the call has a version"),
+            };
+            return (String::from_utf8(reply).unwrap(), version);
+        }
+        panic!("{command:?} still waits after 20 rounds of loads");
+    }
+
+    /// Runs and commits `command`, and returns its reply.
+    pub fn run_command(&mut self, command: &str) -> String {
+        let (reply, _) = self.submit_command(command);
+        self.commit_version(self.get_last_version());
+        reply
+    }
+}

@@ -1,0 +1,74 @@
+//! A [`Host`] that only queues jobs. The microbenchmark includes this file too.
+
+use rushkv_types::driver::{ConnectionId, FrameLane, Host, Job, JobLane, JobOutput};
+use rushkv_types::storage::{Disk, Engine, Storage, StorageResult};
+use rushkv_types::{Instant, WallTime};
+
+#[derive(Default)]
+pub struct TestHost {
+    pub now: Instant,
+    pub jobs: Vec<Job>,
+    pub job_count: usize,
+}
+
+impl TestHost {
+    pub fn run_job(&mut self, index: usize, engine: &dyn Engine) -> JobOutput {
+        self.jobs.remove(index)(Storage { disk: &UnusedDisk, engine })
+    }
+}
+
+impl Host for TestHost {
+    fn read_clock(&mut self) -> Instant {
+        self.now
+    }
+    fn submit_job(&mut self, _: JobLane, job: Job) {
+        self.jobs.push(job);
+        self.job_count += 1;
+    }
+    fn count_event(&mut self, _: &'static str) {}
+    fn read_wall_clock(&mut self) -> WallTime {
+        unreachable!("the caller supplies the wall time")
+    }
+    fn send_frame(&mut self, _: &str, _: FrameLane, _: &[u8]) {
+        unreachable!("the store has no peers")
+    }
+    fn write_client(&mut self, _: ConnectionId, _: &[u8]) -> usize {
+        unreachable!("the store has no clients")
+    }
+    fn set_client_paused(&mut self, _: ConnectionId, _: bool) {
+        unreachable!("the store has no clients")
+    }
+    fn close_client(&mut self, _: ConnectionId) {
+        unreachable!("the store has no clients")
+    }
+    fn stop_node(&mut self, _: Result<(), String>) {
+        unreachable!("the store reports failures as events")
+    }
+}
+
+/// The store uses only the engine.
+struct UnusedDisk;
+
+impl Disk for UnusedDisk {
+    fn list_files(&self) -> StorageResult<Vec<(String, u64)>> {
+        unreachable!()
+    }
+    fn read_file(&self, _: &str) -> StorageResult<Vec<u8>> {
+        unreachable!()
+    }
+    fn write_at(&self, _: &str, _: u64, _: &[u8]) -> StorageResult<()> {
+        unreachable!()
+    }
+    fn sync_file(&self, _: &str) -> StorageResult<()> {
+        unreachable!()
+    }
+    fn rename_file(&self, _: &str, _: &str) -> StorageResult<()> {
+        unreachable!()
+    }
+    fn remove_file(&self, _: &str) -> StorageResult<()> {
+        unreachable!()
+    }
+    fn sync_directory(&self) -> StorageResult<()> {
+        unreachable!()
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests that drive a whole [`crate::Store`] the way a server does.
+
+mod harness;
+mod host;
+mod model;
+mod randomized;
+mod scenarios;

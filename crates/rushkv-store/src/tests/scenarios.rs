@@ -1,0 +1,200 @@
+//! Scripted tests of the properties that the comparison with the model cannot see: waits, loads and memory.
+
+use rushkv_types::storage::{Engine, StorageError, WriteBatch};
+
+use super::harness::{Harness, REPLICA, dump_replica, with_request};
+use crate::{Call, MemoryEngine, Outcome, StoreEvent, StoreSettings, apply_payloads};
+
+fn open_harness(memory_bytes: usize) -> Harness {
+    let mut harness = Harness::new(StoreSettings { memory_bytes, ..StoreSettings::default() }, 1);
+    harness.run_turn();
+    harness
+}
+
+/// Persists everything and empties the cache.
+fn restart_cold(harness: &mut Harness) {
+    harness.run_checkpoint();
+    harness.promote_again();
+    harness.run_turn();
+}
+
+fn get_used_bytes(harness: &Harness) -> usize {
+    harness.store.get_statistics().used_bytes
+}
+
+fn count_misses(harness: &Harness) -> u64 {
+    harness.store.get_statistics().miss_count
+}
+
+fn append_message(harness: &mut Harness, index: usize) {
+    assert_eq!(harness.run_command(&format!("ZADD inbox {index} message-{index:032}")), ":1\r\n");
+}
+
+#[test]
+fn reads_ignore_pending_writes_and_dependent_replies_wait() {
+    let mut harness = open_harness(1 << 20);
+    assert_eq!(harness.submit_command("SET a 1"), ("+OK\r\n".into(), 1));
+    assert_eq!(harness.submit_command("SET b 1"), ("+OK\r\n".into(), 2));
+    assert_eq!(harness.submit_command("GET a"), ("$-1\r\n".into(), 0));
+    assert_eq!(harness.submit_command("SETNX a 2"), (":0\r\n".into(), 1));
+    assert_eq!(harness.submit_command("DEL c"), (":0\r\n".into(), 0));
+    assert_eq!(count_misses(&harness), 0, "a partition that started empty needs no load");
+}
+
+#[test]
+fn an_expired_key_is_reported_only_through_a_write() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("SET a 1 PX 10");
+    harness.wall_time += 10;
+    let (call, mut reply) = (Call { next_version: None, ..harness.build_call(None) }, Vec::new());
+    let outcome = with_request("GET a", |request| harness.store.execute_request(call, request, &mut reply));
+    assert_eq!((outcome, reply.len()), (Outcome::WriteRefused, 0));
+    assert_eq!(harness.submit_command("GET a"), ("$-1\r\n".into(), 2));
+}
+
+#[test]
+fn one_round_loads_many_keys_a_small_collection_or_an_absent_key() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("MSET a 1 b 2 c 3");
+    harness.run_command("HSET profile name x city y");
+    restart_cold(&mut harness);
+    for (index, command) in (1..).zip(["MGET a b c", "HGETALL profile", "GET absent"]) {
+        assert_eq!(harness.run_command(command), harness.run_command(command));
+        assert_eq!(count_misses(&harness), index, "{command}");
+    }
+}
+
+#[test]
+fn concurrent_requests_share_a_load() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("SET a 1");
+    restart_cold(&mut harness);
+    let (call, job_count) = (harness.build_call(None), harness.host.job_count);
+    for _ in 0..100 {
+        let outcome =
+            with_request("GET a", |request| harness.store.execute_request(call, request, &mut Vec::new()));
+        assert!(matches!(outcome, Outcome::Waiting(_)));
+    }
+    assert_eq!(harness.run_turn().len(), 100);
+    assert_eq!(harness.host.job_count, job_count + 1);
+}
+
+#[test]
+fn a_hot_collection_larger_than_the_budget_stays_within_it() {
+    let budget = 256 << 10;
+    let mut harness = open_harness(budget);
+    for index in 0..30_000 {
+        append_message(&mut harness, index);
+        let miss_count = count_misses(&harness);
+        assert!(harness.run_command("ZREVRANGE inbox 0 19").contains(&format!("{index:032}")));
+        assert_eq!(count_misses(&harness), miss_count, "the newest page stays cached");
+        if index % 200 == 0 {
+            harness.run_checkpoint();
+        }
+        harness.run_turn();
+        assert!(get_used_bytes(&harness) <= budget, "{} bytes at message {index}", get_used_bytes(&harness));
+    }
+    assert_eq!(harness.run_command("ZRANGE inbox 0 -1").matches("message").count(), 30_000);
+    for _ in 0..200 {
+        harness.run_turn();
+    }
+    assert!(get_used_bytes(&harness) <= budget);
+}
+
+#[test]
+fn a_trimmed_inbox_accumulates_nothing() {
+    let mut harness = open_harness(1 << 30);
+    (0..1_000).for_each(|index| append_message(&mut harness, index));
+    restart_cold(&mut harness);
+    let mut sizes = Vec::new();
+    for index in 1_000..20_000 {
+        // Every commit leaves a write pending, so the overlay never drains.
+        harness.submit_command(&format!("ZADD inbox {index} message-{index:032}"));
+        assert!(harness.submit_command("ZPOPMIN inbox").0.contains(&format!("{:032}", index - 1_000)));
+        harness.commit_version(harness.get_last_version() - 1);
+        sizes.push(get_used_bytes(&harness));
+    }
+    assert!(sizes[15_000..].iter().max() <= sizes[..5_000].iter().max().map(|size| size * 5 / 4).as_ref());
+    assert!(count_misses(&harness) < 200, "read-ahead makes the collection known again");
+}
+
+#[test]
+fn unpersisted_writes_stay_and_throttle_later_writes() {
+    let mut harness = open_harness(64 << 10);
+    for index in 0..2_000 {
+        harness.run_command(&format!("SET key{index} {}", "v".repeat(1_000)));
+        harness.run_turn();
+    }
+    assert!(harness.store.is_write_throttled());
+    assert_eq!(harness.store.get_statistics().eviction_count, 0);
+    harness.run_checkpoint();
+    assert!(!harness.store.is_write_throttled());
+    for _ in 0..50 {
+        harness.run_turn();
+    }
+    assert!(get_used_bytes(&harness) <= 64 << 10);
+}
+
+#[test]
+fn the_sweep_deletes_expired_keys_that_nobody_reads() {
+    let mut harness = open_harness(1 << 20);
+    for index in 0..2_000 {
+        harness.run_command(&format!("SET key{index} v PX 100"));
+    }
+    harness.run_command("SET permanent v");
+    restart_cold(&mut harness);
+    harness.wall_time += 100;
+    for _ in 0..20 {
+        if !harness.run_turn().is_empty() {
+            let call = harness.build_call(None);
+            harness.log.extend(harness.store.delete_expired_keys(call).map(<[u8]>::to_vec));
+        }
+    }
+    harness.run_checkpoint();
+    assert_eq!(dump_replica(&harness.engine).len(), 2, "the state and the permanent key remain");
+}
+
+#[test]
+fn a_checkpoint_merges_writes_and_deletes_only_large_collections_by_range() {
+    let mut harness = open_harness(1 << 20);
+    for _ in 0..100 {
+        harness.run_command("HINCRBY small field 1");
+    }
+    assert_eq!(harness.run_checkpoint().iter_operations().len(), 3, "the state, the header and the field");
+    (0..100).for_each(|index| append_message(&mut harness, index));
+    harness.run_checkpoint();
+    harness.run_command("DEL small inbox");
+    let batch = harness.run_checkpoint();
+    assert_eq!((batch.get_deleted_ranges().len(), batch.iter_operations().len()), (1, 4));
+}
+
+#[test]
+fn a_damaged_header_is_reported() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("SET a 1");
+    restart_cold(&mut harness);
+    let mut batch = WriteBatch::default();
+    batch.push_operation(&[&dump_replica(&harness.engine)[1].0], Some(&[0xff]));
+    harness.engine.write_batch(&batch).unwrap();
+    let call = harness.build_call(None);
+    with_request("GET a", |request| harness.store.execute_request(call, request, &mut Vec::new()));
+    assert!(matches!(harness.run_turn()[..], [StoreEvent::Failed(StorageError::Corrupt(_))]));
+}
+
+#[test]
+fn a_damaged_payload_never_causes_a_panic() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("HSET profile name x city y");
+    let apply_payload = |payload: &[u8]| {
+        apply_payloads(&MemoryEngine::new(), REPLICA, &[payload], &mut WriteBatch::default())
+    };
+    let mut error_count = 0;
+    for (index, byte) in
+        (0..harness.log[0].len()).flat_map(|index| (0..=u8::MAX).map(move |byte| (index, byte)))
+    {
+        let mut payload = harness.log[0].clone();
+        payload[index] = byte;
+        error_count += usize::from(apply_payload(&payload).is_err());
+    }
+    assert!(error_count >= 255, "at least every other format version is refused");
+}
