@@ -1,5 +1,53 @@
-//! Storage server state machine: client connections and request execution.
+//! The state machine of a storage server: client connections and request execution.
+//!
+//! [`Server`] connects clients to the object cache (`rushkv-store`) and to replication
+//! (`rushkv-replication`). It performs no I/O; a driver runs it as a [`rushkv_types::driver::Node`].
+//!
+//! # The path of a request
+//!
+//! 1. `input` frames it in the received bytes, as a RESP command or a native call, and checks permissions.
+//!    Commands without keys are answered by `local`.
+//! 2. `execution` asks the replicator for the route, and runs the request against the store. A read is
+//!    answered if the lease is valid at a clock reading taken afterwards. A write is appended to the log.
+//! 3. A request that cannot run yet is copied and parked in `waiting`. A reply that depends on an
+//!    uncommitted entry is kept in `commits`.
+//! 4. `replies` puts the reply into the connection's queue, and `clients` writes each connection once per turn.
+//!
+//! # Invariants
+//!
+//! - `MOVED` and `TRYAGAIN` answer only requests that have had no effect and never will.
+//! - The requests of one RESP connection take effect in order within a partition, and are answered in order.
+//! - A turn executes a bounded number of requests, so client load cannot starve beacons and acknowledgements.
 
+mod clients;
+mod commits;
+mod connection;
+mod execution;
+mod hot_keys;
+mod input;
+mod local;
+mod permissions;
+mod replies;
+mod reply_queue;
+mod request;
+mod server;
+mod settings;
+mod slow_log;
+mod statistics;
+mod tasks;
+mod topology;
+mod transaction;
 mod users;
+mod waiting;
 
+pub use server::Server;
+pub use settings::ServerSettings;
+pub use statistics::{LatencyHistogram, Metric, ServerCounters, ServerStatistics};
 pub use users::{DEFAULT_USER_NAME, InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
+
+/// A hash map whose iteration order depends only on its seed and its history.
+type HashMap<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
+
+fn create_hash_map<K, V>(seed: u64) -> HashMap<K, V> {
+    HashMap::with_hasher(foldhash::fast::FixedState::with_seed(seed))
+}

@@ -49,7 +49,8 @@ pub struct User {
 impl User {
     /// Returns whether `key_prefixes` permits access to `key`.
     pub fn can_access_key(&self, key: &[u8]) -> bool {
-        self.key_prefixes.is_empty() || self.key_prefixes.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+        self.key_prefixes.is_empty()
+            || self.key_prefixes.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
     }
 }
 
@@ -147,7 +148,8 @@ mod tests {
         let hash = PasswordHash::new(b"secret", [7; SALT_BYTES]);
         let text = String::from(hash.clone());
         assert_eq!(text.parse(), Ok(hash));
-        for malformed in ["", "secret", "sha256:00:00", &text.replace("sha256", "md5"), &format!("{text}:0")] {
+        for malformed in ["", "secret", "sha256:00:00", &text.replace("sha256", "md5"), &format!("{text}:0")]
+        {
             assert_eq!(malformed.parse::<PasswordHash>(), Err(InvalidPasswordHash), "{malformed}");
         }
     }

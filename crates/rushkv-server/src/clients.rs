@@ -1,0 +1,255 @@
+//! The table of client connections: batched output, backpressure and the total memory limit.
+//!
+//! Replies accumulate during a turn, and [`Clients::flush_connections`] writes each connection once. A
+//! connection that reaches a limit stops executing, its input accumulates, and the driver then stops reading
+//! from it, so TCP flow control slows the client down.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rushkv_types::Instant;
+use rushkv_types::driver::{ConnectionId, Host};
+
+use crate::connection::{Barrier, Connection, ConnectionLimits, Identity, MAX_UNAUTHENTICATED_BYTES};
+use crate::{HashMap, ServerSettings, create_hash_map};
+
+/// The size of unexecuted input at which the driver stops reading from a connection.
+const PAUSE_INPUT_BYTES: usize = 16 << 10;
+/// The limit of unsent replies per connection while more than half of the total memory is in use.
+const LOW_MEMORY_OUTPUT_BYTES: usize = 16 << 10;
+/// The bounds of the pool of output buffers.
+const MAX_POOLED_BUFFERS: usize = 128;
+const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
+/// The ordering state that a connection keeps while it has no request in progress.
+const RETAINED_RESERVATION_BYTES: usize = 1 << 10;
+
+/// All client connections of a server.
+pub(crate) struct Clients {
+    connections: HashMap<ConnectionId, Box<Connection>>,
+    /// The connections whose state changed in this turn.
+    dirty: Vec<ConnectionId>,
+    /// The connections with executable input, in round-robin order.
+    scheduled: VecDeque<ConnectionId>,
+    /// The native connections that receive route changes.
+    pub subscribers: BTreeSet<ConnectionId>,
+    /// The unauthenticated connections, ordered by the time at which they connected.
+    unauthenticated: BTreeSet<(Instant, ConnectionId)>,
+    buffer_pool: Vec<Vec<u8>>,
+    pub limits: ConnectionLimits,
+    /// The sum of `charged_bytes` over all connections.
+    pub memory_bytes: usize,
+    /// The number of bytes written since the server started.
+    pub output_bytes: u64,
+    /// Whether a connection closed while it had parked requests.
+    pub has_abandoned_requests: bool,
+}
+
+impl Clients {
+    pub(crate) fn new(settings: &ServerSettings, seed: u64) -> Self {
+        Self {
+            connections: create_hash_map(seed),
+            dirty: Vec::new(),
+            scheduled: VecDeque::new(),
+            subscribers: BTreeSet::new(),
+            unauthenticated: BTreeSet::new(),
+            buffer_pool: Vec::new(),
+            limits: ConnectionLimits {
+                output_bytes: settings.connection_output_bytes,
+                waiting_requests: settings.max_waiting_requests,
+            },
+            memory_bytes: 0,
+            output_bytes: 0,
+            has_abandoned_requests: false,
+        }
+    }
+
+    pub(crate) fn get_connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub(crate) fn iter_connections(&self) -> impl Iterator<Item = (ConnectionId, &Connection)> {
+        self.connections.iter().map(|(&id, connection)| (id, &**connection))
+    }
+
+    #[inline]
+    pub(crate) fn get_connection(&self, id: ConnectionId) -> Option<&Connection> {
+        self.connections.get(&id).map(|connection| &**connection)
+    }
+
+    /// Returns the connection for modification, and includes it in this turn's flush.
+    #[inline]
+    pub(crate) fn modify_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let connection = self.connections.get_mut(&id)?;
+        if !connection.is_dirty {
+            connection.is_dirty = true;
+            self.dirty.push(id);
+            let buffer = connection.output.get_unordered_buffer();
+            if buffer.capacity() == 0 {
+                *buffer = self.buffer_pool.pop().unwrap_or_default();
+            }
+        }
+        Some(connection)
+    }
+
+    pub(crate) fn add_connection(
+        &mut self,
+        id: ConnectionId,
+        address: &str,
+        identity: Identity,
+        now: Instant,
+    ) {
+        let mut connection = Box::<Connection>::default();
+        connection.description.address = address.to_owned();
+        (connection.description.connected_at, connection.description.last_input_at) = (now, now);
+        self.connections.insert(id, connection);
+        self.set_identity(id, identity);
+    }
+
+    /// Changes the identity of a connection between two requests.
+    pub(crate) fn set_identity(&mut self, id: ConnectionId, identity: Identity) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.set_identity(identity);
+        let entry = (connection.description.connected_at, id);
+        match identity {
+            Identity::Unauthenticated => self.unauthenticated.insert(entry),
+            Identity::Unrestricted | Identity::User(_) => self.unauthenticated.remove(&entry),
+        };
+    }
+
+    /// Forgets a connection that the client closed. Replies to it are dropped from now on.
+    pub(crate) fn remove_connection(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.remove(&id) else { return };
+        self.memory_bytes -= connection.charged_bytes;
+        self.has_abandoned_requests |= connection.parked_count > 0;
+        self.subscribers.remove(&id);
+        self.unauthenticated.remove(&(connection.description.connected_at, id));
+    }
+
+    /// Closes a connection without sending its remaining replies.
+    pub(crate) fn close_connection(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        if self.connections.contains_key(&id) {
+            host.close_client(id);
+            self.remove_connection(id);
+        }
+    }
+
+    /// Returns the unauthenticated connection that connected first, with its connection time.
+    pub(crate) fn get_oldest_unauthenticated(&self) -> Option<(Instant, ConnectionId)> {
+        self.unauthenticated.first().copied()
+    }
+
+    /// Lets the connections that wait for the first map continue.
+    pub(crate) fn release_map_waiters(&mut self) {
+        let waiters =
+            self.iter_connections().filter(|(_, connection)| connection.barrier == Barrier::FirstMap);
+        for id in waiters.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.modify_connection(id).expect("the id was just listed").barrier = Barrier::None;
+        }
+    }
+
+    /// Appends a connection with a backlog to the round-robin queue, unless it is there or cannot execute.
+    pub(crate) fn schedule_connection(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.has_backlog && !connection.is_scheduled && connection.can_execute(self.limits) {
+            connection.is_scheduled = true;
+            self.scheduled.push_back(id);
+        }
+    }
+
+    /// Removes the next connection from the round-robin queue.
+    pub(crate) fn pop_scheduled(&mut self) -> Option<ConnectionId> {
+        let id = self.scheduled.pop_front()?;
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.is_scheduled = false;
+        }
+        Some(id)
+    }
+
+    #[inline]
+    pub(crate) fn has_scheduled(&self) -> bool {
+        !self.scheduled.is_empty()
+    }
+
+    /// Writes the output of every modified connection, and applies the limits. Calls `wake_output_waiters`
+    /// with each connection whose parked requests may now have room for their replies.
+    pub(crate) fn flush_connections(
+        &mut self,
+        host: &mut dyn Host,
+        settings: &ServerSettings,
+        mut wake_output_waiters: impl FnMut(ConnectionId),
+    ) {
+        let mut dirty = std::mem::take(&mut self.dirty);
+        for id in dirty.drain(..) {
+            if self.flush_connection(host, id) {
+                wake_output_waiters(id);
+            }
+            self.schedule_connection(id);
+        }
+        self.dirty = dirty;
+        while self.memory_bytes > settings.client_buffer_bytes {
+            self.close_largest_connection(host, settings.client_buffer_bytes);
+        }
+        // A connection that exceeds only the lowered limit has unsent replies, so it is flushed and
+        // scheduled again when they drain. Raising the limit therefore needs no scan.
+        self.limits.output_bytes = match self.memory_bytes > settings.client_buffer_bytes / 2 {
+            true => settings.connection_output_bytes.min(LOW_MEMORY_OUTPUT_BYTES),
+            false => settings.connection_output_bytes,
+        };
+    }
+
+    /// Returns whether the connection's output waiters should run again.
+    fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId) -> bool {
+        let Some(connection) = self.connections.get_mut(&id) else { return false };
+        connection.is_dirty = false;
+        let mut written_bytes = 0;
+        if !connection.is_write_blocked && !connection.output.get_sendable().is_empty() {
+            written_bytes = host.write_client(id, connection.output.get_sendable());
+            connection.output.consume_sendable(written_bytes);
+            connection.is_write_blocked = !connection.output.get_sendable().is_empty();
+            self.output_bytes += written_bytes as u64;
+        }
+        let unsent_bytes = connection.output.get_sendable().len();
+        let is_drained = unsent_bytes == 0 && connection.output.get_reservation_count() == 0;
+        let is_over_limit = connection.identity == Identity::Unauthenticated
+            && unsent_bytes > 0
+            && connection.get_memory_bytes() > 4 * MAX_UNAUTHENTICATED_BYTES;
+        if is_over_limit || (is_drained && connection.barrier == Barrier::Closing) {
+            self.close_connection(host, id);
+            return false;
+        }
+        if unsent_bytes == 0 {
+            let buffer = std::mem::take(connection.output.get_unordered_buffer());
+            if self.buffer_pool.len() < MAX_POOLED_BUFFERS && buffer.capacity() <= MAX_POOLED_BUFFER_BYTES {
+                self.buffer_pool.push(buffer);
+            }
+            if !connection.has_backlog {
+                connection.output.shrink_reservations(RETAINED_RESERVATION_BYTES);
+            }
+        }
+        let should_pause =
+            connection.has_backlog && connection.input.len() - connection.input_offset >= PAUSE_INPUT_BYTES;
+        if should_pause != connection.is_paused {
+            connection.is_paused = should_pause;
+            host.set_client_paused(id, should_pause);
+        }
+        let memory_bytes = connection.get_memory_bytes();
+        self.memory_bytes = self.memory_bytes - connection.charged_bytes + memory_bytes;
+        connection.charged_bytes = memory_bytes;
+        written_bytes > 0
+            && unsent_bytes < self.limits.output_bytes
+            && std::mem::take(&mut connection.has_output_waiters)
+    }
+
+    #[cold]
+    fn close_largest_connection(&mut self, host: &mut dyn Host, limit_bytes: usize) {
+        let largest = self.iter_connections().max_by_key(|(id, connection)| (connection.charged_bytes, *id));
+        let (id, connection) = largest.expect("memory is charged to a connection");
+        tracing::warn!(
+            client = connection.description.address,
+            connection_bytes = connection.charged_bytes,
+            limit_bytes,
+            "client buffers exceed their limit; closing the largest connection"
+        );
+        host.count_event("server_connection_evicted");
+        self.close_connection(host, id);
+    }
+}

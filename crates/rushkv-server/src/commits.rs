@@ -1,0 +1,222 @@
+//! Replies that wait for a log entry to commit, and their fate when the partition loses its primary.
+//!
+//! A retryable error promises that the write never applies. After a demotion, a reply is therefore kept
+//! as an *orphan* until the local replica knows whether its entry committed or was replaced. If it never
+//! learns that, the client gets `UNCERTAIN`, which stock clients do not retry.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rushkv_replication::WriteOutcome;
+use rushkv_types::driver::Host;
+use rushkv_types::{EntryId, Instant, PartitionId, Slot, Version};
+
+use crate::reply_queue::ReplyBytes;
+use crate::request::{Origin, RequestHeader};
+use crate::{HashMap, Server, create_hash_map};
+
+/// What a reply waits for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Dependency {
+    /// The request's own log entry.
+    OwnEntry(EntryId),
+    /// The entry of another request. This request logged nothing.
+    OtherEntry(Version),
+}
+
+impl Dependency {
+    fn get_version(self) -> Version {
+        match self {
+            Self::OwnEntry(entry) => entry.version,
+            Self::OtherEntry(version) => version,
+        }
+    }
+}
+
+struct UncommittedReply {
+    dependency: Dependency,
+    origin: Origin,
+    slot: Slot,
+    /// Whether the client can repeat the request without applying it twice.
+    is_exactly_once: bool,
+    /// The version that a native reply carries.
+    reported_version: Version,
+    executed_at: Instant,
+    bytes: ReplyBytes,
+}
+
+impl UncommittedReply {
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + if self.bytes.spilled() { self.bytes.len() } else { 0 }
+    }
+}
+
+/// All replies that wait for a commit.
+pub(crate) struct UncommittedReplies {
+    /// The replies of each promoted partition, in version order.
+    queues: HashMap<PartitionId, VecDeque<UncommittedReply>>,
+    /// The replies of writes that were uncommitted at a demotion, in log order.
+    orphans: BTreeMap<PartitionId, VecDeque<UncommittedReply>>,
+    reply_count: usize,
+}
+
+impl UncommittedReplies {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { queues: create_hash_map(seed), orphans: BTreeMap::new(), reply_count: 0 }
+    }
+
+    pub(crate) fn get_reply_count(&self) -> usize {
+        self.reply_count
+    }
+}
+
+impl Server {
+    /// Keeps `reply` until `dependency` commits.
+    #[inline]
+    pub(crate) fn await_commit(
+        &mut self,
+        header: &RequestHeader,
+        dependency: Dependency,
+        reported_version: Version,
+        reply: &[u8],
+    ) {
+        let reply = UncommittedReply {
+            dependency,
+            origin: self.defer_reply(header.origin),
+            slot: header.slot,
+            is_exactly_once: header.envelope.is_some(),
+            reported_version,
+            executed_at: self.now,
+            bytes: ReplyBytes::from_slice(reply),
+        };
+        if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
+            connection.uncommitted_reply_bytes += reply.get_memory_bytes();
+        }
+        self.waiting.add_uncommitted_reply(reply.origin, header.partition);
+        self.uncommitted.reply_count += 1;
+        let queue = self.uncommitted.queues.entry(header.partition).or_default();
+        match dependency {
+            Dependency::OwnEntry(_) => queue.push_back(reply),
+            Dependency::OtherEntry(version) => {
+                queue.insert(queue.partition_point(|other| other.dependency.get_version() <= version), reply);
+            }
+        }
+    }
+
+    /// Sends the replies that wait for versions up to `version`.
+    pub(crate) fn release_committed_replies(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        version: Version,
+    ) {
+        while let Some(queue) = self.uncommitted.queues.get_mut(&partition)
+            && let Some(reply) = queue.pop_front_if(|reply| reply.dependency.get_version() <= version)
+        {
+            if matches!(reply.dependency, Dependency::OwnEntry(_)) {
+                self.counters.commit_latency.record_duration(self.now - reply.executed_at);
+            }
+            self.finish_reply(host, partition, &reply, WriteOutcome::Committed);
+        }
+    }
+
+    /// Handles the uncommitted replies of a partition that was just demoted.
+    pub(crate) fn orphan_uncommitted_replies(&mut self, host: &mut dyn Host, partition: PartitionId) {
+        for reply in self.uncommitted.queues.remove(&partition).unwrap_or_default() {
+            match self.get_reply_outcome(partition, &reply) {
+                // The new primary answers a retry from its exactly-once record sooner than this replica
+                // could learn the outcome.
+                WriteOutcome::Pending | WriteOutcome::Unknown if reply.is_exactly_once => {
+                    host.count_event("server_exactly_once_write_rerouted");
+                    self.send_routes(reply.origin.connection, [partition]);
+                    self.finish_reply(host, partition, &reply, WriteOutcome::Unknown);
+                }
+                WriteOutcome::Pending => {
+                    self.uncommitted.orphans.entry(partition).or_default().push_back(reply)
+                }
+                outcome => self.finish_reply(host, partition, &reply, outcome),
+            }
+        }
+    }
+
+    /// Answers the orphans whose outcome has become known.
+    pub(crate) fn resolve_orphaned_replies(&mut self, host: &mut dyn Host) {
+        if self.uncommitted.orphans.is_empty() {
+            return;
+        }
+        for (partition, mut queue) in std::mem::take(&mut self.uncommitted.orphans) {
+            while let Some(reply) = queue.pop_front() {
+                let outcome = self.get_reply_outcome(partition, &reply);
+                host.count_event(match outcome {
+                    WriteOutcome::Pending => {
+                        queue.push_front(reply);
+                        self.uncommitted.orphans.insert(partition, queue);
+                        break;
+                    }
+                    WriteOutcome::Committed => "server_orphan_committed",
+                    WriteOutcome::Discarded => "server_orphan_discarded",
+                    WriteOutcome::Unknown => "server_orphan_unknown",
+                });
+                self.finish_reply(host, partition, &reply, outcome);
+            }
+        }
+    }
+
+    /// Gives up on the replies that have waited for `write_timeout` at the time `now`.
+    pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
+        let mut expired_replies = Vec::new();
+        let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
+        for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
+            while let Some(reply) =
+                queue.pop_front_if(|reply| now - reply.executed_at >= self.settings.write_timeout)
+            {
+                expired_replies.push((partition, reply));
+            }
+            // A queue that grew during a stall returns its memory.
+            if queue.is_empty() {
+                queue.shrink_to(16);
+            }
+        }
+        for (partition, reply) in expired_replies {
+            host.count_event("server_write_timeout");
+            self.finish_reply(host, partition, &reply, WriteOutcome::Unknown);
+        }
+    }
+
+    /// Returns the outcome of a reply whose partition has been demoted.
+    fn get_reply_outcome(&self, partition: PartitionId, reply: &UncommittedReply) -> WriteOutcome {
+        match reply.dependency {
+            Dependency::OwnEntry(entry) => self.replicator.get_write_outcome(partition, entry),
+            Dependency::OtherEntry(_) => WriteOutcome::Discarded,
+        }
+    }
+
+    #[inline]
+    fn finish_reply(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        reply: &UncommittedReply,
+        outcome: WriteOutcome,
+    ) {
+        self.uncommitted.reply_count -= 1;
+        self.waiting.remove_uncommitted_reply(reply.origin, partition);
+        let Some(connection) = self.clients.modify_connection(reply.origin.connection) else { return };
+        connection.uncommitted_reply_bytes -= reply.get_memory_bytes();
+        match (outcome, reply.dependency) {
+            (WriteOutcome::Committed, _) => {
+                self.send_reply(host, reply.origin, reply.reported_version, &reply.bytes)
+            }
+            (WriteOutcome::Discarded, _) => self.redirect_request(host, reply.origin, partition, reply.slot),
+            (_, Dependency::OtherEntry(_)) => {
+                self.refuse_request(host, reply.origin, partition, "is not committing")
+            }
+            (_, Dependency::OwnEntry(_)) => {
+                self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);
+                let message = format!(
+                    "UNCERTAIN partition {partition} did not confirm the write; it may or may not be applied"
+                );
+                self.send_error(host, reply.origin, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The state of one client connection, and its limits.
+
+use rushkv_resp::{Protocol, RequestParser};
+use rushkv_types::Instant;
+
+use crate::reply_queue::ReplyQueue;
+use crate::tasks::Task;
+use crate::transaction::Transaction;
+
+/// The size of parked requests at which a connection gets backpressure.
+const MAX_PARKED_BYTES: usize = 8 << 20;
+
+/// The largest request, and the most unsent output, of a connection that has not authenticated.
+pub(crate) const MAX_UNAUTHENTICATED_BYTES: usize = 4 << 10;
+
+/// The limits that currently apply to every connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ConnectionLimits {
+    pub output_bytes: usize,
+    pub waiting_requests: usize,
+}
+
+/// Who the client is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Identity {
+    /// The server has users, and the client has not authenticated.
+    #[default]
+    Unauthenticated,
+    /// The server has no users.
+    Unrestricted,
+    /// The index of a user in the settings.
+    User(usize),
+}
+
+/// A reason, other than a limit, for which a connection executes no further request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Barrier {
+    #[default]
+    None,
+    /// Execution resumes when every earlier request has its reply.
+    EarlierReplies,
+    /// Execution resumes when the server has its first map, or has stopped waiting for it.
+    FirstMap,
+    /// The connection closes when its replies have been sent.
+    Closing,
+}
+
+/// What CLIENT LIST shows.
+#[derive(Debug, Default)]
+pub(crate) struct ClientDescription {
+    pub address: String,
+    pub name: String,
+    pub library_name: String,
+    pub library_version: String,
+    pub connected_at: Instant,
+    pub last_input_at: Instant,
+}
+
+/// One client connection. An idle one holds no buffers.
+#[derive(Default)]
+pub(crate) struct Connection {
+    pub parser: RequestParser,
+    /// Received bytes that could not be executed on arrival.
+    pub input: Vec<u8>,
+    /// The length of the prefix of `input` that has been executed.
+    pub input_offset: usize,
+    /// Whether `input` may hold complete requests, as opposed to a part of one.
+    pub has_backlog: bool,
+    pub output: ReplyQueue,
+    pub protocol: Protocol,
+    /// Whether the connection carries frames of the native protocol.
+    pub is_native: bool,
+    pub identity: Identity,
+    pub barrier: Barrier,
+    pub transaction: Option<Box<Transaction>>,
+    pub task: Option<Box<Task>>,
+    /// The number and the size of the requests that have been parsed and wait to be executed.
+    pub parked_count: usize,
+    pub parked_bytes: usize,
+    /// The memory of the replies that wait for a commit.
+    pub uncommitted_reply_bytes: usize,
+    /// Whether a parked request waits for this connection's output to drain.
+    pub has_output_waiters: bool,
+    /// Whether the driver refused bytes and has not yet reported the connection as writable.
+    pub is_write_blocked: bool,
+    pub is_paused: bool,
+    /// Whether the connection is in the list of connections to flush.
+    pub is_dirty: bool,
+    /// Whether the connection is in the queue of connections with executable input.
+    pub is_scheduled: bool,
+    /// The connection's share of the total memory, as of its last flush.
+    pub charged_bytes: usize,
+    pub description: ClientDescription,
+}
+
+impl Connection {
+    /// Returns whether the next request in the input may be executed.
+    #[inline]
+    pub(crate) fn can_execute(&self, limits: ConnectionLimits) -> bool {
+        let reservation_count = self.output.get_reservation_count();
+        let is_barrier_open = match self.barrier {
+            Barrier::None => true,
+            Barrier::EarlierReplies => reservation_count == 0,
+            Barrier::FirstMap | Barrier::Closing => false,
+        };
+        // A native connection refuses calls for stalled partitions at the plain limit, and pauses only at
+        // twice the limit. Stalled partitions therefore never pause it.
+        let factor = if self.is_native { 2 } else { 1 };
+        is_barrier_open
+            && self.get_reply_bytes() < limits.output_bytes
+            && reservation_count < limits.waiting_requests
+            && self.parked_count < factor * limits.waiting_requests
+            && self.parked_bytes < factor * MAX_PARKED_BYTES
+    }
+
+    /// Returns whether a native call that has to be held should be refused instead.
+    pub(crate) fn is_hold_queue_full(&self, limits: ConnectionLimits) -> bool {
+        self.is_native
+            && (self.parked_count >= limits.waiting_requests || self.parked_bytes >= MAX_PARKED_BYTES)
+    }
+
+    /// Returns the size of all replies that exist and have not been sent.
+    #[inline]
+    pub(crate) fn get_reply_bytes(&self) -> usize {
+        self.output.get_sendable().len() + self.output.get_delayed_bytes() + self.uncommitted_reply_bytes
+    }
+
+    /// Returns the heap memory that the connection holds.
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        self.input.capacity()
+            + self.output.get_memory_bytes()
+            + self.parked_bytes
+            + self.uncommitted_reply_bytes
+            + self.transaction.as_ref().map_or(0, |transaction| transaction.get_memory_bytes())
+            + self.task.as_ref().map_or(0, |task| task.get_memory_bytes())
+    }
+
+    /// Sets the identity, and the request size limit that goes with it.
+    pub(crate) fn set_identity(&mut self, identity: Identity) {
+        self.identity = identity;
+        self.parser = match identity {
+            Identity::Unauthenticated => RequestParser::new(MAX_UNAUTHENTICATED_BYTES),
+            Identity::Unrestricted | Identity::User(_) => RequestParser::default(),
+        };
+    }
+}

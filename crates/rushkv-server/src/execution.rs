@@ -1,0 +1,350 @@
+//! The execution of a request in its partition: the route, the store, the lease and the log.
+
+use rushkv_commands::{Command, MAX_REPLY_BYTES, RequestBody, Watch, execute_keyless_command};
+use rushkv_replication::Route;
+use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
+use rushkv_resp::native::{Envelope, Watches};
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_store::{Call, KeyScan, Outcome};
+use rushkv_types::driver::Host;
+use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition, get_slot_range};
+
+use crate::Server;
+use crate::commits::Dependency;
+use crate::connection::Identity;
+use crate::local::CommandResult;
+use crate::request::{Operation, Origin, Request, RequestHeader, merge_slots};
+use crate::server::create_payload_source;
+use crate::waiting::Wait;
+
+/// The capacity above which the shared reply buffer is freed after use.
+const MAX_RETAINED_REPLY_BYTES: usize = 1 << 20;
+
+/// A request whose partition has not been determined. The fields are those of [`Request`].
+pub(crate) struct Submission<'a> {
+    pub origin: Origin,
+    pub operation: Operation,
+    pub protocol: Protocol,
+    pub envelope: Option<Envelope>,
+    pub watches: &'a [u8],
+    pub frames: &'a [u8],
+    pub commands: &'a [Command<'a>],
+}
+
+impl<'a> Submission<'a> {
+    /// Returns a RESP2 submission without watches and without an envelope.
+    pub(crate) fn new(
+        origin: Origin,
+        operation: Operation,
+        frames: &'a [u8],
+        commands: &'a [Command<'a>],
+    ) -> Self {
+        Self { origin, operation, protocol: Protocol::Resp2, envelope: None, watches: &[], frames, commands }
+    }
+}
+
+impl Server {
+    /// Checks that `identity` may run `commands` with `watches` as one request, and returns their slot.
+    #[inline]
+    pub(crate) fn validate_commands(
+        &self,
+        identity: Identity,
+        watches: Watches<'_>,
+        commands: &[Command<'_>],
+    ) -> CommandResult<Option<Slot>> {
+        let mut slot = None;
+        for (key, _) in watches {
+            check_limit("key", key.len(), MAX_KEY_BYTES)?;
+            self.check_key(identity, key)?;
+            slot = merge_slots(slot, Some(compute_slot(key)))?;
+        }
+        for &command in commands {
+            if !command.spec.is_executable() {
+                return Err(format!("ERR '{}' is not allowed in a native call", command.spec.name).into());
+            }
+            self.check_command(identity, command)?;
+            slot = merge_slots(slot, command.compute_slot()?)?;
+        }
+        Ok(slot)
+    }
+
+    /// Executes or parks validated commands whose keys are in `slot`.
+    #[inline]
+    pub(crate) fn submit_commands(
+        &mut self,
+        host: &mut dyn Host,
+        slot: Option<Slot>,
+        submission: Submission<'_>,
+    ) -> CommandResult {
+        let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
+        let partition = get_partition(slot, self.get_partition_count()?);
+        if self.hot_keys.should_sample()
+            && let Some(key) = submission.commands.iter().flat_map(Command::get_keys).next()
+        {
+            self.hot_keys.record_sample(self.now, partition, key);
+        }
+        self.submit_request(host, partition, slot, submission);
+        Ok(())
+    }
+
+    /// Executes or parks an operation on all of `partition`, which must be in the map.
+    pub(crate) fn submit_operation(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        submission: Submission<'_>,
+    ) {
+        let slots = get_slot_range(partition, self.replicator.get_map().partitions.len() as u32);
+        self.submit_request(host, partition, slots.start, submission);
+    }
+
+    #[inline]
+    fn submit_request(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        slot: Slot,
+        submission: Submission<'_>,
+    ) {
+        let Submission { origin, operation, protocol, envelope, watches, frames, commands } = submission;
+        let header = RequestHeader {
+            origin,
+            operation,
+            partition,
+            slot,
+            protocol,
+            envelope,
+            received_at: self.now,
+            ticket: None,
+        };
+        let request = Request { header, watches, frames, commands };
+        let predecessors = self.waiting.get_predecessors(origin, partition);
+        let wait = match predecessors.is_any_parked {
+            true => Some(Wait::Predecessor),
+            false => self.attempt_request(host, &request, predecessors.is_any_uncommitted),
+        };
+        if let Some(wait) = wait {
+            self.park_request(host, wait, &request);
+        }
+    }
+
+    fn execute_keyless_commands(
+        &mut self,
+        host: &mut dyn Host,
+        submission: &Submission<'_>,
+    ) -> CommandResult {
+        let mut reply = Vec::new();
+        let mut writer = ReplyWriter::new(&mut reply, submission.protocol);
+        if submission.operation != Operation::Command {
+            writer.write_array_header(submission.commands.len());
+        }
+        for &command in submission.commands {
+            execute_keyless_command(command, self.replicator.get_wall_time(self.now), &mut writer);
+            check_limit("reply", writer.buffer.len(), MAX_REPLY_BYTES)?;
+        }
+        self.send_reply(host, submission.origin, 0, &reply);
+        Ok(())
+    }
+
+    /// Makes one attempt, and returns the reason to wait if the request had no effect and got no reply.
+    /// `sees_pending` makes a read observe uncommitted writes, and delays its reply until they commit.
+    #[inline]
+    pub(crate) fn attempt_request(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+        sees_pending: bool,
+    ) -> Option<Wait> {
+        let header @ RequestHeader { partition, .. } = &request.header;
+        match self.replicator.get_route(*partition, self.now) {
+            Route::Serve => {}
+            Route::Hold => return Some(Wait::Route(*partition)),
+            Route::Redirect(_) => {
+                self.redirect_request(host, header.origin, *partition, header.slot);
+                return None;
+            }
+        }
+        let mut reply = std::mem::take(&mut self.reply_buffer);
+        let wait = match header.operation {
+            Operation::Command => self.execute_body(
+                host,
+                header,
+                RequestBody::Command(request.commands[0]),
+                sees_pending,
+                &mut reply,
+            ),
+            Operation::Transaction(partition_version) => {
+                let watches =
+                    Watches::parse_watches(request.watches).expect("the watches have been validated");
+                let watches: Vec<_> =
+                    watches.map(|(key, key_version)| Watch { key, key_version, partition_version }).collect();
+                let body = RequestBody::Transaction { commands: request.commands, watches: &watches };
+                self.execute_body(host, header, body, sees_pending, &mut reply)
+            }
+            Operation::CountKeys => self.count_keys(host, header, &mut reply),
+            Operation::Clear => self.clear_partition(header),
+            Operation::ScanKeys(cursor) => Some(self.start_key_scan(host, request, cursor)),
+            Operation::Verify => {
+                let origin = self.defer_reply(header.origin);
+                self.verifications.entry(*partition).or_default().push(origin);
+                self.replicator.start_verification(*partition);
+                None
+            }
+        };
+        if reply.capacity() <= MAX_RETAINED_REPLY_BYTES {
+            reply.clear();
+            self.reply_buffer = reply;
+        }
+        if wait.is_none() && self.now - header.received_at >= self.settings.slow_log_threshold {
+            self.record_slow_request(request);
+        }
+        wait
+    }
+
+    #[inline]
+    fn execute_body(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        body: RequestBody<'_>,
+        sees_pending: bool,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
+        let partition = header.partition;
+        let request = rushkv_commands::Request { body, envelope: header.envelope, protocol: header.protocol };
+        let mut call = Call { ticket: header.ticket, sees_pending, ..self.create_call(partition) };
+        let mut needs_version = request.is_write();
+        let commit_dependency = loop {
+            if needs_version {
+                call.next_version = self.get_next_version(partition);
+                if call.next_version.is_none() {
+                    return Some(Wait::WriteCapacity(partition));
+                }
+            }
+            match self.store.execute_request(call, &request, reply) {
+                Outcome::Read => break None,
+                Outcome::WaitForCommit(version) => break Some(version),
+                Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
+                Outcome::Write(payload) => {
+                    let entry = self.replicator.append_entry(partition, payload);
+                    self.now = host.read_clock();
+                    self.counters.writes += 1;
+                    self.await_commit(header, Dependency::OwnEntry(entry), entry.version, reply);
+                    return None;
+                }
+                // The read met a key that has expired, and must log its deletion.
+                Outcome::WriteRefused => {
+                    assert!(!needs_version, "the store refused a write that has a version");
+                    needs_version = true;
+                }
+            }
+        };
+        if !self.confirm_read(host, partition) {
+            return Some(Wait::Route(partition));
+        }
+        let reported_version = self.store.get_reply_version();
+        match commit_dependency {
+            None => self.send_reply(host, header.origin, reported_version, reply),
+            // The lease just confirmed shows that no other primary has written, so the reply is correct as
+            // soon as the entries that it depends on commit.
+            Some(version) => {
+                self.await_commit(header, Dependency::OtherEntry(version), reported_version, reply)
+            }
+        }
+        None
+    }
+
+    /// Returns whether a value that has just been obtained from `partition` may be sent to a client. The
+    /// clock is read after the value, because the process may have been frozen since any earlier reading.
+    #[inline]
+    pub(crate) fn confirm_read(&mut self, host: &mut dyn Host, partition: PartitionId) -> bool {
+        self.now = host.read_clock();
+        if !self.replicator.has_lease(partition, self.now) {
+            host.count_event("server_read_outlived_lease");
+            return false;
+        }
+        self.replicator.record_read(partition);
+        self.counters.reads += 1;
+        true
+    }
+
+    #[inline]
+    fn create_call(&self, partition: PartitionId) -> Call {
+        let wall_time = self.replicator.get_wall_time(self.now);
+        Call { partition, next_version: None, wall_time, ticket: None, sees_pending: false }
+    }
+
+    /// Returns the version of the next write to a served partition, or `None` under backpressure.
+    #[inline]
+    fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
+        if self.store.is_write_throttled() { None } else { self.replicator.get_next_version(partition) }
+    }
+
+    fn count_keys(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
+        let key_count =
+            self.store.get_key_count(header.partition).filter(|_| self.confirm_read(host, header.partition));
+        let Some(key_count) = key_count else { return Some(Wait::Route(header.partition)) };
+        ReplyWriter::new(reply, header.protocol).write_unsigned(key_count);
+        self.send_reply(host, header.origin, 0, reply);
+        None
+    }
+
+    fn clear_partition(&mut self, header: &RequestHeader) -> Option<Wait> {
+        let partition = header.partition;
+        let call = Call {
+            next_version: self.get_next_version(partition),
+            ticket: header.ticket,
+            ..self.create_call(partition)
+        };
+        match self.store.clear_partition(call) {
+            Outcome::Write(payload) => {
+                let entry = self.replicator.append_entry(partition, payload);
+                self.await_commit(header, Dependency::OwnEntry(entry), entry.version, b"+OK\r\n");
+                None
+            }
+            Outcome::Waiting(ticket) => Some(Wait::Load(ticket)),
+            Outcome::WriteRefused => Some(Wait::WriteCapacity(partition)),
+            outcome => unreachable!("clearing a partition yielded {outcome:?}"),
+        }
+    }
+
+    fn start_key_scan(&mut self, host: &mut dyn Host, request: &Request<'_>, cursor: u64) -> Wait {
+        let partition = request.header.partition;
+        let key_count = crate::tasks::get_scan_options(request).count;
+        let scan =
+            KeyScan { partition, cursor, key_count, wall_time: self.replicator.get_wall_time(self.now) };
+        let status = self.replicator.inspect_replica(partition).expect("a served partition has a replica");
+        let payloads =
+            create_payload_source(self.replicator.inspect_entries(partition, status.applied_version));
+        Wait::Load(self.store.start_key_scan(host, scan, payloads))
+    }
+
+    /// Logs the deletions that the expiry sweep has found. If that is not possible now, a later sweep does.
+    pub(crate) fn delete_expired_keys(&mut self, partition: PartitionId) {
+        if self.replicator.get_route(partition, self.now) != Route::Serve {
+            return;
+        }
+        let Some(next_version) = self.get_next_version(partition) else { return };
+        let call = Call { next_version: Some(next_version), ..self.create_call(partition) };
+        if let Some(payload) = self.store.delete_expired_keys(call) {
+            self.replicator.append_entry(partition, payload);
+        }
+    }
+
+    #[cold]
+    fn record_slow_request(&mut self, request: &Request<'_>) {
+        let (Some(command), Some(connection)) =
+            (request.commands.first(), self.clients.get_connection(request.header.origin.connection))
+        else {
+            return;
+        };
+        let (wall_time, duration) =
+            (self.replicator.get_wall_time(self.now), self.now - request.header.received_at);
+        self.slow_log.record_request(wall_time, duration, command.arguments, &connection.description);
+    }
+}

@@ -1,0 +1,327 @@
+//! Framing of client input, and the dispatch of each RESP command or native call.
+//!
+//! Requests run directly from the driver's receive buffer. Only a partial request, or the input that is
+//! left when a limit is reached, is copied into the connection.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use rushkv_commands::{Command, resolve_command};
+use rushkv_resp::native::{self, ClientFrame};
+use rushkv_resp::{ParsedRequest, Protocol, split_arguments};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{PartitionId, Version};
+
+use crate::Server;
+use crate::connection::{Barrier, Connection, Identity};
+use crate::execution::Submission;
+use crate::local::{CommandResult, needs_earlier_replies, needs_map};
+use crate::request::{Destination, Operation, Origin, visit_commands};
+use crate::server::Phase;
+
+/// The number of requests that one connection executes while other connections wait for their share.
+const REQUESTS_PER_ROUND: usize = 128;
+
+/// Why the execution of a connection's input ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stop {
+    /// The rest of the input is at most a part of one request.
+    NeedsInput,
+    /// A limit or a barrier was reached.
+    Blocked,
+}
+
+/// The number of input bytes consumed, or the reason for consuming none.
+type Step = ControlFlow<Stop, usize>;
+
+impl Server {
+    pub(crate) fn accept_connection(&mut self, host: &mut dyn Host, id: ConnectionId, address: &str) {
+        if self.clients.get_connection_count() >= self.settings.max_connections {
+            self.counters.rejected_connections += 1;
+            host.write_client(id, b"-ERR max number of clients reached\r\n");
+            return host.close_client(id);
+        }
+        self.counters.accepted_connections += 1;
+        self.clients.add_connection(id, address, self.get_initial_identity(), self.now);
+    }
+
+    pub(crate) fn handle_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {
+        self.counters.input_bytes += bytes.len() as u64;
+        let is_first_in_line = !self.clients.has_scheduled();
+        let Some(connection) = self.clients.modify_connection(id) else { return };
+        connection.description.last_input_at = self.now;
+        if connection.barrier == Barrier::Closing {
+            return;
+        }
+        if is_first_in_line && connection.input.is_empty() {
+            let (consumed_bytes, stop) = self.execute_input(host, id, bytes);
+            let Some(connection) = self.clients.modify_connection(id) else { return };
+            connection.input.extend_from_slice(&bytes[consumed_bytes..]);
+            connection.has_backlog = stop == Stop::Blocked;
+        } else {
+            connection.input.extend_from_slice(bytes);
+            connection.has_backlog = true;
+            if is_first_in_line {
+                self.execute_buffered_input(host, id);
+            }
+        }
+        self.clients.schedule_connection(id);
+    }
+
+    /// Gives each woken request and each connection with a backlog its share, until the turn's budget ends.
+    pub(crate) fn run_scheduled_connections(&mut self, host: &mut dyn Host) {
+        self.resume_woken_requests(host);
+        while self.has_turn_budget()
+            && let Some(id) = self.clients.pop_scheduled()
+        {
+            self.execute_buffered_input(host, id);
+            self.clients.schedule_connection(id);
+        }
+    }
+
+    fn execute_buffered_input(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        let Some(connection) = self.clients.modify_connection(id) else { return };
+        let (mut input, start) = (std::mem::take(&mut connection.input), connection.input_offset);
+        let (consumed_bytes, stop) = self.execute_input(host, id, &input[start..]);
+        let Some(connection) = self.clients.modify_connection(id) else { return };
+        connection.has_backlog = stop == Stop::Blocked;
+        connection.input_offset += consumed_bytes;
+        // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.
+        if connection.input_offset * 2 >= input.len() {
+            input = input[std::mem::take(&mut connection.input_offset)..].to_vec();
+        }
+        connection.input = input;
+    }
+
+    /// Executes requests from the start of `input`, and returns the number of bytes consumed.
+    fn execute_input(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
+        let max_request_count = if self.clients.has_scheduled() { REQUESTS_PER_ROUND } else { usize::MAX };
+        let (mut offset, mut request_count) = (0, 0);
+        while offset < input.len() {
+            let (start, limits) = (self.now, self.clients.limits);
+            let has_budget = request_count < max_request_count && self.has_turn_budget();
+            let connection = self.clients.modify_connection(id);
+            let Some(connection) =
+                connection.filter(|connection| has_budget && connection.can_execute(limits))
+            else {
+                return (offset, Stop::Blocked);
+            };
+            connection.barrier = Barrier::None;
+            let caller = Caller::new(id, connection);
+            let step = match connection.is_native {
+                true => self.execute_frame(host, caller, &input[offset..]),
+                false => {
+                    let parsed = connection.parser.parse_request(&input[offset..]);
+                    self.execute_parsed_request(host, caller, parsed)
+                }
+            };
+            self.charge_turn(start);
+            match step {
+                Continue(length) => (offset, request_count) = (offset + length, request_count + 1),
+                Break(stop) => return (offset, stop),
+            }
+        }
+        (offset, Stop::NeedsInput)
+    }
+
+    #[inline]
+    fn execute_parsed_request(
+        &mut self,
+        host: &mut dyn Host,
+        caller: Caller,
+        parsed: Result<ParsedRequest<'_>, rushkv_resp::ProtocolError>,
+    ) -> Step {
+        let (length, result) = match parsed {
+            Ok(ParsedRequest::Incomplete) => return Break(Stop::NeedsInput),
+            Ok(ParsedRequest::Skipped { length }) => return Continue(length),
+            Ok(ParsedRequest::Oversized { length, error }) => (length, Err(error.into())),
+            Ok(ParsedRequest::Request { length, frame }) => {
+                let arguments = split_arguments(&frame);
+                let result = match resolve_command(&arguments) {
+                    Ok(command) if self.raise_barrier(caller, command) => return Break(Stop::Blocked),
+                    Ok(command) => self.execute_command(host, caller, command, &frame),
+                    // A web page can make a browser send commands in the body of an HTTP request.
+                    Err(_)
+                        if [&b"post"[..], b"host:"]
+                            .iter()
+                            .any(|word| arguments[0].eq_ignore_ascii_case(word)) =>
+                    {
+                        return self.fail_connection(
+                            host,
+                            caller.id,
+                            "Protocol error: HTTP is not supported",
+                        );
+                    }
+                    Err(error) => Err(error),
+                };
+                (length, result)
+            }
+            Err(error) => return self.fail_connection(host, caller.id, &error.to_string()),
+        };
+        self.counters.commands += 1;
+        if let Err(error) = result {
+            if caller.is_queuing {
+                self.abort_transaction(caller.id);
+            }
+            self.send_error(host, Origin::new_ordered(caller.id), error);
+        }
+        Continue(length)
+    }
+
+    /// Returns whether `command` must stay in the input for now, and if so blocks the connection.
+    #[inline]
+    fn raise_barrier(&mut self, caller: Caller, command: Command<'_>) -> bool {
+        let barrier = if self.phase == Phase::AwaitingMap && needs_map(command) {
+            Barrier::FirstMap
+        } else if caller.has_unanswered_requests && needs_earlier_replies(command) {
+            Barrier::EarlierReplies
+        } else {
+            return false;
+        };
+        self.clients.modify_connection(caller.id).expect("the caller is connected").barrier = barrier;
+        true
+    }
+
+    #[inline]
+    fn execute_command(
+        &mut self,
+        host: &mut dyn Host,
+        caller: Caller,
+        command: Command<'_>,
+        frame: &[u8],
+    ) -> CommandResult {
+        self.check_command(caller.identity, command)?;
+        let slot = command.compute_slot()?;
+        if caller.is_queuing
+            && !matches!(command.spec.name, "multi" | "exec" | "discard" | "watch" | "quit" | "reset")
+        {
+            return self.queue_command(host, caller.id, command, frame);
+        }
+        if slot.is_none() || !command.spec.is_executable() {
+            self.run_local_command(host, caller, command);
+            return Ok(());
+        }
+        let submission = Submission {
+            origin: Origin::new_ordered(caller.id),
+            operation: Operation::Command,
+            protocol: caller.protocol,
+            envelope: None,
+            watches: &[],
+            frames: frame,
+            commands: &[command],
+        };
+        self.submit_commands(host, slot, submission)
+    }
+
+    #[inline]
+    fn execute_frame(&mut self, host: &mut dyn Host, caller: Caller, input: &[u8]) -> Step {
+        let (frame, length) = match native::parse_client_frame(input) {
+            Ok(Some(parsed)) => parsed,
+            Ok(None) => return Break(Stop::NeedsInput),
+            Err(error) => return self.fail_connection(host, caller.id, &error.to_string()),
+        };
+        match frame {
+            ClientFrame::Call(call) => {
+                self.counters.commands += 1;
+                let origin = Origin { connection: caller.id, destination: Destination::Tag(call.tag) };
+                let execute = |commands: &[Command<'_>]| {
+                    self.execute_call(host, caller.identity, origin, &call, commands)
+                };
+                if let Err(error) = visit_commands(call.commands, execute).flatten() {
+                    self.send_error(host, origin, error);
+                }
+            }
+            ClientFrame::Subscribe => {
+                self.clients.subscribers.insert(caller.id);
+                if let Ok(partition_count) = self.get_partition_count() {
+                    self.send_routes(caller.id, 0..partition_count as PartitionId);
+                    self.now = host.read_clock();
+                }
+            }
+            ClientFrame::Ping => {
+                let wall_time = self.replicator.get_wall_time(self.now);
+                let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
+                native::write_pong(connection.output.get_unordered_buffer(), wall_time);
+            }
+        }
+        Continue(length)
+    }
+
+    #[inline]
+    fn execute_call(
+        &mut self,
+        host: &mut dyn Host,
+        identity: Identity,
+        origin: Origin,
+        call: &native::Call<'_>,
+        commands: &[Command<'_>],
+    ) -> CommandResult {
+        let operation = match commands {
+            _ if call.is_transaction => Operation::Transaction(Version::MAX),
+            [command] if command.spec.name == "rkv.partition" => {
+                return self.submit_partition_command(host, origin, command.arguments);
+            }
+            [_] => Operation::Command,
+            _ => {
+                return Err(
+                    format!("ERR a call that is no transaction has {} commands", commands.len()).into()
+                );
+            }
+        };
+        if call.envelope.is_some() {
+            // An envelope is logged even around a read.
+            self.check_role(
+                identity,
+                crate::UserRole::ReadWrite,
+                commands.first().map_or("exec", |c| c.spec.name),
+            )?;
+        }
+        let slot = self.validate_commands(identity, call.watches, commands)?;
+        let submission = Submission {
+            origin,
+            operation,
+            protocol: if call.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 },
+            envelope: call.envelope,
+            watches: call.watches.as_bytes(),
+            frames: call.commands,
+            commands,
+        };
+        self.submit_commands(host, slot, submission)
+    }
+
+    /// Reports input that cannot be framed, and closes the connection after its earlier replies.
+    #[cold]
+    fn fail_connection(&mut self, host: &mut dyn Host, id: ConnectionId, reason: &str) -> Step {
+        host.count_event("server_protocol_error");
+        let connection = self.clients.modify_connection(id).expect("the caller is connected");
+        tracing::debug!(client = connection.description.address, reason, "closing a client connection");
+        connection.barrier = Barrier::Closing;
+        if !connection.is_native {
+            self.send_error(host, Origin::new_ordered(id), format!("ERR {reason}"));
+        }
+        Break(Stop::NeedsInput)
+    }
+}
+
+/// The state of a connection at the start of one request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub id: ConnectionId,
+    pub identity: Identity,
+    pub protocol: Protocol,
+    /// Whether the connection is between MULTI and EXEC.
+    pub is_queuing: bool,
+    pub has_unanswered_requests: bool,
+}
+
+impl Caller {
+    #[inline]
+    fn new(id: ConnectionId, connection: &Connection) -> Self {
+        Self {
+            id,
+            identity: connection.identity,
+            protocol: connection.protocol,
+            is_queuing: connection.transaction.as_ref().is_some_and(|transaction| transaction.is_queuing()),
+            has_unanswered_requests: connection.output.get_reservation_count() > 0,
+        }
+    }
+}

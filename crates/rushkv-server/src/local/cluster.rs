@@ -1,0 +1,137 @@
+//! Commands about the cluster: topology, durability and administration.
+
+use rushkv_replication::Verification;
+use rushkv_resp::limits::check_limit;
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::driver::Host;
+use rushkv_types::{PartitionId, StoreId, compute_slot};
+
+use super::{CommandResult, Invocation, parse_integer_argument};
+use crate::Server;
+use crate::connection::Barrier;
+use crate::execution::Submission;
+use crate::request::{Operation, Origin};
+use crate::topology::{TopologyReply, format_node_id};
+
+/// The largest request that RKV.ADMIN forwards to the managers.
+const MAX_ADMIN_REQUEST_BYTES: usize = 1 << 20;
+
+pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let own_store = server.replicator.get_member().store;
+    let mut write_topology = |writer: &mut ReplyWriter<'_>, kind| {
+        server.topology.write_reply(writer, kind, server.replicator.get_map(), own_store)
+    };
+    match (&*call.get_subcommand(), &call.arguments[2..]) {
+        ("slots", []) => write_topology(&mut call.writer, TopologyReply::Slots),
+        ("shards", []) => write_topology(&mut call.writer, TopologyReply::Shards),
+        ("nodes", []) => write_topology(&mut call.writer, TopologyReply::Nodes),
+        ("info", []) => write_topology(&mut call.writer, TopologyReply::Info),
+        ("myid", []) => call.writer.write_bulk(format_node_id(own_store)),
+        ("keyslot", [key]) => call.writer.write_unsigned(compute_slot(key).into()),
+        _ => {
+            return Err(call.create_subcommand_error(&["info", "keyslot", "myid", "nodes", "shards", "slots"]));
+        }
+    }
+    Ok(())
+}
+
+/// Accepts ASKING, READONLY and READWRITE. They change nothing, since clients see only primaries.
+pub(super) fn run_routing_hint(_: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    call.writer.write_ok();
+    Ok(())
+}
+
+/// Runs after the replies of all earlier writes, each of which is then synced on every member.
+pub(super) fn run_wait(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    call.writer.write_unsigned(count_guaranteed_backups(server, call.arguments)?);
+    Ok(())
+}
+
+pub(super) fn run_waitaof(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let backup_count = count_guaranteed_backups(server, call.arguments)?;
+    call.writer.write_array_header(2);
+    call.writer.write_unsigned(1);
+    call.writer.write_unsigned(backup_count);
+    Ok(())
+}
+
+/// Validates the arguments of WAIT or WAITAOF, and returns the fewest backups of any partition led here.
+fn count_guaranteed_backups(server: &Server, arguments: &[&[u8]]) -> CommandResult<u64> {
+    let values = arguments[1..].iter().map(|argument| parse_integer_argument(argument));
+    if values.collect::<CommandResult<Vec<_>>>()?.last().is_some_and(|&timeout| timeout < 0) {
+        return Err("ERR timeout is negative".into());
+    }
+    let map = server.replicator.get_map();
+    let backup_counts =
+        server.iter_led_partitions(0).map(|partition| map.partitions[partition as usize].backups.len());
+    Ok(backup_counts.min().unwrap_or(0) as u64)
+}
+
+pub(super) fn run_admin(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let body = call.arguments[1];
+    check_limit("administrative request", body.len(), MAX_ADMIN_REQUEST_BYTES)?;
+    let body = str::from_utf8(body).map_err(|_| "ERR the administrative request is not UTF-8")?;
+    let request_id = server.replicator.send_admin_request(body.to_owned());
+    let origin = server.defer_reply(Origin::new_ordered(call.connection));
+    server.admin_requests.insert(request_id, origin);
+    server.get_caller(call).barrier = Barrier::EarlierReplies;
+    Ok(())
+}
+
+pub(super) fn run_verify(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let submission = Submission::new(Origin::new_ordered(call.connection), Operation::Verify, &[], &[]);
+    server.submit_operation(call.host, server.parse_partition(call.arguments[1])?, submission);
+    Ok(())
+}
+
+pub(super) fn run_partition_command(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    server.submit_partition_command(call.host, Origin::new_ordered(call.connection), call.arguments)
+}
+
+impl Server {
+    /// Answers the RKV.ADMIN command with `request_id`.
+    pub(crate) fn finish_admin_request(
+        &mut self,
+        host: &mut dyn Host,
+        request_id: u64,
+        body: Option<String>,
+    ) {
+        let Some(origin) = self.admin_requests.remove(&request_id) else { return };
+        match body {
+            Some(body) => self.send_reply(host, origin, 0, &encode_bulk(&body)),
+            None => self.send_error(
+                host,
+                origin,
+                "UNCERTAIN no manager answered the administrative request in time",
+            ),
+        }
+    }
+
+    /// Answers the RKV.VERIFY commands for `partition`.
+    pub(crate) fn finish_verification(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        verification: Option<Verification>,
+    ) {
+        let reply = verification.map(|Verification { version, digests }| {
+            let describe_digest = |(store, digest): (StoreId, u64)| {
+                serde_json::json!({"store": store.to_string(), "digest": format!("{digest:016x}")})
+            };
+            let digests: Vec<_> = digests.into_iter().map(describe_digest).collect();
+            encode_bulk(&serde_json::json!({"partition": partition, "version": version, "digests": digests}).to_string())
+        });
+        for origin in self.verifications.remove(&partition).unwrap_or_default() {
+            match &reply {
+                Some(reply) => self.send_reply(host, origin, 0, reply),
+                None => self.refuse_request(host, origin, partition, "changed during the comparison"),
+            }
+        }
+    }
+}
+
+fn encode_bulk(text: &str) -> Vec<u8> {
+    let mut reply = Vec::new();
+    ReplyWriter::new(&mut reply, Protocol::Resp2).write_bulk(text);
+    reply
+}

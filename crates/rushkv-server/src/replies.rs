@@ -1,0 +1,116 @@
+//! The delivery of replies, redirects and route changes in either protocol.
+
+use rushkv_resp::{Protocol, ReplyWriter, native};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{PartitionId, Slot, Version};
+
+use crate::Server;
+use crate::request::{Destination, Origin};
+use crate::topology::split_address;
+
+impl Server {
+    /// Fixes the position of a reply that will be sent later, and returns the origin to send it to.
+    #[inline]
+    pub(crate) fn defer_reply(&mut self, mut origin: Origin) -> Origin {
+        if origin.destination == Destination::Next
+            && let Some(connection) = self.clients.modify_connection(origin.connection)
+        {
+            origin.destination = Destination::Reserved(connection.output.reserve_reply());
+        }
+        origin
+    }
+
+    /// Sends one RESP reply. `version` is that of the request's log entry, or 0.
+    #[inline]
+    pub(crate) fn send_reply(&mut self, host: &mut dyn Host, origin: Origin, version: Version, reply: &[u8]) {
+        let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
+        match origin.destination {
+            Destination::Next => connection.output.push_reply(reply),
+            Destination::Reserved(index) => connection.output.fill_reservation(index, reply),
+            Destination::Tag(tag) => {
+                native::write_reply(connection.output.get_unordered_buffer(), tag, version, reply)
+            }
+            Destination::Task => self.handle_task_reply(host, origin.connection, reply),
+        }
+    }
+
+    /// Sends an error reply. `message` starts with its code.
+    #[cold]
+    pub(crate) fn send_error(&mut self, host: &mut dyn Host, origin: Origin, message: impl AsRef<[u8]>) {
+        let mut reply = Vec::new();
+        ReplyWriter::new(&mut reply, Protocol::Resp2).write_error(message);
+        self.send_reply(host, origin, 0, &reply);
+    }
+
+    /// Refuses a request that has had no effect and never will. `reason` completes "partition 7 ...".
+    #[cold]
+    pub(crate) fn refuse_request(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        reason: &str,
+    ) {
+        self.counters.refusals += 1;
+        self.send_error(
+            host,
+            origin,
+            format!("TRYAGAIN partition {partition} {reason}; the request was not applied"),
+        );
+    }
+
+    /// Sends the client to the primary in the map. The request has had no effect and never will.
+    #[cold]
+    pub(crate) fn redirect_request(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        slot: Slot,
+    ) {
+        let own_address = &self.settings.replication.info.client_address;
+        let route = native::Route::from_map(self.replicator.get_map(), partition);
+        // Addresses are compared, because the map may name an earlier store of this address as the primary.
+        let Some(route) = route.filter(|route| route.address != own_address) else {
+            return self.refuse_request(host, origin, partition, "changed its primary");
+        };
+        self.counters.redirects += 1;
+        if let Destination::Tag(tag) = origin.destination {
+            if let Some(connection) = self.clients.modify_connection(origin.connection) {
+                native::write_redirect(connection.output.get_unordered_buffer(), tag, route);
+            }
+        } else {
+            let (primary_host, port) = split_address(route.address);
+            self.send_error(host, origin, format!("MOVED {slot} {primary_host}:{port}"));
+        }
+    }
+
+    /// Sends the routes of `partitions` to the native connection `id`.
+    pub(crate) fn send_routes(
+        &mut self,
+        id: ConnectionId,
+        partitions: impl IntoIterator<Item = PartitionId>,
+    ) {
+        if let Some(connection) = self.clients.modify_connection(id) {
+            native::write_map_routes(
+                connection.output.get_unordered_buffer(),
+                self.replicator.get_map(),
+                partitions,
+            );
+        }
+    }
+
+    /// Updates the topology replies from the map, and pushes the changed routes to the subscribers.
+    pub(crate) fn publish_routes(&mut self) {
+        let changed_partitions = self.topology.update_routes(self.replicator.get_map());
+        if changed_partitions.is_empty() || self.clients.subscribers.is_empty() {
+            return;
+        }
+        let mut frame = Vec::new();
+        native::write_map_routes(&mut frame, self.replicator.get_map(), changed_partitions);
+        for id in self.clients.subscribers.clone() {
+            let connection = self.clients.modify_connection(id).expect("a subscriber is connected");
+            connection.output.get_unordered_buffer().extend_from_slice(&frame);
+        }
+    }
+}

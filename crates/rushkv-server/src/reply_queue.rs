@@ -1,0 +1,169 @@
+//! The output of one connection, with in-order delivery of replies that become ready out of order.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+/// An encoded reply. The replies of most writes need no allocation.
+pub(crate) type ReplyBytes = SmallVec<[u8; 24]>;
+
+/// Identifies a reserved position in a [`ReplyQueue`].
+pub(crate) type ReplyIndex = u64;
+
+struct Reservation {
+    reply: Option<ReplyBytes>,
+    /// The size of the ready replies between this reservation and the next one.
+    trailing_bytes: usize,
+}
+
+/// Bytes that can be sent, followed by reserved positions and the replies that they delay.
+#[derive(Default)]
+pub(crate) struct ReplyQueue {
+    sendable: Vec<u8>,
+    /// The length of the prefix of `sendable` that the driver has accepted.
+    sent_bytes: usize,
+    reservations: VecDeque<Reservation>,
+    first_index: ReplyIndex,
+    /// The concatenated trailing replies of all reservations.
+    trailing: VecDeque<u8>,
+    /// The size of the replies stored in `reservations`.
+    filled_bytes: usize,
+}
+
+impl ReplyQueue {
+    /// Appends `reply` after all earlier replies and reservations.
+    #[inline]
+    pub(crate) fn push_reply(&mut self, reply: &[u8]) {
+        match self.reservations.back_mut() {
+            None => self.sendable.extend_from_slice(reply),
+            Some(reservation) => {
+                reservation.trailing_bytes += reply.len();
+                self.trailing.extend(reply);
+            }
+        }
+    }
+
+    /// Reserves the next position for a reply that is not ready.
+    #[inline]
+    pub(crate) fn reserve_reply(&mut self) -> ReplyIndex {
+        self.reservations.push_back(Reservation { reply: None, trailing_bytes: 0 });
+        self.first_index + self.reservations.len() as u64 - 1
+    }
+
+    /// Fills the reservation `index`, and releases the replies that waited only for it.
+    pub(crate) fn fill_reservation(&mut self, index: ReplyIndex, reply: &[u8]) {
+        let reservation = &mut self.reservations[(index - self.first_index) as usize];
+        assert!(reservation.reply.is_none(), "reply {index} was sent twice");
+        if index != self.first_index {
+            reservation.reply = Some(ReplyBytes::from_slice(reply));
+            self.filled_bytes += reply.len();
+            return;
+        }
+        self.sendable.extend_from_slice(reply);
+        self.release_first_reservation();
+        while let Some(Reservation { reply: Some(reply), .. }) = self.reservations.front() {
+            self.sendable.extend_from_slice(reply);
+            self.filled_bytes -= reply.len();
+            self.release_first_reservation();
+        }
+    }
+
+    fn release_first_reservation(&mut self) {
+        let Reservation { trailing_bytes, .. } = self.reservations.pop_front().expect("a reservation exists");
+        self.first_index += 1;
+        let (front, back) = self.trailing.as_slices();
+        let front_bytes = trailing_bytes.min(front.len());
+        self.sendable.extend_from_slice(&front[..front_bytes]);
+        self.sendable.extend_from_slice(&back[..trailing_bytes - front_bytes]);
+        self.trailing.drain(..trailing_bytes);
+    }
+
+    /// Returns the buffer for output that needs no ordering.
+    #[inline]
+    pub(crate) fn get_unordered_buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.sendable
+    }
+
+    /// Returns the bytes that can be sent now.
+    #[inline]
+    pub(crate) fn get_sendable(&self) -> &[u8] {
+        &self.sendable[self.sent_bytes..]
+    }
+
+    /// Drops the first `byte_count` sendable bytes.
+    pub(crate) fn consume_sendable(&mut self, byte_count: usize) {
+        self.sent_bytes += byte_count;
+        // Compacting only after half of the buffer is sent keeps the copying linear in the output size.
+        if self.sent_bytes * 2 >= self.sendable.len() {
+            self.sendable.drain(..self.sent_bytes);
+            self.sent_bytes = 0;
+        }
+    }
+
+    /// Frees the ordering state if it is empty and larger than `retained_bytes`.
+    pub(crate) fn shrink_reservations(&mut self, retained_bytes: usize) {
+        if self.reservations.is_empty() && self.get_reservation_capacity() > retained_bytes {
+            (self.reservations, self.trailing) = Default::default();
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_reservation_count(&self) -> usize {
+        self.reservations.len()
+    }
+
+    /// Returns whether no other reservation precedes `index`.
+    pub(crate) fn is_first_reservation(&self, index: ReplyIndex) -> bool {
+        index == self.first_index
+    }
+
+    /// Returns the size of the ready replies that wait for an earlier reservation.
+    #[inline]
+    pub(crate) fn get_delayed_bytes(&self) -> usize {
+        self.trailing.len() + self.filled_bytes
+    }
+
+    /// Returns the heap memory that the queue holds.
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        self.sendable.capacity() + self.filled_bytes + self.get_reservation_capacity()
+    }
+
+    fn get_reservation_capacity(&self) -> usize {
+        self.trailing.capacity() + self.reservations.capacity() * size_of::<Reservation>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::Random;
+
+    use super::*;
+
+    #[test]
+    fn replies_leave_in_request_order_for_any_completion_order() {
+        for seed in 0..200 {
+            let mut random = Random::new(seed);
+            let mut queue = ReplyQueue::default();
+            let (mut expected, mut sent, mut reserved) = (Vec::new(), Vec::new(), Vec::new());
+            for request_index in 0..300_u32 {
+                let reply = vec![request_index as u8; random.draw_between(1, 60) as usize];
+                expected.extend_from_slice(&reply);
+                match random.draw_chance(1, 3) {
+                    true => reserved.push((queue.reserve_reply(), reply)),
+                    false => queue.push_reply(&reply),
+                }
+                while !reserved.is_empty() && (request_index == 299 || random.draw_chance(1, 4)) {
+                    let (index, reply) =
+                        reserved.swap_remove(random.draw_below(reserved.len() as u64) as usize);
+                    queue.fill_reservation(index, &reply);
+                }
+                let byte_count = random.draw_below(queue.get_sendable().len() as u64 + 1) as usize;
+                sent.extend_from_slice(&queue.get_sendable()[..byte_count]);
+                queue.consume_sendable(byte_count);
+            }
+            sent.extend_from_slice(queue.get_sendable());
+            assert_eq!(sent, expected, "seed {seed}");
+            assert_eq!((queue.get_reservation_count(), queue.get_delayed_bytes()), (0, 0));
+        }
+    }
+}

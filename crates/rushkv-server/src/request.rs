@@ -1,0 +1,153 @@
+//! A request for one partition, in its borrowed and its parked form.
+
+use rushkv_commands::{Command, CommandError, resolve_command};
+use rushkv_resp::native::{Envelope, Tag};
+use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
+use rushkv_store::Ticket;
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Instant, PartitionId, Slot, Version};
+
+use crate::local::CommandResult;
+use crate::reply_queue::ReplyIndex;
+
+/// Where within its connection a reply goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Destination {
+    /// After all earlier replies. Valid only until the connection's next request is parsed.
+    Next,
+    Reserved(ReplyIndex),
+    /// A native reply frame.
+    Tag(Tag),
+    /// The connection's [`crate::tasks::Task`].
+    Task,
+}
+
+/// The receiver of a reply.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    pub connection: ConnectionId,
+    pub destination: Destination,
+}
+
+impl Origin {
+    /// Returns the origin of the RESP request that is being executed.
+    pub(crate) fn new_ordered(connection: ConnectionId) -> Self {
+        Self { connection, destination: Destination::Next }
+    }
+
+    /// Returns whether the request must take effect after the earlier ones of its connection and partition.
+    #[inline]
+    pub(crate) fn is_ordered(self) -> bool {
+        !matches!(self.destination, Destination::Tag(_))
+    }
+}
+
+/// What a request does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Command,
+    /// The version is [`rushkv_commands::Watch::partition_version`].
+    Transaction(Version),
+    CountKeys,
+    Clear,
+    /// One step from this cursor. The request's command is a SCAN, whose own cursor is ignored.
+    ScanKeys(u64),
+    Verify,
+}
+
+/// The part of a request that borrows nothing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RequestHeader {
+    pub origin: Origin,
+    pub operation: Operation,
+    pub partition: PartitionId,
+    pub slot: Slot,
+    pub protocol: Protocol,
+    pub envelope: Option<Envelope>,
+    pub received_at: Instant,
+    /// The load that the previous attempt waited for.
+    pub ticket: Option<Ticket>,
+}
+
+/// A validated and authorized request.
+pub(crate) struct Request<'a> {
+    pub header: RequestHeader,
+    /// The encoding of [`rushkv_resp::native::Watches`].
+    pub watches: &'a [u8],
+    /// The concatenated RESP arrays.
+    pub frames: &'a [u8],
+    /// The commands in `frames`.
+    pub commands: &'a [Command<'a>],
+}
+
+/// A copy of a request that waits.
+pub(crate) struct ParkedRequest {
+    pub header: RequestHeader,
+    watch_bytes: usize,
+    /// The watches, followed by the frames.
+    bytes: Vec<u8>,
+}
+
+impl ParkedRequest {
+    pub(crate) fn new(request: &Request<'_>) -> Self {
+        let bytes = [request.watches, request.frames].concat();
+        Self { header: request.header, watch_bytes: request.watches.len(), bytes }
+    }
+
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+
+    /// Calls `visit` with the borrowed form of the request.
+    pub(crate) fn visit_request<T>(&self, visit: impl FnOnce(&Request<'_>) -> T) -> T {
+        let (watches, frames) = self.bytes.split_at(self.watch_bytes);
+        visit_commands(frames, |commands| visit(&Request { header: self.header, watches, frames, commands }))
+            .expect("a parked request has been validated")
+    }
+}
+
+/// Parses and resolves the concatenated RESP arrays in `frames`, and calls `visit` with the commands.
+/// One command needs no allocation.
+#[inline]
+pub(crate) fn visit_commands<T>(
+    mut frames: &[u8],
+    visit: impl FnOnce(&[Command<'_>]) -> T,
+) -> CommandResult<T> {
+    if frames.is_empty() {
+        return Ok(visit(&[]));
+    }
+    let first_arguments = take_arguments(&mut frames)?;
+    if frames.is_empty() {
+        return Ok(visit(&[resolve_command(&first_arguments)?]));
+    }
+    // One flat list keeps the memory of a transaction of many short commands proportional to its size.
+    let (mut ranges, mut arguments) = (vec![0..first_arguments.len()], first_arguments);
+    while !frames.is_empty() {
+        let start = arguments.len();
+        arguments.extend_from_slice(&take_arguments(&mut frames)?);
+        ranges.push(start..arguments.len());
+    }
+    let commands = ranges.into_iter().map(|range| resolve_command(&arguments[range]));
+    Ok(visit(&commands.collect::<CommandResult<Vec<_>>>()?))
+}
+
+#[inline]
+fn take_arguments<'a>(frames: &mut &'a [u8]) -> CommandResult<Arguments<'a>> {
+    match RequestParser::default().parse_request(frames) {
+        Ok(ParsedRequest::Request { length, .. }) if frames[0] == b'*' => {
+            Ok(split_arguments(frames.split_off(..length).expect("the parser consumed this many bytes")))
+        }
+        Ok(ParsedRequest::Oversized { error, .. }) => Err(error.into()),
+        Ok(_) => Err("ERR Protocol error: a call must consist of complete, non-empty RESP arrays".into()),
+        Err(error) => Err(format!("ERR {error}").into()),
+    }
+}
+
+/// Returns the one slot that `slot` and `other_slot` name, if any.
+#[inline]
+pub(crate) fn merge_slots(slot: Option<Slot>, other_slot: Option<Slot>) -> CommandResult<Option<Slot>> {
+    match (slot, other_slot) {
+        (Some(slot), Some(other_slot)) if slot != other_slot => Err(CommandError::CROSS_SLOT),
+        _ => Ok(slot.or(other_slot)),
+    }
+}

@@ -1,0 +1,361 @@
+//! The server's state, and the order of work within a turn.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushkv_replication::{EntryRange, Notification, Replicator};
+use rushkv_store::{PayloadSource, Store, StoreEvent, apply_payloads};
+use rushkv_types::driver::{Event, Host, JobOutput, Node};
+use rushkv_types::storage::{Storage, StorageResult};
+use rushkv_types::{Duration, Instant, PartitionId, Random};
+
+use crate::clients::Clients;
+use crate::commits::UncommittedReplies;
+use crate::hot_keys::HotKeySampler;
+use crate::local::CommandResult;
+use crate::request::Origin;
+use crate::slow_log::SlowLog;
+use crate::topology::Topology;
+use crate::waiting::WaitingRequests;
+use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
+
+/// The resolution of request timeouts. No sweep is scheduled while no request waits.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The phase of the server's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Commands that need the map wait for it, for at most `hold_timeout` after the first turn.
+    AwaitingMap,
+    Running,
+    /// The server passes its primaries on, until the given time at the latest.
+    HandingOver(Instant),
+    /// The server answers with redirects until the given time.
+    Lingering(Instant),
+    Stopped,
+}
+
+/// The client work done in the current turn.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TurnUsage {
+    request_count: usize,
+    duration: Duration,
+}
+
+/// The state machine of one storage server. See the [crate documentation](crate).
+pub struct Server {
+    pub(crate) settings: ServerSettings,
+    pub(crate) replicator: Replicator,
+    pub(crate) store: Store,
+    pub(crate) clients: Clients,
+    pub(crate) waiting: WaitingRequests,
+    pub(crate) uncommitted: UncommittedReplies,
+    pub(crate) topology: Topology,
+    /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
+    pub(crate) promoted_partitions: BTreeSet<PartitionId>,
+    pub(crate) admin_requests: HashMap<u64, Origin>,
+    pub(crate) verifications: BTreeMap<PartitionId, Vec<Origin>>,
+    pub(crate) hot_keys: HotKeySampler,
+    pub(crate) slow_log: SlowLog,
+    pub(crate) counters: ServerCounters,
+    /// The reply of the request that is executing.
+    pub(crate) reply_buffer: Vec<u8>,
+    /// The latest clock reading.
+    pub(crate) now: Instant,
+    pub(crate) started_at: Option<Instant>,
+    pub(crate) phase: Phase,
+    turn: TurnUsage,
+    next_sweep: Instant,
+}
+
+impl Server {
+    /// Recovers the server from `storage`. `seed` must differ between runs, and is the only randomness.
+    pub fn open(settings: ServerSettings, storage: Storage<'_>, seed: u64) -> StorageResult<Self> {
+        assert!(settings.max_requests_per_turn > 0, "max_requests_per_turn must be positive");
+        assert!(settings.max_waiting_requests > 0, "max_waiting_requests must be positive");
+        let mut random = Random::new(seed);
+        Ok(Self {
+            replicator: Replicator::open(
+                settings.replication.clone(),
+                apply_payloads,
+                storage,
+                random.draw_u64(),
+            )?,
+            store: Store::new(settings.store.clone(), random.draw_u64()),
+            clients: Clients::new(&settings, random.draw_u64()),
+            waiting: WaitingRequests::new(random.draw_u64()),
+            uncommitted: UncommittedReplies::new(random.draw_u64()),
+            topology: Topology::default(),
+            promoted_partitions: BTreeSet::new(),
+            admin_requests: create_hash_map(random.draw_u64()),
+            verifications: BTreeMap::new(),
+            hot_keys: HotKeySampler::new(random.fork_stream()),
+            slow_log: SlowLog::default(),
+            counters: ServerCounters::default(),
+            reply_buffer: Vec::new(),
+            now: Instant::ZERO,
+            started_at: None,
+            phase: Phase::AwaitingMap,
+            turn: TurnUsage::default(),
+            next_sweep: Instant::ZERO,
+            settings,
+        })
+    }
+
+    /// Returns the replication state, for monitoring and for invariant checks.
+    pub fn get_replicator(&self) -> &Replicator {
+        &self.replicator
+    }
+
+    /// Returns whether the server has joined an initialized cluster and is not stopping.
+    pub fn is_ready(&self) -> bool {
+        let map = self.replicator.get_map();
+        self.phase == Phase::Running
+            && !map.partitions.is_empty()
+            && map.is_current(self.replicator.get_member())
+    }
+
+    /// Returns the counters and gauges. The cost is linear in the number of replicas.
+    pub fn get_statistics(&self) -> ServerStatistics {
+        let key_counts =
+            self.promoted_partitions.iter().filter_map(|&partition| self.store.get_key_count(partition));
+        ServerStatistics {
+            counters: self.counters,
+            store: self.store.get_statistics(),
+            output_bytes: self.clients.output_bytes,
+            connection_count: self.clients.get_connection_count(),
+            client_buffer_bytes: self.clients.memory_bytes,
+            parked_request_count: self.waiting.get_request_count(),
+            primary_count: self.promoted_partitions.len(),
+            replica_count: self.replicator.iter_partitions().count(),
+            key_count: key_counts.sum(),
+            map_revision: self.replicator.get_map().revision,
+        }
+    }
+
+    /// Returns the number of partitions, or the error for clients if there is no map.
+    #[inline]
+    pub(crate) fn get_partition_count(&self) -> CommandResult<u32> {
+        match self.replicator.get_map().partitions.len() {
+            0 => {
+                Err("CLUSTERDOWN the cluster is not initialized, or this server has not reached a manager"
+                    .into())
+            }
+            partition_count => Ok(partition_count as u32),
+        }
+    }
+
+    /// Iterates over the partitions from `first_partition` on whose primary in the map is this store.
+    pub(crate) fn iter_led_partitions(
+        &self,
+        first_partition: PartitionId,
+    ) -> impl Iterator<Item = PartitionId> {
+        let (map, own_store) = (self.replicator.get_map(), self.replicator.get_member().store);
+        let partitions = first_partition..map.partitions.len() as PartitionId;
+        partitions.filter(move |&partition| map.partitions[partition as usize].primary.store == own_store)
+    }
+
+    /// Returns whether this turn may execute another request.
+    #[inline]
+    pub(crate) fn has_turn_budget(&self) -> bool {
+        self.turn.request_count < self.settings.max_requests_per_turn
+            && self.turn.duration <= self.settings.max_turn_duration
+    }
+
+    /// Charges one request that ran from `start` to the latest clock reading.
+    #[inline]
+    pub(crate) fn charge_turn(&mut self, start: Instant) {
+        self.turn.request_count += 1;
+        self.turn.duration += self.now - start;
+    }
+
+    /// Processes everything that the replicator and the store report. Returns whether there was anything.
+    fn process_notifications(&mut self, host: &mut dyn Host) -> bool {
+        let mut has_processed = false;
+        loop {
+            if let Some(notification) = self.replicator.poll_notification() {
+                self.handle_notification(host, notification);
+            } else if let Some(event) = self.store.poll_event() {
+                self.handle_store_event(host, event);
+            } else {
+                return has_processed;
+            }
+            has_processed = true;
+        }
+    }
+
+    fn handle_notification(&mut self, host: &mut dyn Host, notification: Notification) {
+        match notification {
+            Notification::Committed { partition, version } => {
+                self.store.commit_version(partition, version);
+                self.release_committed_replies(host, partition, version);
+            }
+            Notification::Persisted { partition, version } => {
+                self.store.mark_persisted(partition, version);
+                self.waiting.wake_partition(partition);
+            }
+            Notification::Promoted { partition, replica, applied_version, entries } => {
+                let last_version =
+                    entries.iter_entries().last().map_or(applied_version, |(id, _)| id.version);
+                let payloads = create_payload_source(entries);
+                self.store.promote_partition(
+                    host,
+                    partition,
+                    replica,
+                    applied_version,
+                    last_version,
+                    payloads,
+                );
+                self.promoted_partitions.insert(partition);
+                self.waiting.wake_partition(partition);
+            }
+            Notification::Demoted(partition) => {
+                self.store.demote_partition(host, partition);
+                self.promoted_partitions.remove(&partition);
+                self.orphan_uncommitted_replies(host, partition);
+                self.waiting.wake_partition(partition);
+            }
+            Notification::RouteChanged(partition) => self.waiting.wake_partition(partition),
+            Notification::MapChanged { partitions, .. } => {
+                partitions.into_iter().for_each(|partition| self.waiting.wake_partition(partition));
+                self.publish_routes();
+            }
+            Notification::AdminReply { request_id, body } => {
+                self.finish_admin_request(host, request_id, body)
+            }
+            Notification::Verified { partition, verification } => {
+                self.finish_verification(host, partition, verification);
+            }
+        }
+    }
+
+    fn handle_store_event(&mut self, host: &mut dyn Host, event: StoreEvent) {
+        match event {
+            StoreEvent::Ready(ticket) => self.resume_loaded_request(host, ticket),
+            StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
+            StoreEvent::KeysExpired(partition) => self.delete_expired_keys(partition),
+            StoreEvent::Failed(error) => self.replicator.fail_store(error),
+        }
+    }
+
+    fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
+        let foreign_output = self.replicator.handle_job(host, output);
+        let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
+        assert!(foreign_output.is_none(), "a job output belongs to neither the replicator nor the store");
+    }
+
+    fn begin_shutdown(&mut self) {
+        if matches!(self.phase, Phase::AwaitingMap | Phase::Running) {
+            tracing::info!(primary_count = self.promoted_partitions.len(), "handing over before stopping");
+            self.replicator.begin_shutdown();
+            self.clients.release_map_waiters();
+            self.phase = Phase::HandingOver(self.now + self.settings.handover_timeout);
+        }
+    }
+
+    /// Moves to the next phase if the current one is over, and returns the time at which that one ends.
+    fn advance_phase(&mut self, host: &mut dyn Host) -> Instant {
+        let map_deadline = *self.started_at.get_or_insert(self.now) + self.settings.hold_timeout;
+        match self.phase {
+            Phase::AwaitingMap if self.now < map_deadline && self.get_partition_count().is_err() => {
+                return map_deadline;
+            }
+            Phase::AwaitingMap => {
+                self.phase = Phase::Running;
+                self.clients.release_map_waiters();
+            }
+            Phase::HandingOver(end) if self.now < end && !self.replicator.is_shutdown_complete() => {
+                return end;
+            }
+            Phase::HandingOver(_) => {
+                let end = self.now + self.settings.shutdown_linger;
+                self.phase = Phase::Lingering(end);
+                return self.now;
+            }
+            Phase::Lingering(end) if self.now < end && self.clients.get_connection_count() > 0 => return end,
+            Phase::Lingering(_) => {
+                self.phase = Phase::Stopped;
+                self.expire_waiting_requests(host, Instant::NEVER);
+                self.expire_uncommitted_replies(host, Instant::NEVER);
+                host.stop_node(Ok(()));
+            }
+            Phase::Running | Phase::Stopped => {}
+        }
+        Instant::NEVER
+    }
+
+    /// Applies the timeouts if a sweep is due.
+    fn sweep_timeouts(&mut self, host: &mut dyn Host) {
+        if self.now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = self.now + SWEEP_INTERVAL;
+        self.expire_waiting_requests(host, self.now);
+        self.expire_uncommitted_replies(host, self.now);
+        while let Some((connected_at, id)) = self.clients.get_oldest_unauthenticated()
+            && self.now - connected_at >= self.settings.authentication_timeout
+        {
+            host.count_event("server_authentication_timeout");
+            self.clients.close_connection(host, id);
+        }
+    }
+
+    fn get_sweep_deadline(&self) -> Instant {
+        if self.waiting.get_request_count() > 0 || self.uncommitted.get_reply_count() > 0 {
+            return self.next_sweep;
+        }
+        let oldest = self.clients.get_oldest_unauthenticated();
+        oldest.map_or(Instant::NEVER, |(start, _)| {
+            self.next_sweep.max(start + self.settings.authentication_timeout)
+        })
+    }
+}
+
+impl Node for Server {
+    fn handle_event(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        self.now = host.read_clock();
+        match event {
+            Event::ClientData(id, bytes) => return self.handle_client_data(host, id, bytes),
+            Event::Frame(frame) => self.replicator.handle_frame(host, frame),
+            Event::PeerUnreachable(address) => self.replicator.handle_peer_unreachable(host, address),
+            Event::JobFinished(output) => self.handle_job(host, output),
+            Event::ClientConnected(id, address) => self.accept_connection(host, id, address),
+            Event::ClientWritable(id) => {
+                if let Some(connection) = self.clients.modify_connection(id) {
+                    connection.is_write_blocked = false;
+                }
+            }
+            Event::ClientClosed(id) => self.clients.remove_connection(id),
+            Event::ShutdownRequested => self.begin_shutdown(),
+        }
+        self.process_notifications(host);
+        // Held requests run before any new input, so that they get the write capacity that was just freed.
+        self.resume_woken_requests(host);
+    }
+
+    fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {
+        self.now = host.read_clock();
+        self.replicator.run_timers(host);
+        self.process_notifications(host);
+        self.resolve_orphaned_replies(host);
+        self.sweep_timeouts(host);
+        let phase_deadline = self.advance_phase(host);
+        self.run_scheduled_connections(host);
+
+        // Prepares leave before client replies, because a write waits for the slowest of its backups.
+        let replication_deadline = self.replicator.flush_output(host);
+        let has_late_notifications = self.process_notifications(host);
+        let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
+        self.clients.flush_connections(host, &self.settings, |id| self.waiting.wake_output_waiters(id));
+
+        self.turn = TurnUsage::default();
+        if has_late_notifications || self.clients.has_scheduled() || self.waiting.has_woken() {
+            return self.now;
+        }
+        replication_deadline.min(store_deadline).min(phase_deadline).min(self.get_sweep_deadline())
+    }
+}
+
+/// Adapts log entries to the form in which the store replays them.
+pub(crate) fn create_payload_source(entries: EntryRange) -> PayloadSource {
+    Box::new(move |visit| entries.iter_entries().for_each(|(id, payload)| visit(id.version, payload)))
+}

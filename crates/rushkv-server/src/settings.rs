@@ -1,0 +1,84 @@
+//! Timeouts and memory limits of a server.
+
+use rushkv_replication::ReplicationSettings;
+use rushkv_resp::limits::MAX_REQUEST_BYTES;
+use rushkv_store::StoreSettings;
+use rushkv_types::Duration;
+
+use crate::User;
+
+/// The smallest `client_buffer_bytes` at which a request of the maximum size can be received and held.
+const MIN_CLIENT_BUFFER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+
+/// The settings of a [`crate::Server`].
+#[derive(Clone, Debug)]
+pub struct ServerSettings {
+    /// Addresses, leases, the log and copies.
+    pub replication: ReplicationSettings,
+    /// The object cache and the expiry sweep.
+    pub store: StoreSettings,
+    /// The users. If there are none, every connection has the admin role without authentication.
+    pub users: Vec<User>,
+    /// The process id that INFO reports.
+    pub process_id: u32,
+    /// The number of client connections above which new ones are refused.
+    pub max_connections: usize,
+    /// The memory of all connections together. Above it, the connection that holds the most is closed.
+    pub client_buffer_bytes: usize,
+    /// The size of unsent replies at which a connection stops executing requests.
+    pub connection_output_bytes: usize,
+    /// The number of unanswered requests at which a connection gets backpressure. At least 1.
+    pub max_waiting_requests: usize,
+    /// The number of requests after which a turn yields to replication traffic. At least 1.
+    pub max_requests_per_turn: usize,
+    /// The execution time after which a turn yields to replication traffic.
+    pub max_turn_duration: Duration,
+    /// How long a request may wait before it is refused with `TRYAGAIN`.
+    pub hold_timeout: Duration,
+    /// How long a logged write may wait for its outcome before it is answered with `UNCERTAIN`.
+    pub write_timeout: Duration,
+    /// How long a connection may stay unauthenticated.
+    pub authentication_timeout: Duration,
+    /// How long a stopping server tries to hand over its primaries.
+    pub handover_timeout: Duration,
+    /// How long a stopping server keeps answering with redirects after the handover.
+    pub shutdown_linger: Duration,
+    /// The duration from which a request enters the slow log.
+    pub slow_log_threshold: Duration,
+}
+
+impl ServerSettings {
+    /// Returns the default settings around `replication`.
+    pub fn new(replication: ReplicationSettings) -> Self {
+        Self {
+            replication,
+            store: StoreSettings::default(),
+            users: Vec::new(),
+            process_id: 0,
+            max_connections: 32_768,
+            client_buffer_bytes: 256 << 20,
+            connection_output_bytes: 1 << 20,
+            max_waiting_requests: 4096,
+            max_requests_per_turn: 1024,
+            max_turn_duration: Duration::from_micros(500),
+            // redis-py and go-redis re-send a request after 5 s without a reply.
+            hold_timeout: Duration::from_secs(4),
+            write_timeout: Duration::from_secs(10),
+            authentication_timeout: Duration::from_secs(30),
+            handover_timeout: Duration::from_secs(3),
+            shutdown_linger: Duration::from_millis(500),
+            slow_log_threshold: Duration::from_millis(10),
+        }
+    }
+
+    /// Divides `memory_bytes` among the cache, the in-memory log and the client buffers. The caller
+    /// subtracts the memory of the engine first. Client buffers are allocated only while they are in use,
+    /// and their limit never falls below 128 MiB.
+    pub fn set_memory_budget(&mut self, memory_bytes: usize) {
+        let eighth = memory_bytes / 8;
+        self.store.memory_bytes = 5 * eighth;
+        self.replication.retained_log_bytes = eighth as u64;
+        self.replication.checkpoint_bytes = self.replication.checkpoint_bytes.min(eighth as u64 / 2);
+        self.client_buffer_bytes = eighth.max(MIN_CLIENT_BUFFER_BYTES);
+    }
+}

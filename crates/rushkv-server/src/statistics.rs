@@ -1,0 +1,155 @@
+//! The counters and gauges that INFO and the metrics endpoint report.
+
+use rushkv_store::StoreStatistics;
+use rushkv_types::Duration;
+
+/// The number of buckets in a [`LatencyHistogram`].
+const BUCKET_COUNT: usize = 20;
+/// The upper bound of the first bucket. Each later bound is twice the previous one.
+const FIRST_BUCKET_MICROSECONDS: u64 = 64;
+
+/// A histogram of durations with power-of-two buckets, from 64 µs to 16 s and one for anything longer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LatencyHistogram {
+    counts: [u64; BUCKET_COUNT],
+    /// The sum of all samples.
+    pub total_duration: Duration,
+}
+
+impl LatencyHistogram {
+    #[inline]
+    pub(crate) fn record_duration(&mut self, duration: Duration) {
+        let multiple = duration.as_micros() as u64 / FIRST_BUCKET_MICROSECONDS;
+        self.counts[((u64::BITS - multiple.leading_zeros()) as usize).min(BUCKET_COUNT - 1)] += 1;
+        self.total_duration += duration;
+    }
+
+    /// Iterates over the buckets: the upper bound (`None` for the last), and the samples in that bucket alone.
+    pub fn iter_buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> + '_ {
+        self.counts.iter().enumerate().map(|(index, &count)| {
+            let bound = Duration::from_micros(FIRST_BUCKET_MICROSECONDS << index);
+            ((index < BUCKET_COUNT - 1).then_some(bound), count)
+        })
+    }
+}
+
+/// Totals since the server started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ServerCounters {
+    /// Accepted connections.
+    pub accepted_connections: u64,
+    /// Connections refused at `max_connections`.
+    pub rejected_connections: u64,
+    /// Commands and native calls.
+    pub commands: u64,
+    /// Requests answered without a log entry.
+    pub reads: u64,
+    /// Requests that made a log entry.
+    pub writes: u64,
+    /// `MOVED` replies and native redirects.
+    pub redirects: u64,
+    /// `TRYAGAIN` replies.
+    pub refusals: u64,
+    /// `UNCERTAIN` replies to writes that the client cannot retry safely.
+    pub uncertain_writes: u64,
+    /// Failed authentication attempts.
+    pub authentication_failures: u64,
+    /// Bytes received from clients.
+    pub input_bytes: u64,
+    /// The time from the execution of a write to its commit.
+    pub commit_latency: LatencyHistogram,
+}
+
+/// A snapshot of a server's state, from [`crate::Server::get_statistics`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ServerStatistics {
+    /// The totals.
+    pub counters: ServerCounters,
+    /// The cache.
+    pub store: StoreStatistics,
+    /// Bytes sent to clients.
+    pub output_bytes: u64,
+    /// Open client connections.
+    pub connection_count: usize,
+    /// The memory of all client connections.
+    pub client_buffer_bytes: usize,
+    /// Requests that wait to be executed.
+    pub parked_request_count: usize,
+    /// Partitions that this server has reconciled as their primary.
+    pub primary_count: usize,
+    /// Partitions of which this server holds a replica.
+    pub replica_count: usize,
+    /// Keys in the partitions counted by `primary_count`, including expired keys not yet deleted.
+    pub key_count: u64,
+    /// The revision of this server's map.
+    pub map_revision: u64,
+}
+
+/// One named value of [`ServerStatistics`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metric {
+    /// The name, without a prefix or a `_total` suffix.
+    pub name: &'static str,
+    /// One sentence that describes the value.
+    pub help: &'static str,
+    /// Whether the value only grows, as opposed to a gauge.
+    pub is_counter: bool,
+    /// The value.
+    pub value: u64,
+}
+
+impl ServerStatistics {
+    /// Returns every scalar value with its name.
+    pub fn list_metrics(&self) -> Vec<Metric> {
+        let counter = |name, help, value| Metric { name, help, is_counter: true, value };
+        let gauge = |name, help, value| Metric { name, help, is_counter: false, value };
+        let Self { counters, store, .. } = self;
+        vec![
+            counter("accepted_connections", "Accepted client connections.", counters.accepted_connections),
+            counter(
+                "rejected_connections",
+                "Connections refused at the limit.",
+                counters.rejected_connections,
+            ),
+            counter("commands", "Commands and native calls.", counters.commands),
+            counter("reads", "Requests answered without a log entry.", counters.reads),
+            counter("writes", "Requests that made a log entry.", counters.writes),
+            counter("redirects", "Requests sent to another primary.", counters.redirects),
+            counter("refusals", "Requests refused with TRYAGAIN.", counters.refusals),
+            counter("uncertain_writes", "Writes answered with UNCERTAIN.", counters.uncertain_writes),
+            counter("authentication_failures", "Failed authentications.", counters.authentication_failures),
+            counter("client_input_bytes", "Bytes received from clients.", counters.input_bytes),
+            counter("client_output_bytes", "Bytes sent to clients.", self.output_bytes),
+            counter("cache_hits", "Request attempts that needed no load.", store.hit_count),
+            counter("cache_misses", "Request attempts that needed a load.", store.miss_count),
+            counter("cache_evictions", "Objects and chunks evicted from the cache.", store.eviction_count),
+            counter("swept_keys", "Expired keys deleted by the sweep.", store.swept_key_count),
+            gauge("cache_bytes", "Memory of the object cache.", store.used_bytes as u64),
+            gauge("cache_objects", "Objects in the cache.", store.object_count as u64),
+            gauge("connections", "Open client connections.", self.connection_count as u64),
+            gauge("client_buffer_bytes", "Memory of client connections.", self.client_buffer_bytes as u64),
+            gauge("parked_requests", "Requests that wait to be executed.", self.parked_request_count as u64),
+            gauge("primaries", "Partitions of which this server is the primary.", self.primary_count as u64),
+            gauge("replicas", "Partitions of which this server has a replica.", self.replica_count as u64),
+            gauge("keys", "Keys in partitions of which this server is the primary.", self.key_count),
+            gauge("map_revision", "Revision of this server's cluster map.", self.map_revision),
+        ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn samples_fall_below_their_bucket_bounds() {
+        let mut histogram = LatencyHistogram::default();
+        for microseconds in [0, 63, 64, 1000, 60_000_000] {
+            histogram.record_duration(Duration::from_micros(microseconds));
+        }
+        let buckets = histogram.iter_buckets().filter(|(_, count)| *count > 0);
+        let buckets: Vec<_> =
+            buckets.map(|(bound, count)| (bound.map(|bound| bound.as_micros()), count)).collect();
+        assert_eq!(buckets, [(Some(64), 2), (Some(128), 1), (Some(1024), 1), (None, 1)]);
+    }
+}

@@ -1,0 +1,281 @@
+//! The topology replies of the CLUSTER command.
+//!
+//! Replies list primaries only, because Redis Cluster gives each node one role and stock clients misroute
+//! scans when a node is both. Many clients reload the whole topology after each `MOVED`, so the encoded
+//! replies are cached until a primary or an address changes. Evictions and admissions keep the cache.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::ops::Range;
+
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::{ClusterMap, Epoch, PartitionId, SLOT_COUNT, Slot, StoreId, StoreInfo, get_slot_range};
+
+/// A cached reply of the CLUSTER command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TopologyReply {
+    Slots,
+    Shards,
+    Nodes,
+    Info,
+}
+
+/// The routing-relevant part of the cluster map, and the replies encoded from it.
+#[derive(Default)]
+pub(crate) struct Topology {
+    map_revision: u64,
+    /// The `primary_epoch` of each partition.
+    route_epochs: Vec<Epoch>,
+    /// Every store whose data is not gone.
+    stores: BTreeMap<StoreId, StoreInfo>,
+    /// The key's flag is true for RESP3.
+    replies: BTreeMap<(TopologyReply, bool), Vec<u8>>,
+}
+
+impl Topology {
+    /// Catches up with `map`, and returns the partitions whose route changed.
+    pub(crate) fn update_routes(&mut self, map: &ClusterMap) -> Vec<PartitionId> {
+        if map.revision == self.map_revision {
+            return Vec::new();
+        }
+        self.map_revision = map.revision;
+        let has_store_change = !iter_stores(map).eq(self.stores.iter().map(|(&store, info)| (store, info)));
+        let mut readdressed_stores = Vec::new();
+        if has_store_change {
+            let stores: BTreeMap<_, _> =
+                iter_stores(map).map(|(store, info)| (store, info.clone())).collect();
+            let is_readdressed =
+                |store: &StoreId| self.stores.get(store).is_some_and(|old| *old != stores[store]);
+            readdressed_stores.extend(stores.keys().copied().filter(is_readdressed));
+            self.stores = stores;
+        }
+        self.route_epochs.resize(map.partitions.len(), 0);
+        let mut changed_partitions = Vec::new();
+        for (partition, (configuration, epoch)) in
+            map.partitions.iter().zip(&mut self.route_epochs).enumerate()
+        {
+            if *epoch != configuration.primary_epoch
+                || readdressed_stores.contains(&configuration.primary.store)
+            {
+                *epoch = configuration.primary_epoch;
+                changed_partitions.push(partition as PartitionId);
+            }
+        }
+        if has_store_change || !changed_partitions.is_empty() {
+            self.replies.clear();
+        }
+        changed_partitions
+    }
+
+    /// Writes the reply of the given kind. `map` must be the one last passed to [`Self::update_routes`].
+    pub(crate) fn write_reply(
+        &mut self,
+        writer: &mut ReplyWriter<'_>,
+        kind: TopologyReply,
+        map: &ClusterMap,
+        own_store: StoreId,
+    ) {
+        let protocol = writer.protocol;
+        let reply = self.replies.entry((kind, protocol == Protocol::Resp3)).or_insert_with(|| {
+            let mut reply = Vec::new();
+            let writer = &mut ReplyWriter::new(&mut reply, protocol);
+            match kind {
+                TopologyReply::Slots => write_slots(writer, map),
+                TopologyReply::Shards => write_shards(writer, map),
+                TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store)),
+                TopologyReply::Info => writer.write_verbatim(format_info(map)),
+            }
+            reply
+        });
+        writer.write_raw(reply);
+    }
+}
+
+/// Returns the 40-digit node id of `store`.
+pub(crate) fn format_node_id(store: StoreId) -> String {
+    format!("{store}{:024}", 0)
+}
+
+/// Splits `address` into a host without IPv6 brackets and a port.
+pub(crate) fn split_address(address: &str) -> (&str, u64) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
+    (host.trim_start_matches('[').trim_end_matches(']'), port.parse().unwrap_or(0))
+}
+
+fn iter_stores(map: &ClusterMap) -> impl Iterator<Item = (StoreId, &StoreInfo)> {
+    let stores = map.stores.iter().filter(|(store, _)| map.get_current_member(**store).is_some());
+    stores.map(|(&store, record)| (store, &record.info))
+}
+
+/// Returns the maximal slot ranges that have one primary, in slot order.
+fn collect_slot_ranges(map: &ClusterMap) -> Vec<(StoreId, Range<Slot>)> {
+    let mut ranges: Vec<(StoreId, Range<Slot>)> = Vec::new();
+    for (partition, configuration) in map.partitions.iter().enumerate() {
+        let slots = get_slot_range(partition as PartitionId, map.partitions.len() as u32);
+        match ranges.last_mut() {
+            Some((store, range)) if *store == configuration.primary.store => range.end = slots.end,
+            _ => ranges.push((configuration.primary.store, slots)),
+        }
+    }
+    ranges
+}
+
+/// Returns the slot ranges of each live store, and of each store that is gone but still a primary.
+fn group_slot_ranges(map: &ClusterMap) -> BTreeMap<StoreId, Vec<Range<Slot>>> {
+    let mut groups: BTreeMap<_, Vec<_>> = iter_stores(map).map(|(store, _)| (store, Vec::new())).collect();
+    for (store, range) in collect_slot_ranges(map) {
+        groups.entry(store).or_default().push(range);
+    }
+    groups
+}
+
+fn get_endpoint(map: &ClusterMap, store: StoreId) -> (&str, u64) {
+    split_address(map.stores.get(&store).map_or("", |record| &record.info.client_address))
+}
+
+fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap) {
+    let ranges = collect_slot_ranges(map);
+    writer.write_array_header(ranges.len());
+    for (store, range) in ranges {
+        let (host, port) = get_endpoint(map, store);
+        writer.write_array_header(3);
+        writer.write_unsigned(range.start.into());
+        writer.write_unsigned((range.end - 1).into());
+        writer.write_array_header(4);
+        writer.write_bulk(host);
+        writer.write_unsigned(port);
+        writer.write_bulk(format_node_id(store));
+        writer.write_map_header(0);
+    }
+}
+
+fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap) {
+    let groups = group_slot_ranges(map);
+    writer.write_array_header(groups.len());
+    for (store, ranges) in groups {
+        let (host, port) = get_endpoint(map, store);
+        writer.write_map_header(2);
+        writer.write_bulk("slots");
+        writer.write_array_header(ranges.len() * 2);
+        for range in ranges {
+            writer.write_unsigned(range.start.into());
+            writer.write_unsigned((range.end - 1).into());
+        }
+        writer.write_bulk("nodes");
+        writer.write_array_header(1);
+        let node_id = format_node_id(store);
+        let text_fields =
+            [("id", &*node_id), ("ip", host), ("endpoint", host), ("role", "master"), ("health", "online")];
+        let integer_fields = [("port", port), ("replication-offset", 0)];
+        writer.write_map_header(text_fields.len() + integer_fields.len());
+        for (name, value) in text_fields {
+            writer.write_bulk(name);
+            writer.write_bulk(value);
+        }
+        for (name, value) in integer_fields {
+            writer.write_bulk(name);
+            writer.write_unsigned(value);
+        }
+    }
+}
+
+fn format_nodes(map: &ClusterMap, own_store: StoreId) -> String {
+    let mut text = String::new();
+    for (store, ranges) in group_slot_ranges(map) {
+        let (host, port) = get_endpoint(map, store);
+        let peer_port = map.stores.get(&store).map_or(0, |record| split_address(&record.info.peer_address).1);
+        let flags = if store == own_store { "myself,master" } else { "master" };
+        let _ = write!(text, "{} {host}:{port}@{peer_port} {flags} - 0 0 0 connected", format_node_id(store));
+        for range in ranges {
+            let _ = match range.len() {
+                1 => write!(text, " {}", range.start),
+                _ => write!(text, " {}-{}", range.start, range.end - 1),
+            };
+        }
+        text.push('\n');
+    }
+    text
+}
+
+/// The state stays `ok` while single partitions reconfigure; otherwise stock clients refuse all keys.
+fn format_info(map: &ClusterMap) -> String {
+    let groups = group_slot_ranges(map);
+    let (state, slot_count) = if map.partitions.is_empty() { ("fail", 0) } else { ("ok", SLOT_COUNT) };
+    let current_epoch: Epoch = map.partitions.iter().map(|configuration| configuration.primary_epoch).sum();
+    format!(
+        "cluster_state:{state}\r\ncluster_slots_assigned:{slot_count}\r\ncluster_slots_ok:{slot_count}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
+         cluster_current_epoch:{current_epoch}\r\ncluster_my_epoch:0\r\n",
+        groups.len(),
+        groups.values().filter(|ranges| !ranges.is_empty()).count(),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::{Configuration, EntryId, Member, StoreRecord, StoreState};
+
+    use super::*;
+
+    fn create_member(store: u64) -> Member {
+        Member { store: StoreId(store), incarnation: 1 }
+    }
+
+    /// Returns a map with stores 1 to 3 and the given primary for each partition.
+    fn create_map(primaries: &[u64]) -> ClusterMap {
+        let create_record = |store: u64| StoreRecord {
+            member: create_member(store),
+            boot_id: 0,
+            info: StoreInfo {
+                client_address: format!("[::1]:700{store}"),
+                peer_address: format!("[::1]:730{store}"),
+                ..StoreInfo::default()
+            },
+            state: StoreState::Active,
+        };
+        let create_configuration = |&store: &u64| Configuration {
+            epoch: 1,
+            primary_epoch: 1,
+            recovery_epoch: 0,
+            primary: create_member(store),
+            backups: vec![create_member(3)],
+            targets: Vec::new(),
+            preferred_primary: None,
+            committed: EntryId::default(),
+        };
+        ClusterMap {
+            revision: 1,
+            stores: (1..=3).map(|store| (StoreId(store), create_record(store))).collect(),
+            partitions: primaries.iter().map(create_configuration).collect(),
+        }
+    }
+
+    #[test]
+    fn nodes_merge_adjacent_partitions_and_list_stores_without_slots() {
+        let expected = "\
+            0000000000000001000000000000000000000000 ::1:7001@7301 master - 0 0 0 connected 0-8191 12288-16383\n\
+            0000000000000002000000000000000000000000 ::1:7002@7302 myself,master - 0 0 0 connected 8192-12287\n\
+            0000000000000003000000000000000000000000 ::1:7003@7303 master - 0 0 0 connected\n";
+        assert_eq!(format_nodes(&create_map(&[1, 1, 2, 1]), StoreId(2)), expected);
+    }
+
+    #[test]
+    fn only_route_changes_invalidate_the_cache() {
+        let mut map = create_map(&[1, 1, 2, 1]);
+        let mut topology = Topology::default();
+        assert_eq!(topology.update_routes(&map), [0, 1, 2, 3]);
+        let mut reply = Vec::new();
+        let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
+        topology.write_reply(&mut writer, TopologyReply::Slots, &map, StoreId(1));
+
+        (map.revision, map.partitions[1].epoch) = (2, 2);
+        assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![], 1));
+
+        (map.revision, map.partitions[1].primary_epoch) = (3, 3);
+        assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![1], 0));
+
+        map.revision = 4;
+        map.stores.get_mut(&StoreId(2)).unwrap().info.client_address = "[::1]:8000".into();
+        assert_eq!(topology.update_routes(&map), [2]);
+    }
+}

@@ -1,0 +1,359 @@
+//! Requests that cannot execute yet, and the order among the requests of one connection.
+//!
+//! A request that has to wait is *parked*: its bytes are copied, and it joins the queue for its reason.
+//! Parked requests have had no effect, so a timeout refuses them with a retryable error, and those of a
+//! closed connection are dropped.
+//!
+//! On a RESP connection, at most one request per partition waits for something outside the connection.
+//! Later ones wait for it as their predecessor. Requests for other partitions pass, and their replies are
+//! delayed in the connection's reply queue. Native calls have no order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hashbrown::hash_map::Entry;
+use rushkv_store::{KeyPage, Ticket};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Instant, PartitionId};
+
+use crate::request::{Destination, Origin, ParkedRequest, Request};
+use crate::{HashMap, Server, create_hash_map};
+
+/// Why a request cannot execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Wait {
+    /// The partition is reconfiguring, or its lease has lapsed.
+    Route(PartitionId),
+    /// The partition accepts no more writes for now.
+    WriteCapacity(PartitionId),
+    /// The store is loading data.
+    Load(Ticket),
+    /// The connection has too many unsent replies.
+    Output(ConnectionId),
+    /// An earlier request of the same connection and partition is parked.
+    Predecessor,
+}
+
+impl Wait {
+    /// Returns the reason that a refusal gives, as a predicate of "partition 7".
+    fn describe_reason(self) -> &'static str {
+        match self {
+            Self::Route(_) => "is reconfiguring",
+            Self::WriteCapacity(_) => {
+                "is not accepting writes: it is overloaded, short of members or out of space"
+            }
+            Self::Load(_) => "is waiting for the disk",
+            Self::Output(_) | Self::Predecessor => "was not reached before the timeout",
+        }
+    }
+}
+
+/// The unanswered requests of one RESP connection in one partition.
+#[derive(Default)]
+struct Sequence {
+    uncommitted_count: usize,
+    has_parked_head: bool,
+    /// The requests that wait for the parked head, in order.
+    followers: VecDeque<ParkedRequest>,
+}
+
+#[derive(Default)]
+struct WaitQueue {
+    requests: VecDeque<ParkedRequest>,
+    is_woken: bool,
+}
+
+/// All parked requests.
+pub(crate) struct WaitingRequests {
+    /// The non-empty queues for [`Wait::Route`], [`Wait::WriteCapacity`] and [`Wait::Output`].
+    queues: BTreeMap<Wait, WaitQueue>,
+    /// The queues whose first request should be tried again.
+    woken: VecDeque<Wait>,
+    loading: HashMap<Ticket, ParkedRequest>,
+    /// Requests that wait only for turn budget.
+    runnable: VecDeque<ParkedRequest>,
+    sequences: HashMap<(ConnectionId, PartitionId), Sequence>,
+    request_count: usize,
+}
+
+/// The state of the earlier requests of a connection in one partition.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Predecessors {
+    pub is_any_parked: bool,
+    pub is_any_uncommitted: bool,
+}
+
+impl WaitingRequests {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self {
+            queues: BTreeMap::new(),
+            woken: VecDeque::new(),
+            loading: create_hash_map(seed),
+            runnable: VecDeque::new(),
+            sequences: create_hash_map(seed),
+            request_count: 0,
+        }
+    }
+
+    pub(crate) fn get_request_count(&self) -> usize {
+        self.request_count
+    }
+
+    /// Returns whether any request is ready for another attempt.
+    #[inline]
+    pub(crate) fn has_woken(&self) -> bool {
+        !self.woken.is_empty() || !self.runnable.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn get_predecessors(&self, origin: Origin, partition: PartitionId) -> Predecessors {
+        let sequence =
+            origin.is_ordered().then(|| self.sequences.get(&(origin.connection, partition))).flatten();
+        sequence.map_or_else(Predecessors::default, |sequence| Predecessors {
+            is_any_parked: sequence.has_parked_head,
+            is_any_uncommitted: sequence.uncommitted_count > 0,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn add_uncommitted_reply(&mut self, origin: Origin, partition: PartitionId) {
+        self.update_sequence(origin, partition, |sequence| sequence.uncommitted_count += 1);
+    }
+
+    #[inline]
+    pub(crate) fn remove_uncommitted_reply(&mut self, origin: Origin, partition: PartitionId) {
+        self.update_sequence(origin, partition, |sequence| sequence.uncommitted_count -= 1);
+    }
+
+    /// Retries the requests that wait for `partition`.
+    #[inline]
+    pub(crate) fn wake_partition(&mut self, partition: PartitionId) {
+        self.wake_queue(Wait::Route(partition));
+        self.wake_queue(Wait::WriteCapacity(partition));
+    }
+
+    /// Retries all requests that wait for the output of `connection`, since any of them may be the oldest.
+    pub(crate) fn wake_output_waiters(&mut self, connection: ConnectionId) {
+        self.runnable.extend(self.queues.remove(&Wait::Output(connection)).unwrap_or_default().requests);
+    }
+
+    fn wake_queue(&mut self, wait: Wait) {
+        if let Some(queue) = self.queues.get_mut(&wait)
+            && !std::mem::replace(&mut queue.is_woken, true)
+        {
+            self.woken.push_back(wait);
+        }
+    }
+
+    /// Applies `update` to the sequence of an ordered origin, and keeps the sequence only while it is in use.
+    #[inline]
+    fn update_sequence(
+        &mut self,
+        origin: Origin,
+        partition: PartitionId,
+        update: impl FnOnce(&mut Sequence),
+    ) {
+        if origin.is_ordered() {
+            let mut entry = match self.sequences.entry((origin.connection, partition)) {
+                Entry::Occupied(entry) => entry,
+                Entry::Vacant(entry) => entry.insert_entry(Sequence::default()),
+            };
+            update(entry.get_mut());
+            if entry.get().uncommitted_count == 0 && !entry.get().has_parked_head {
+                entry.remove();
+            }
+        }
+    }
+
+    fn enqueue_request(&mut self, wait: Wait, mut request: ParkedRequest) {
+        match wait {
+            Wait::Load(ticket) => {
+                request.header.ticket = Some(ticket);
+                assert!(self.loading.insert(ticket, request).is_none(), "ticket {ticket} has two requests");
+            }
+            Wait::Predecessor => {
+                let (origin, partition) = (request.header.origin, request.header.partition);
+                self.update_sequence(origin, partition, |sequence| sequence.followers.push_back(request));
+            }
+            _ => self.queues.entry(wait).or_default().requests.push_back(request),
+        }
+    }
+
+    /// Removes the next request to retry, with the reason for which it waited if it came from a queue.
+    fn pop_woken_request(&mut self) -> Option<(ParkedRequest, Option<Wait>)> {
+        if let Some(request) = self.runnable.pop_front() {
+            return Some((request, None));
+        }
+        loop {
+            let wait = self.woken.pop_front()?;
+            let Some(queue) = self.queues.get_mut(&wait).filter(|queue| queue.is_woken) else { continue };
+            let request = queue.requests.pop_front().expect("a stored queue is not empty");
+            match queue.requests.is_empty() {
+                true => drop(self.queues.remove(&wait)),
+                false => self.woken.push_back(wait),
+            }
+            return Some((request, Some(wait)));
+        }
+    }
+
+    /// Puts back the first request of a queue whose reason persists. The rest of the queue stays untried.
+    fn restore_first_request(&mut self, wait: Wait, request: ParkedRequest) {
+        let queue = self.queues.entry(wait).or_default();
+        queue.requests.push_front(request);
+        queue.is_woken = false;
+    }
+}
+
+impl Server {
+    /// Parks a request that has just been parsed.
+    pub(crate) fn park_request(&mut self, host: &mut dyn Host, wait: Wait, request: &Request<'_>) {
+        let (origin, partition, limits) =
+            (request.header.origin, request.header.partition, self.clients.limits);
+        let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
+        if matches!(wait, Wait::Route(_) | Wait::WriteCapacity(_)) && connection.is_hold_queue_full(limits) {
+            host.count_event("server_hold_queue_full");
+            return self.refuse_request(host, origin, partition, wait.describe_reason());
+        }
+        let mut parked = ParkedRequest::new(request);
+        connection.parked_count += 1;
+        connection.parked_bytes += parked.get_memory_bytes();
+        parked.header.origin = self.defer_reply(origin);
+        self.waiting.request_count += 1;
+        self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
+        self.waiting.enqueue_request(wait, parked);
+    }
+
+    /// Retries woken requests while the turn has budget.
+    #[inline]
+    pub(crate) fn resume_woken_requests(&mut self, host: &mut dyn Host) {
+        while self.has_turn_budget()
+            && let Some((request, previous_wait)) = self.waiting.pop_woken_request()
+        {
+            self.resume_request(host, request, previous_wait);
+        }
+    }
+
+    /// Retries a request whose data has been loaded. It ignores the turn budget, because the data is
+    /// pinned only until the end of the turn.
+    pub(crate) fn resume_loaded_request(&mut self, host: &mut dyn Host, ticket: Ticket) {
+        if let Some(request) = self.waiting.loading.remove(&ticket) {
+            self.resume_request(host, request, None);
+        }
+    }
+
+    /// Answers the request that started the key scan `ticket`, or repeats it if the lease has lapsed.
+    pub(crate) fn finish_key_scan(&mut self, host: &mut dyn Host, ticket: Ticket, page: KeyPage) {
+        let Some(request) = self.waiting.loading.remove(&ticket) else { return };
+        if !self.confirm_read(host, request.header.partition) {
+            return self.waiting.runnable.push_back(request);
+        }
+        let reply = request.visit_request(|request| self.encode_key_page(request, page));
+        self.release_request(&request);
+        self.send_reply(host, request.header.origin, 0, &reply);
+    }
+
+    fn resume_request(
+        &mut self,
+        host: &mut dyn Host,
+        mut request: ParkedRequest,
+        previous_wait: Option<Wait>,
+    ) {
+        let (start, origin, limits) = (self.now, request.header.origin, self.clients.limits);
+        let Some(connection) = self.clients.modify_connection(origin.connection) else {
+            return self.release_request(&request);
+        };
+        // The request with the first reservation delays all other output, so only sendable bytes count for it.
+        let reply_bytes = match origin.destination {
+            Destination::Reserved(index) if !connection.output.is_first_reservation(index) => {
+                connection.get_reply_bytes()
+            }
+            Destination::Tag(_) => connection.get_reply_bytes(),
+            _ => connection.output.get_sendable().len(),
+        };
+        let wait = if reply_bytes >= limits.output_bytes {
+            connection.has_output_waiters = true;
+            Some(Wait::Output(origin.connection))
+        } else {
+            let sees_pending =
+                self.waiting.get_predecessors(origin, request.header.partition).is_any_uncommitted;
+            request.visit_request(|request| self.attempt_request(host, request, sees_pending))
+        };
+        self.charge_turn(start);
+        request.header.ticket = None;
+        match wait {
+            None => self.release_request(&request),
+            Some(wait @ Wait::Output(_)) => self.waiting.enqueue_request(wait, request),
+            Some(wait) if self.is_request_expired(&request, self.now) => {
+                self.expire_request(host, wait, &request)
+            }
+            Some(wait) if previous_wait == Some(wait) => self.waiting.restore_first_request(wait, request),
+            Some(wait) => self.waiting.enqueue_request(wait, request),
+        }
+    }
+
+    /// Forgets a parked request that has executed or been answered, and lets its successor run.
+    fn release_request(&mut self, request: &ParkedRequest) {
+        let origin = request.header.origin;
+        if let Some(connection) = self.clients.modify_connection(origin.connection) {
+            connection.parked_count -= 1;
+            connection.parked_bytes -= request.get_memory_bytes();
+        }
+        self.waiting.request_count -= 1;
+        let mut successor = None;
+        self.waiting.update_sequence(origin, request.header.partition, |sequence| {
+            successor = sequence.followers.pop_front();
+            sequence.has_parked_head = successor.is_some();
+        });
+        self.waiting.runnable.extend(successor);
+    }
+
+    fn is_request_expired(&self, request: &ParkedRequest, now: Instant) -> bool {
+        now - request.header.received_at >= self.settings.hold_timeout
+    }
+
+    fn expire_request(&mut self, host: &mut dyn Host, wait: Wait, request: &ParkedRequest) {
+        if self.clients.get_connection(request.header.origin.connection).is_some() {
+            host.count_event("server_hold_timeout");
+            self.refuse_request(
+                host,
+                request.header.origin,
+                request.header.partition,
+                wait.describe_reason(),
+            );
+        }
+        self.release_request(request);
+    }
+
+    /// Refuses the requests that have waited for `hold_timeout` at the time `now`, drops those of closed
+    /// connections, and retries the first request of every partition's queues.
+    pub(crate) fn expire_waiting_requests(&mut self, host: &mut dyn Host, now: Instant) {
+        let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
+        let is_abandoned = |request: &ParkedRequest| {
+            has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
+        };
+        let is_expired =
+            |request: &ParkedRequest| now - request.header.received_at >= self.settings.hold_timeout;
+        let loads =
+            self.waiting.loading.extract_if(|_, request| is_expired(request) || is_abandoned(request));
+        let mut removed: Vec<_> = loads.map(|(ticket, request)| (Wait::Load(ticket), request)).collect();
+        let mut held_partitions = Vec::new();
+        self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
+            if requests.iter().take_while(|_| has_abandoned_requests).any(is_abandoned) {
+                let abandoned: VecDeque<_>;
+                (abandoned, *requests) = std::mem::take(requests).into_iter().partition(is_abandoned);
+                removed.extend(abandoned.into_iter().map(|request| (wait, request)));
+            }
+            // A client that reads slowly gets its replies late, not errors.
+            if let Wait::Route(partition) | Wait::WriteCapacity(partition) = wait {
+                while let Some(request) = requests.pop_front_if(|request| is_expired(request)) {
+                    removed.push((wait, request));
+                }
+                held_partitions.push(partition);
+            }
+            !requests.is_empty()
+        });
+        held_partitions.into_iter().for_each(|partition| self.waiting.wake_partition(partition));
+        for (wait, request) in removed {
+            self.expire_request(host, wait, &request);
+        }
+    }
+}
