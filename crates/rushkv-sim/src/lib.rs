@@ -1,1 +1,60 @@
-//! Deterministic fault simulator.
+//! A deterministic simulator that runs the product's managers, servers and clients on virtual time.
+//!
+//! A seed generates a [`plan::Plan`] ([`swarm`]), and a run is a pure function of its plan:
+//!
+//! 1. The nodes start, and the operator creates the cluster.
+//! 2. Clients send requests while the injector runs the fault schedule.
+//! 3. The faults end, except for the plan's outages. Every recoverable partition must serve within 10 s.
+//! 4. The outages end. The cluster must serve and become healthy, and no running node is restarted.
+//! 5. The auditor reads every key, and the whole history is checked against a model of the commands.
+//!
+//! Throughout, oracles check commits, leases, checkpoints and configurations after every turn.
+//!
+//! [`driver`] models the hardware and knows no protocol. Only the `runner` module, which implements the
+//! command line, touches the real operating system.
+
+pub mod clients;
+pub mod cluster;
+pub mod driver;
+pub mod faults;
+mod oracles;
+mod phases;
+pub mod plan;
+pub mod report;
+mod runner;
+mod simulation;
+pub mod swarm;
+pub mod trace;
+
+use plan::Plan;
+use report::{RunReport, Violation};
+pub use runner::{SimArguments, run_command};
+pub use simulation::Simulation;
+use trace::{Recorder, Recording};
+
+/// Runs `plan` on the current thread without recording.
+pub fn run_plan(plan: &Plan) -> RunReport {
+    run_recorded_plan(plan, Recording::Nothing, &Recorder::default())
+}
+
+/// Runs `plan` on the current thread. The recorded lines pass through `recorder` into the report.
+pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder) -> RunReport {
+    let _guard =
+        (recording == Recording::Timeline).then(|| tracing::subscriber::set_default(recorder.clone()));
+    let mut simulation = Simulation::new(plan, recording, recorder);
+    let result = simulation.run_phases(plan);
+    let world = &simulation.world;
+    let set_time = |violation: Violation| Violation {
+        time: if violation.time == 0 { world.now } else { violation.time },
+        ..violation
+    };
+    RunReport {
+        trace_hash: world.trace.hash,
+        event_count: world.trace.event_count,
+        operation_count: simulation.clients.completed_count,
+        end_time: world.now,
+        probe_counts: world.probe_counts.iter().map(|(&name, &count)| (name.to_owned(), count)).collect(),
+        violation: result.err().map(set_time),
+        lines: recorder.take_lines(),
+    }
+}

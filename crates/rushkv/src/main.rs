@@ -6,6 +6,7 @@ mod credentials;
 mod dev;
 mod node;
 mod proxy;
+mod sim;
 mod size;
 
 use std::process::ExitCode;
@@ -35,6 +36,8 @@ enum Command {
     Bench(Box<bench::BenchArguments>),
     /// Injects faults into real processes under load, and checks the recorded history.
     Chaos(Box<chaos::ChaosArguments>),
+    /// Runs a whole cluster under faults on virtual time, and checks the promises.
+    Sim(sim::SimArguments),
     /// Generates certificates, secrets and users.
     #[command(subcommand)]
     Credentials(credentials::CredentialsCommand),
@@ -47,6 +50,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Proxy(options) => proxy::run_proxy(&options),
         Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Chaos(arguments) => chaos::run_command(&arguments),
+        Command::Sim(arguments) => sim::run_command(&arguments),
         Command::Credentials(command) => credentials::run_credentials(command),
     }
 }

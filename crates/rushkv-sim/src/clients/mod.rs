@@ -1,0 +1,227 @@
+//! The simulated clients, and the history that they record.
+//!
+//! Load clients send bursts of generated requests over the native or the stock protocol. One more native
+//! client, the auditor, sends the requests of the availability and final checks, and no fault targets it.
+
+mod native;
+mod operator;
+mod stock;
+
+use native::NativeClient;
+pub use operator::Operator;
+use rushkv_check::history::{GeneratorSettings, History, Outcome, Request, RequestGenerator};
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Duration, Random, get_partition};
+use stock::StockClient;
+
+use crate::driver::{Endpoint, MICROSECOND, MILLISECOND, Step, StreamEvent, Time, World};
+use crate::plan::{Load, Plan};
+use crate::report::Violation;
+
+/// The longest TTL that a request sets.
+pub const MAX_TTL: Duration = Duration::from_millis(1_500);
+const AUDITOR_TIMEOUT_MS: u64 = 15_000;
+
+/// The index of an operation in the history, and its outcome.
+type Completion = (usize, Outcome);
+
+/// The protocol side of a client.
+trait Session {
+    /// Sends `request`, which later completes exactly once.
+    fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request);
+
+    fn handle_stream(
+        &mut self,
+        world: &mut World,
+        connection: ConnectionId,
+        event: StreamEvent,
+        completions: &mut Vec<Completion>,
+    ) -> Result<(), Violation>;
+
+    /// Runs timers, flushes output and returns the time of the next turn.
+    fn finish_turn(&mut self, world: &mut World, completions: &mut Vec<Completion>) -> Time;
+}
+
+struct Client {
+    session: Box<dyn Session>,
+    generator: RequestGenerator,
+    random: Random,
+    pending_count: usize,
+    next_burst_time: Time,
+    wake_time: Time,
+}
+
+/// All clients except the operator.
+pub struct Clients {
+    /// The load clients, followed by the auditor.
+    clients: Vec<Client>,
+    first_endpoint: Endpoint,
+    load: Load,
+    partition_count: u32,
+    completions: Vec<Completion>,
+    /// Whether each operation of the history has its final outcome.
+    finished_flags: Vec<bool>,
+    /// Every request so far.
+    pub history: History,
+    /// The number of operations that received a reply.
+    pub completed_count: u64,
+}
+
+impl Clients {
+    /// Returns the number of endpoints that the clients of `plan` occupy.
+    pub fn count_endpoints(plan: &Plan) -> usize {
+        plan.load.native_client_count + plan.load.stock_client_count + 1
+    }
+
+    /// Creates idle clients at the endpoints that follow the machines.
+    pub fn new(plan: &Plan, world: &World, random: &mut Random) -> Self {
+        let (first_endpoint, client_count) = (world.machines.len(), Self::count_endpoints(plan));
+        let servers = plan.topology.manager_count..first_endpoint;
+        let partition_count = plan.topology.partition_count;
+        let settings = GeneratorSettings {
+            hash_key_count: plan.load.hash_key_count.into(),
+            max_ttl: MAX_TTL,
+            ..GeneratorSettings::default()
+        };
+        let create_client = |index: usize| {
+            let (endpoint, mut random) = (first_endpoint + index, random.fork_stream());
+            let is_auditor = index == client_count - 1;
+            let timeout_ms = if is_auditor { AUDITOR_TIMEOUT_MS } else { plan.load.call_timeout_ms };
+            let is_native = is_auditor || index < plan.load.native_client_count;
+            let session: Box<dyn Session> = if is_native {
+                let addresses = servers.clone().map(|server| world.machines[server].client_address.clone());
+                Box::new(NativeClient::new(endpoint, addresses.collect(), timeout_ms, random.draw_u64()))
+            } else {
+                let (timeout, random) = (timeout_ms.min(3_000) * MILLISECOND, random.fork_stream());
+                Box::new(StockClient::new(endpoint, servers.clone(), partition_count, timeout, random))
+            };
+            let settings = GeneratorSettings { has_watches: is_native, ..settings.clone() };
+            let generator = RequestGenerator::new(settings, index as u64, random.draw_u64());
+            Client {
+                session,
+                generator,
+                random,
+                pending_count: 0,
+                next_burst_time: Time::MAX,
+                wake_time: Time::MAX,
+            }
+        };
+        Self {
+            clients: (0..client_count).map(create_client).collect(),
+            first_endpoint,
+            load: plan.load.clone(),
+            partition_count,
+            completions: Vec::new(),
+            finished_flags: Vec::new(),
+            history: History::default(),
+            completed_count: 0,
+        }
+    }
+
+    /// Starts or stops the generation of requests.
+    pub fn set_load_enabled(&mut self, world: &mut World, is_enabled: bool) {
+        for index in 0..self.clients.len() - 1 {
+            self.clients[index].next_burst_time = if is_enabled { world.now } else { Time::MAX };
+            self.finish_turn(world, index);
+        }
+    }
+
+    /// Returns the number of unfinished operations.
+    pub fn count_pending(&self) -> usize {
+        self.clients.iter().map(|client| client.pending_count).sum()
+    }
+
+    /// Returns the outcome of an operation, or `None` while it is in progress.
+    pub fn get_outcome(&self, operation: usize) -> Option<&Outcome> {
+        self.finished_flags[operation].then(|| &self.history.operations[operation].outcome)
+    }
+
+    /// Sends `request` from the auditor, and returns the index of the operation.
+    pub fn submit_audit_request(&mut self, world: &mut World, request: Request) -> usize {
+        let auditor = self.clients.len() - 1;
+        let operation = self.submit_request(world, auditor, request);
+        self.schedule_wake(world, auditor, world.now);
+        operation
+    }
+
+    /// Handles [`Step::Stream`].
+    pub fn handle_stream(
+        &mut self,
+        world: &mut World,
+        endpoint: Endpoint,
+        connection: ConnectionId,
+        event: StreamEvent,
+    ) -> Result<(), Violation> {
+        let index = endpoint - self.first_endpoint;
+        world.trace.enter_endpoint(world.now, endpoint);
+        self.clients[index].session.handle_stream(world, connection, event, &mut self.completions)?;
+        self.finish_turn(world, index);
+        Ok(())
+    }
+
+    /// Handles [`Step::ClientTimer`].
+    pub fn handle_timer(&mut self, world: &mut World, endpoint: Endpoint) {
+        let index = endpoint - self.first_endpoint;
+        let client = &mut self.clients[index];
+        if client.wake_time != world.now {
+            return;
+        }
+        world.trace.enter_endpoint(world.now, endpoint);
+        client.wake_time = Time::MAX;
+        if client.next_burst_time <= world.now {
+            let interval = client.random.draw_between(1, 2 * self.load.burst_interval_us * MICROSECOND);
+            client.next_burst_time = world.now + interval;
+            let burst_size = client.random.draw_between(1, self.load.max_burst_size) as usize;
+            for position in
+                0..burst_size.min(self.load.max_pending_count.saturating_sub(client.pending_count))
+            {
+                let request = self.clients[index].generator.generate_request(world.now);
+                let operation = self.submit_request(world, index, request);
+                // A stock client sends the requests of a burst for one partition on one connection.
+                let is_pipelined = index >= self.load.native_client_count && burst_size > 1;
+                self.history.operations[operation].pipeline_index = is_pipelined.then_some(position as u32);
+            }
+        }
+        self.finish_turn(world, index);
+    }
+
+    fn submit_request(&mut self, world: &mut World, index: usize, request: Request) -> usize {
+        let operation = self.history.begin_operation(index as u64, request, world.now);
+        self.finished_flags.push(false);
+        self.clients[index].pending_count += 1;
+        self.clients[index].session.submit_request(
+            world,
+            operation,
+            &self.history.operations[operation].request,
+        );
+        operation
+    }
+
+    fn finish_turn(&mut self, world: &mut World, index: usize) {
+        let client = &mut self.clients[index];
+        let deadline = client.session.finish_turn(world, &mut self.completions).min(client.next_burst_time);
+        for (operation, outcome) in self.completions.drain(..) {
+            client.pending_count -= 1;
+            self.finished_flags[operation] = true;
+            self.completed_count += u64::from(matches!(outcome, Outcome::Completed { .. }));
+            let operation = self.history.complete_operation(operation, outcome, world.now);
+            client.generator.observe_outcome(operation);
+            if world.trace.has_timeline() {
+                let partition = get_partition(operation.request.compute_slot(), self.partition_count);
+                let (request, outcome) = (&operation.request, &operation.outcome);
+                let latency_us = (world.now - operation.invoked_at) / MICROSECOND;
+                let text = format_args!("{request} -> {outcome:?} after {latency_us} us");
+                world.trace.add_note(world.now, Some(self.first_endpoint + index), Some(partition), text);
+            }
+        }
+        self.schedule_wake(world, index, deadline);
+    }
+
+    fn schedule_wake(&mut self, world: &mut World, index: usize, time: Time) {
+        let (client, time) = (&mut self.clients[index], time.max(world.now + MICROSECOND));
+        if time < client.wake_time {
+            client.wake_time = time;
+            world.schedule_step(time, Step::ClientTimer(self.first_endpoint + index));
+        }
+    }
+}

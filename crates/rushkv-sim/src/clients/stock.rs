@@ -1,0 +1,169 @@
+//! A pipelining Redis Cluster client that sends each request once.
+//!
+//! It learns routes only from `MOVED`, and keeps a route until its connection fails. It therefore keeps
+//! reading from a replaced primary for as long as that primary answers, which exposes lease bugs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use rushkv_check::history::{Outcome, Reply, Request};
+use rushkv_resp::{ReplyFramer, encode_request};
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Random, get_partition};
+
+use super::{Completion, Session};
+use crate::driver::{Endpoint, StreamEvent, Time, World};
+use crate::report::{Violation, ViolationKind};
+
+struct PendingRequest {
+    operation: usize,
+    partition: usize,
+    is_write: bool,
+    /// The number of replies to `MULTI` and to queued commands that precede the final reply.
+    preceding_reply_count: usize,
+    /// The server refused a queued command, so `EXEC` must abort.
+    is_refused: bool,
+    deadline: Time,
+}
+
+#[derive(Default)]
+struct Link {
+    id: ConnectionId,
+    pending: VecDeque<PendingRequest>,
+    framer: ReplyFramer,
+    input: Vec<u8>,
+    output: Vec<u8>,
+}
+
+pub(super) struct StockClient {
+    endpoint: Endpoint,
+    servers: Range<Endpoint>,
+    timeout: Time,
+    random: Random,
+    /// The assumed primary of each partition.
+    routes: Vec<Option<Endpoint>>,
+    links: BTreeMap<Endpoint, Link>,
+}
+
+fn create_violation(message: String) -> Violation {
+    Violation::new(ViolationKind::ClientProtocol, None, message)
+}
+
+impl StockClient {
+    pub fn new(
+        endpoint: Endpoint,
+        servers: Range<Endpoint>,
+        partition_count: u32,
+        timeout: Time,
+        random: Random,
+    ) -> Self {
+        let routes = vec![None; partition_count as usize];
+        Self { endpoint, servers, timeout, random, routes, links: BTreeMap::new() }
+    }
+
+    fn abandon_link(&mut self, server: Endpoint, completions: &mut Vec<Completion>) {
+        for request in self.links.remove(&server).into_iter().flat_map(|link| link.pending) {
+            completions.push((
+                request.operation,
+                if request.is_write { Outcome::Uncertain } else { Outcome::Failed },
+            ));
+        }
+        self.routes.iter_mut().filter(|route| **route == Some(server)).for_each(|route| *route = None);
+    }
+
+    fn read_replies(
+        &mut self,
+        world: &World,
+        server: Endpoint,
+        completions: &mut Vec<Completion>,
+    ) -> Result<(), String> {
+        let link = self.links.get_mut(&server).expect("the link was just found");
+        while let Some(length) =
+            link.framer.find_reply_length(&link.input).map_err(|error| error.to_string())?
+        {
+            let reply = Reply::read_reply(&mut &link.input[..length]).ok_or("a reply is malformed")?;
+            link.input.drain(..length);
+            let request = link.pending.front_mut().ok_or_else(|| format!("reply {reply} has no request"))?;
+            if let Reply::Error { error } = &reply
+                && let Some(redirect) = error.strip_prefix("MOVED ")
+            {
+                let primary = redirect.split(' ').nth(1).and_then(|address| world.resolve_address(address));
+                self.routes[request.partition] =
+                    Some(primary.ok_or_else(|| format!("{error} names no server"))?);
+            }
+            let is_aborted = request.is_refused && reply.get_error_code() == Some("EXECABORT");
+            let outcome = if is_aborted { Outcome::Failed } else { Outcome::from_reply(reply, 0) };
+            if request.preceding_reply_count > 0 {
+                request.preceding_reply_count -= 1;
+                request.is_refused |= outcome == Outcome::Failed;
+            } else {
+                completions.push((request.operation, outcome));
+                link.pending.pop_front();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Session for StockClient {
+    fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request) {
+        let partition = get_partition(request.compute_slot(), self.routes.len() as u32) as usize;
+        let server = *self.routes[partition].get_or_insert_with(|| {
+            self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize
+        });
+        let open_link = || Link { id: world.open_connection(self.endpoint, server), ..Link::default() };
+        let link = self.links.entry(server).or_insert_with(open_link);
+        let mut preceding_reply_count = 0;
+        if request.is_transaction() {
+            preceding_reply_count = 1 + request.get_commands().len();
+            encode_request(&mut link.output, &["MULTI"]);
+            request.encode_commands(&mut link.output);
+            encode_request(&mut link.output, &["EXEC"]);
+        } else {
+            request.encode_commands(&mut link.output);
+        }
+        link.pending.push_back(PendingRequest {
+            operation,
+            partition,
+            is_write: request.is_write(),
+            preceding_reply_count,
+            is_refused: false,
+            deadline: world.now + self.timeout,
+        });
+    }
+
+    fn handle_stream(
+        &mut self,
+        world: &mut World,
+        connection: ConnectionId,
+        event: StreamEvent,
+        completions: &mut Vec<Completion>,
+    ) -> Result<(), Violation> {
+        let found = self.links.iter_mut().find(|(_, link)| link.id == connection);
+        let (&server, link) = found.expect("a closed connection has no events");
+        match event {
+            StreamEvent::Opened => {}
+            StreamEvent::Closed => self.abandon_link(server, completions),
+            StreamEvent::Data(bytes) => {
+                link.input.extend_from_slice(&bytes);
+                let result = self.read_replies(world, server, completions);
+                result.map_err(|error| create_violation(format!("{}: {error}", world.get_name(server))))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_turn(&mut self, world: &mut World, completions: &mut Vec<Completion>) -> Time {
+        let get_deadline = |link: &Link| link.pending.front().map_or(Time::MAX, |request| request.deadline);
+        while let Some((&server, link)) = self.links.iter().find(|(_, link)| get_deadline(link) <= world.now)
+        {
+            world.close_client_end(link.id);
+            self.abandon_link(server, completions);
+        }
+        for link in self.links.values_mut().filter(|link| !link.output.is_empty()) {
+            world.write_to_server(link.id, &link.output);
+            link.output.clear();
+        }
+        self.links.values().map(get_deadline).min().unwrap_or(Time::MAX)
+    }
+}

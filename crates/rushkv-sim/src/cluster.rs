@@ -1,0 +1,199 @@
+//! The product's nodes, and what the simulator knows about their disks.
+
+use std::ops::Range;
+
+use rushkv_log::LogSettings;
+use rushkv_manager::{Manager, ManagerSettings};
+use rushkv_replication::{ReplicationSettings, Replicator};
+use rushkv_server::{Server, ServerSettings};
+use rushkv_types::driver::Node;
+use rushkv_types::storage::{Storage, StorageResult};
+use rushkv_types::{Address, ClusterMap, Duration, Member, StoreId, StoreInfo};
+
+use crate::driver::{Endpoint, World};
+use crate::plan::{Plan, Topology, Tuning};
+
+/// A running node.
+pub enum ClusterNode {
+    /// A manager.
+    Manager(Box<Manager>),
+    /// A server.
+    Server(Box<Server>),
+}
+
+/// Which members' synced data a server's disk still holds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskLineage {
+    /// The store on the disk, once a server has opened it.
+    pub store: Option<StoreId>,
+    /// Earlier incarnations have lost synced data. It is `u64::MAX` until the next one has registered.
+    pub first_intact_incarnation: u64,
+}
+
+/// The nodes, indexed by endpoint. Managers come first.
+pub struct Cluster {
+    /// The running nodes.
+    pub nodes: Vec<Option<ClusterNode>>,
+    /// The lineage of each server's disk.
+    pub lineages: Vec<DiskLineage>,
+    /// The latest map that any manager has applied.
+    pub map: ClusterMap,
+    topology: Topology,
+    tuning: Tuning,
+}
+
+impl Cluster {
+    /// Creates a cluster whose nodes are all stopped.
+    pub fn new(plan: &Plan) -> Self {
+        let machine_count = plan.topology.manager_count + plan.topology.server_count;
+        Self {
+            nodes: (0..machine_count).map(|_| None).collect(),
+            lineages: vec![DiskLineage::default(); machine_count],
+            map: ClusterMap::default(),
+            topology: plan.topology.clone(),
+            tuning: plan.tuning.clone(),
+        }
+    }
+
+    /// Returns the names of the machines.
+    pub fn list_machine_names(&self) -> Vec<String> {
+        let managers = (0..self.topology.manager_count).map(|index| format!("manager-{index}"));
+        managers.chain((0..self.topology.server_count).map(|index| format!("server-{index}"))).collect()
+    }
+
+    /// Returns the endpoints of the managers.
+    pub fn get_managers(&self) -> Range<Endpoint> {
+        0..self.topology.manager_count
+    }
+
+    /// Returns the endpoints of the servers.
+    pub fn get_servers(&self) -> Range<Endpoint> {
+        self.topology.manager_count..self.nodes.len()
+    }
+
+    /// Returns the node that runs on `machine`.
+    pub fn get_node(&mut self, machine: Endpoint) -> Option<&mut dyn Node> {
+        Some(match self.nodes[machine].as_mut()? {
+            ClusterNode::Manager(manager) => manager.as_mut(),
+            ClusterNode::Server(server) => server.as_mut(),
+        })
+    }
+
+    /// Returns the manager that runs on `machine`.
+    pub fn get_manager(&self, machine: Endpoint) -> Option<&Manager> {
+        match &self.nodes[machine] {
+            Some(ClusterNode::Manager(manager)) => Some(manager),
+            _ => None,
+        }
+    }
+
+    /// Returns the replicator of the server that runs on `machine`.
+    pub fn get_replicator(&self, machine: Endpoint) -> Option<&Replicator> {
+        match &self.nodes[machine] {
+            Some(ClusterNode::Server(server)) => Some(server.get_replicator()),
+            _ => None,
+        }
+    }
+
+    /// Returns the machine at which `store` registered.
+    pub fn find_store(&self, world: &World, store: StoreId) -> Option<Endpoint> {
+        world.resolve_address(&self.map.stores.get(&store)?.info.peer_address)
+    }
+
+    /// Returns the machine of `member`, if its disk holds everything that the member has synced.
+    pub fn find_intact_member(&self, world: &World, member: Member) -> Option<Endpoint> {
+        self.find_store(world, member.store).filter(|&machine| {
+            let lineage = self.lineages[machine];
+            lineage.store == Some(member.store) && member.incarnation >= lineage.first_intact_incarnation
+        })
+    }
+
+    /// Records the identity of the server that runs on `machine`.
+    #[inline]
+    pub fn update_lineage(&mut self, machine: Endpoint) {
+        let Some(member) = self.get_replicator(machine).map(Replicator::get_member) else { return };
+        let lineage = &mut self.lineages[machine];
+        if lineage.store != Some(member.store) {
+            *lineage = DiskLineage { store: Some(member.store), first_intact_incarnation: 0 };
+        } else if member.incarnation > 0 {
+            lineage.first_intact_incarnation = lineage.first_intact_incarnation.min(member.incarnation);
+        }
+    }
+
+    /// Runs the recovery of the node of `machine` on `storage`.
+    pub fn open_node(
+        &self,
+        world: &World,
+        machine: Endpoint,
+        storage: Storage<'_>,
+        seed: u64,
+    ) -> StorageResult<ClusterNode> {
+        let managers = self.get_managers().map(|index| world.machines[index].peer_address.clone()).collect();
+        let hardware = &world.machines[machine];
+        if self.get_managers().contains(&machine) {
+            let settings = self.build_manager_settings(hardware.peer_address.clone(), managers);
+            return Ok(ClusterNode::Manager(Box::new(Manager::open(settings, storage, seed)?)));
+        }
+        let info = StoreInfo {
+            client_address: hardware.client_address.clone(),
+            peer_address: hardware.peer_address.clone(),
+            host: hardware.name.clone(),
+            zone: format!("zone-{}", machine % self.topology.zone_count),
+        };
+        Ok(ClusterNode::Server(Box::new(Server::open(
+            self.build_server_settings(info, managers),
+            storage,
+            seed,
+        )?)))
+    }
+
+    fn build_log_settings(&self) -> LogSettings {
+        let Tuning { segment_bytes, max_spare_segments, .. } = self.tuning;
+        LogSettings { segment_bytes, initial_segment_bytes: segment_bytes.min(8 << 10), max_spare_segments }
+    }
+
+    fn build_manager_settings(&self, address: Address, managers: Vec<Address>) -> ManagerSettings {
+        let tuning = &self.tuning;
+        ManagerSettings {
+            election_timeout: Duration::from_millis(tuning.election_timeout_ms),
+            absence_timeout: Duration::from_millis(tuning.absence_timeout_ms),
+            replacement_timeout: Duration::from_millis(tuning.replacement_timeout_ms),
+            stability_period: Duration::from_millis(tuning.stability_period_ms),
+            checkpoint_bytes: tuning.manager_checkpoint_bytes,
+            retained_entry_count: tuning.manager_retained_entry_count,
+            log: self.build_log_settings(),
+            ..ManagerSettings::new(address, managers)
+        }
+    }
+
+    fn build_server_settings(&self, info: StoreInfo, managers: Vec<Address>) -> ServerSettings {
+        let tuning = &self.tuning;
+        let mut settings = ServerSettings::new(ReplicationSettings {
+            log: self.build_log_settings(),
+            beacon_interval: Duration::from_millis(tuning.beacon_interval_ms),
+            lease_period: Duration::from_millis(tuning.lease_period_ms),
+            grace_period: Duration::from_millis(tuning.grace_period_ms),
+            min_eviction_timeout: Duration::from_millis(tuning.min_eviction_timeout_ms),
+            max_eviction_timeout: Duration::from_millis(tuning.max_eviction_timeout_ms),
+            heartbeat_interval: Duration::from_millis(tuning.heartbeat_interval_ms),
+            checkpoint_bytes: tuning.checkpoint_bytes,
+            checkpoint_interval: Duration::from_millis(tuning.checkpoint_interval_ms),
+            retained_log_bytes: tuning.retained_log_bytes,
+            chunk_bytes: tuning.chunk_bytes,
+            min_copy_rate: tuning.copy_rate,
+            max_copy_rate: 8 * tuning.copy_rate,
+            digest_interval: Duration::from_millis(tuning.digest_interval_ms),
+            ..ReplicationSettings::new(info, managers)
+        });
+        settings.store.memory_bytes = tuning.cache_bytes;
+        settings.store.chunk_entries = tuning.page_elements + 1;
+        settings.store.whole_load_elements = tuning.page_elements;
+        settings.store.page_elements = tuning.page_elements;
+        settings.connection_output_bytes = tuning.connection_output_bytes;
+        settings.max_waiting_requests = tuning.max_waiting_requests;
+        settings.max_requests_per_turn = tuning.max_requests_per_turn;
+        settings.hold_timeout = Duration::from_millis(tuning.hold_timeout_ms);
+        settings.write_timeout = Duration::from_millis(tuning.write_timeout_ms);
+        settings
+    }
+}

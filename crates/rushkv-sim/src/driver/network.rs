@@ -1,0 +1,168 @@
+//! The network model: latency, finite egress queues, and the rules that faults install.
+
+use rushkv_types::Random;
+use rushkv_types::driver::FrameLane;
+use serde::{Deserialize, Serialize};
+
+use super::clock::{MICROSECOND, MILLISECOND, SECOND, Time};
+use super::{Endpoint, Hardware, draw_latency};
+
+/// A sender drops frames while its egress queue needs longer than this to drain.
+const MAX_EGRESS_BACKLOG: Time = SECOND;
+
+/// What a [`LinkRule`] does to matching traffic. Client streams are reliable, so they see a loss as a delay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkEffect {
+    /// Loses every frame.
+    Drop,
+    /// Delivers everything when the rule ends, as TCP retransmission does.
+    Hold,
+    /// Adds this many milliseconds, preserving order.
+    DelayMs(u64),
+    /// Loses this percentage of the frames.
+    LosePercent(u64),
+    /// Delivers this percentage of the frames a second time, up to 2 s later.
+    DuplicatePercent(u64),
+    /// Delays this percentage of the frames by up to 500 ms, so that later frames overtake them.
+    ReorderPercent(u64),
+}
+
+/// Applies an effect to the traffic between two sets of endpoints.
+#[derive(Clone, Debug)]
+pub struct LinkRule {
+    /// The senders, sorted.
+    pub sources: Vec<Endpoint>,
+    /// The receivers, sorted.
+    pub destinations: Vec<Endpoint>,
+    /// Leaves the traffic from `destinations` to `sources` unaffected.
+    pub is_one_way: bool,
+    /// The effect.
+    pub effect: LinkEffect,
+    /// The time at which the rule stops applying.
+    pub end_time: Time,
+}
+
+impl LinkRule {
+    fn matches_link(&self, source: Endpoint, destination: Endpoint) -> bool {
+        let matches = |from, to| {
+            self.sources.binary_search(&from).is_ok() && self.destinations.binary_search(&to).is_ok()
+        };
+        matches(source, destination) || (!self.is_one_way && matches(destination, source))
+    }
+}
+
+/// Computes when traffic arrives.
+pub struct Network {
+    random: Random,
+    endpoint_count: usize,
+    latency: Time,
+    bytes_per_microsecond: u64,
+    egress_idle_times: Vec<Time>,
+    /// The arrival time of the latest in-order frame, indexed by source, destination and lane.
+    last_arrival_times: Vec<Time>,
+    /// The active rules. [`Network::remove_ended_rules`] removes the others.
+    pub rules: Vec<LinkRule>,
+}
+
+impl Network {
+    /// Creates a network without faults.
+    pub fn new(endpoint_count: usize, hardware: &Hardware, random: Random) -> Self {
+        Self {
+            random,
+            endpoint_count,
+            latency: hardware.network_latency_us * MICROSECOND,
+            bytes_per_microsecond: hardware.link_bytes_per_us,
+            egress_idle_times: vec![0; endpoint_count],
+            last_arrival_times: vec![0; endpoint_count * endpoint_count * 2],
+            rules: Vec::new(),
+        }
+    }
+
+    /// Removes the rules that have ended by `now`.
+    pub fn remove_ended_rules(&mut self, now: Time) {
+        self.rules.retain(|rule| rule.end_time > now);
+    }
+
+    /// Draws the one-way latency of a small message.
+    pub fn draw_latency(&mut self) -> Time {
+        draw_latency(&mut self.random, self.latency)
+    }
+
+    /// Queues `byte_count` bytes at the egress of `source`, and returns when the last one arrives.
+    fn transmit_bytes(&mut self, source: Endpoint, departure_time: Time, byte_count: usize) -> Time {
+        let idle_time = &mut self.egress_idle_times[source];
+        *idle_time =
+            departure_time.max(*idle_time) + byte_count as u64 * MICROSECOND / self.bytes_per_microsecond;
+        *idle_time + self.draw_latency()
+    }
+
+    /// Returns the arrival times of a frame and of its duplicate.
+    #[inline]
+    pub fn route_frame(
+        &mut self,
+        (source, destination): (Endpoint, Endpoint),
+        lane: FrameLane,
+        departure_time: Time,
+        byte_count: usize,
+    ) -> [Option<Time>; 2] {
+        if self.egress_idle_times[source] > departure_time + MAX_EGRESS_BACKLOG {
+            return [None, None];
+        }
+        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count);
+        let (mut reorder_delay, mut duplicate_delay) = (0, None);
+        let random = &mut self.random;
+        for rule in self.rules.iter().filter(|rule| rule.matches_link(source, destination)) {
+            match rule.effect {
+                LinkEffect::DelayMs(delay_ms) => arrival_time += delay_ms * MILLISECOND,
+                LinkEffect::LosePercent(percent) if random.draw_chance(percent, 100) => return [None, None],
+                LinkEffect::DuplicatePercent(percent) if random.draw_chance(percent, 100) => {
+                    duplicate_delay = Some(draw_spread_delay(random, 2 * SECOND));
+                }
+                LinkEffect::ReorderPercent(percent) if random.draw_chance(percent, 100) => {
+                    reorder_delay = draw_spread_delay(random, 500 * MILLISECOND);
+                }
+                _ => {}
+            }
+        }
+        let link_index = (source * self.endpoint_count + destination) * 2 + lane as usize;
+        arrival_time = arrival_time.max(self.last_arrival_times[link_index]);
+        self.last_arrival_times[link_index] = arrival_time;
+        [Some(arrival_time + reorder_delay), duplicate_delay.map(|delay| arrival_time + delay)]
+    }
+
+    /// Returns the arrival time of a segment of a client stream.
+    pub fn route_segment(
+        &mut self,
+        (source, destination): (Endpoint, Endpoint),
+        departure_time: Time,
+        byte_count: usize,
+    ) -> Time {
+        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count);
+        for rule in self.rules.iter().filter(|rule| rule.matches_link(source, destination)) {
+            match rule.effect {
+                LinkEffect::DelayMs(delay_ms) => arrival_time += delay_ms * MILLISECOND,
+                LinkEffect::LosePercent(percent) if self.random.draw_chance(percent, 100) => {
+                    arrival_time += draw_spread_delay(&mut self.random, 200 * MILLISECOND);
+                }
+                _ => {}
+            }
+        }
+        arrival_time
+    }
+
+    /// Returns a rule that cuts the link from `source` to `destination`.
+    #[inline]
+    pub fn find_split(&self, source: Endpoint, destination: Endpoint) -> Option<&LinkRule> {
+        self.rules.iter().find(|rule| {
+            matches!(rule.effect, LinkEffect::Drop | LinkEffect::Hold)
+                && rule.matches_link(source, destination)
+        })
+    }
+}
+
+/// Draws a delay below `limit` whose order of magnitude is roughly uniform.
+fn draw_spread_delay(random: &mut Random, limit: Time) -> Time {
+    let bound = limit >> random.draw_below(12);
+    random.draw_below(bound)
+}

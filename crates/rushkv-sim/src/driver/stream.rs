@@ -1,0 +1,233 @@
+//! Client connections: reliable byte streams with fragmentation, flow control and resets.
+
+use std::collections::VecDeque;
+
+use rushkv_types::driver::ConnectionId;
+
+use super::machine::Input;
+use super::{Action, Endpoint, MILLISECOND, Step, Time, World};
+
+/// The interval at which a segment is retransmitted across a split, or to a machine without power.
+const RETRANSMISSION_INTERVAL: Time = 40 * MILLISECOND;
+
+/// One unit of a stream, in either direction.
+#[derive(Debug)]
+pub enum StreamEvent {
+    /// The connection is requested, or was accepted.
+    Opened,
+    /// Bytes arrived.
+    Data(Vec<u8>),
+    /// The connection was refused, closed or reset.
+    Closed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Direction {
+    ToServer,
+    ToClient,
+}
+
+struct Segment {
+    departure_time: Time,
+    arrival_time: Time,
+    event: StreamEvent,
+}
+
+#[derive(Default)]
+struct Pipe {
+    segments: VecDeque<Segment>,
+    is_pump_queued: bool,
+}
+
+/// The kernel state of both ends of a connection.
+#[derive(Default)]
+pub(super) struct Connection {
+    pub client: Endpoint,
+    server: Endpoint,
+    pipes: [Pipe; 2],
+    /// The client has seen the end of the connection, or has closed it.
+    is_client_closed: bool,
+    /// A running process has accepted the connection and has not closed it.
+    pub is_server_open: bool,
+    /// Bytes that have arrived at the server and were not yet read.
+    pub received: Vec<u8>,
+    /// The end of the stream follows `received`.
+    pub has_received_end: bool,
+    pub is_paused: bool,
+    unacknowledged_bytes: usize,
+    is_write_blocked: bool,
+}
+
+impl Connection {
+    fn get_link(&self, direction: Direction) -> (Endpoint, Endpoint) {
+        match direction {
+            Direction::ToServer => (self.client, self.server),
+            Direction::ToClient => (self.server, self.client),
+        }
+    }
+}
+
+impl World {
+    /// Starts a connection from `client` to `server`. The client may write to it immediately.
+    pub fn open_connection(&mut self, client: Endpoint, server: Endpoint) -> ConnectionId {
+        self.next_connection += 1;
+        self.connections.insert(self.next_connection, Connection { client, server, ..Connection::default() });
+        self.send_segment(self.next_connection, Direction::ToServer, self.now, StreamEvent::Opened);
+        self.next_connection
+    }
+
+    /// Sends bytes from the client.
+    pub fn write_to_server(&mut self, id: ConnectionId, bytes: &[u8]) {
+        self.send_bytes(id, Direction::ToServer, self.now, bytes);
+    }
+
+    /// Closes the client's end. Bytes already written may still reach the server.
+    pub fn close_client_end(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.is_client_closed = true;
+            self.send_segment(id, Direction::ToServer, self.now, StreamEvent::Closed);
+        }
+    }
+
+    /// Resets all connections of `endpoint`, losing the bytes in flight.
+    pub fn reset_connections(&mut self, endpoint: Endpoint) {
+        for id in self.find_connections(endpoint) {
+            for direction in [Direction::ToServer, Direction::ToClient] {
+                let connection = self.connections.get_mut(&id).expect("the connection was just listed");
+                connection.pipes[direction as usize].segments.clear();
+                self.send_segment(id, direction, self.now, StreamEvent::Closed);
+            }
+        }
+    }
+
+    /// Discards what a process had not written by `end_time`, and closes its connections if `sends_reset`.
+    pub(super) fn abort_server_streams(&mut self, server: Endpoint, end_time: Time, sends_reset: bool) {
+        for id in self.find_connections(server) {
+            let connection = self.connections.get_mut(&id).expect("the connection was just listed");
+            let segments = &mut connection.pipes[Direction::ToClient as usize].segments;
+            segments.retain(|segment| segment.departure_time <= end_time);
+            connection.is_server_open = false;
+            if sends_reset {
+                self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Closed);
+            }
+        }
+    }
+
+    fn find_connections(&self, endpoint: Endpoint) -> Vec<ConnectionId> {
+        let connections = self.connections.iter();
+        let matching =
+            connections.filter(|(_, connection)| [connection.client, connection.server].contains(&endpoint));
+        let mut ids: Vec<_> = matching.map(|(&id, _)| id).collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Sends as many of `bytes` as the socket buffer accepts, and returns their number.
+    pub(super) fn write_to_client(&mut self, id: ConnectionId, departure_time: Time, bytes: &[u8]) -> usize {
+        let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_server_open)
+        else {
+            return 0;
+        };
+        let length = bytes.len().min(self.hardware.socket_buffer_bytes - connection.unacknowledged_bytes);
+        connection.unacknowledged_bytes += length;
+        connection.is_write_blocked |= length < bytes.len();
+        self.send_bytes(id, Direction::ToClient, departure_time, &bytes[..length]);
+        length
+    }
+
+    pub(super) fn close_server_end(&mut self, id: ConnectionId, departure_time: Time) {
+        if let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_server_open)
+        {
+            connection.is_server_open = false;
+            self.send_segment(id, Direction::ToClient, departure_time, StreamEvent::Closed);
+        }
+    }
+
+    fn send_bytes(&mut self, id: ConnectionId, direction: Direction, departure_time: Time, bytes: &[u8]) {
+        let is_fragmented = self.stream_random.draw_chance(self.hardware.fragmentation_percent, 100);
+        let split_index = if is_fragmented { self.stream_random.draw_below(bytes.len() as u64) } else { 0 };
+        let (head, tail) = bytes.split_at(split_index as usize);
+        for fragment in [head, tail].into_iter().filter(|fragment| !fragment.is_empty()) {
+            self.send_segment(id, direction, departure_time, StreamEvent::Data(fragment.to_vec()));
+        }
+    }
+
+    fn send_segment(
+        &mut self,
+        id: ConnectionId,
+        direction: Direction,
+        departure_time: Time,
+        event: StreamEvent,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let byte_count = if let StreamEvent::Data(bytes) = &event { bytes.len() } else { 0 };
+        let arrival_time =
+            self.network.route_segment(connection.get_link(direction), departure_time, byte_count);
+        let pipe = &mut connection.pipes[direction as usize];
+        pipe.segments.push_back(Segment { departure_time, arrival_time, event });
+        if !std::mem::replace(&mut pipe.is_pump_queued, true) {
+            self.queue.push_event(arrival_time, Action::PumpStream(id, direction));
+        }
+    }
+
+    /// Delivers the first segment of a pipe if it is due.
+    pub(super) fn pump_stream(&mut self, id: ConnectionId, direction: Direction) -> Option<Step> {
+        let connection = self.connections.get_mut(&id)?;
+        let (source, destination) = connection.get_link(direction);
+        let is_blocked = self.network.find_split(source, destination).is_some()
+            || (direction == Direction::ToServer && !self.machines[destination].is_powered);
+        let pipe = &mut connection.pipes[direction as usize];
+        let segment = pipe.segments.pop_front_if(|segment| !is_blocked && segment.arrival_time <= self.now);
+        pipe.is_pump_queued = !pipe.segments.is_empty();
+        if let Some(next) = pipe.segments.front() {
+            let earliest_time = self.now + if is_blocked { RETRANSMISSION_INTERVAL } else { 0 };
+            self.queue.push_event(next.arrival_time.max(earliest_time), Action::PumpStream(id, direction));
+        }
+        let step = match direction {
+            Direction::ToServer => self.receive_at_server(id, segment?.event),
+            Direction::ToClient => self.receive_at_client(id, segment?.event),
+        };
+        let connection = &self.connections[&id];
+        let has_pending_request = connection.pipes[Direction::ToServer as usize].is_pump_queued;
+        if connection.is_client_closed && !connection.is_server_open && !has_pending_request {
+            self.connections.remove(&id);
+        }
+        step
+    }
+
+    fn receive_at_server(&mut self, id: ConnectionId, event: StreamEvent) -> Option<Step> {
+        let connection = self.connections.get_mut(&id)?;
+        let server = connection.server;
+        match event {
+            StreamEvent::Opened if self.machines[server].is_running() => {
+                connection.is_server_open = true;
+                self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Opened);
+                return self.push_input(server, Input::ClientConnected(id));
+            }
+            _ if !connection.is_server_open => {
+                self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Closed);
+                return None;
+            }
+            StreamEvent::Data(bytes) => connection.received.extend_from_slice(&bytes),
+            StreamEvent::Opened | StreamEvent::Closed => connection.has_received_end = true,
+        }
+        self.push_input(server, Input::ClientReadable(id))
+    }
+
+    fn receive_at_client(&mut self, id: ConnectionId, event: StreamEvent) -> Option<Step> {
+        let connection = self.connections.get_mut(&id).filter(|connection| !connection.is_client_closed)?;
+        let (client, server) = (connection.client, connection.server);
+        match &event {
+            StreamEvent::Opened => {}
+            StreamEvent::Closed => connection.is_client_closed = true,
+            StreamEvent::Data(bytes) => {
+                connection.unacknowledged_bytes -= bytes.len();
+                if std::mem::take(&mut connection.is_write_blocked) && connection.is_server_open {
+                    self.queue_input(server, Input::ClientWritable(id));
+                }
+                self.trace.record_event(self.now, client, "reply", id, bytes);
+            }
+        }
+        Some(Step::Stream(client, id, event))
+    }
+}

@@ -1,0 +1,205 @@
+//! Runs one turn of a node, and implements [`Host`] for it.
+
+use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
+use rushkv_types::{Instant, WallTime};
+
+use super::machine::{Input, Process};
+use super::{Action, Endpoint, Time, World};
+
+/// The most inputs that one turn delivers.
+const MAX_TURN_INPUT_COUNT: u64 = 64;
+const MAX_SPARE_BUFFER_COUNT: usize = 1024;
+/// The CPU cost of copying and parsing.
+const BYTES_PER_NANOSECOND: u64 = 2;
+
+struct TurnHost<'a> {
+    world: &'a mut World,
+    index: Endpoint,
+    /// The time that the turn has reached.
+    cursor: Time,
+    has_client_data: bool,
+    stop_result: Option<Result<(), String>>,
+}
+
+impl World {
+    /// Delivers the waiting inputs of a machine to `node` and finishes the turn. Returns the argument of
+    /// `stop_node`, if the node called it; the caller must then end the process.
+    pub fn run_turn(&mut self, index: Endpoint, node: &mut dyn Node) -> Option<Result<(), String>> {
+        let cursor = self.now;
+        self.trace.enter_endpoint(cursor, index);
+        let mut host = TurnHost { world: self, index, cursor, has_client_data: false, stop_result: None };
+        // A backlog is split at random points, so that timers also run before frames that are already waiting.
+        let input_count = match host.get_process().inbox.len() {
+            waiting_count @ 0..=2 => waiting_count as u64,
+            _ => host.world.machines[index].random.draw_between(1, MAX_TURN_INPUT_COUNT),
+        };
+        for _ in 0..input_count {
+            let Some(input) = host.get_process().inbox.pop_front() else { break };
+            host.deliver_input(node, input);
+        }
+        host.charge_cpu(0);
+        let deadline = node.finish_turn(&mut host);
+        let end_time = host.cursor;
+        let process = host.get_process();
+        process.spin_count =
+            if input_count == 0 && process.busy_until == cursor { process.spin_count + 1 } else { 0 };
+        (process.busy_until, process.deadline) = (end_time, deadline);
+        let stop_result = host.stop_result;
+        self.trace.record_event(end_time, index, "deadline", deadline.0, &[]);
+        self.schedule_wake(index);
+        stop_result
+    }
+}
+
+impl TurnHost<'_> {
+    fn get_process(&mut self) -> &mut Process {
+        self.world.machines[self.index].process.as_mut().expect("only a running process takes turns")
+    }
+
+    fn charge_cpu(&mut self, byte_count: usize) {
+        self.cursor += self.world.hardware.event_cost_ns + byte_count as u64 / BYTES_PER_NANOSECOND;
+    }
+
+    fn record_event(&mut self, kind: &'static str, argument: u64, bytes: &[u8]) {
+        self.charge_cpu(bytes.len());
+        self.world.trace.record_event(self.cursor, self.index, kind, argument, bytes);
+    }
+
+    fn deliver_input(&mut self, node: &mut dyn Node, input: Input) {
+        match input {
+            Input::Frame(source, bytes) => {
+                self.get_process().inbox_bytes -= bytes.len();
+                self.record_event("frame", source as u64, &bytes);
+                node.handle_event(self, Event::Frame(&bytes));
+                if self.world.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
+                    self.world.spare_buffers.push(bytes);
+                }
+            }
+            Input::PeerUnreachable(peer) => {
+                self.record_event("unreachable", peer as u64, &[]);
+                let address = self.world.machines[peer].peer_address.clone();
+                node.handle_event(self, Event::PeerUnreachable(&address));
+            }
+            Input::JobFinished(output) => {
+                self.record_event("completion", 0, &[]);
+                node.handle_event(self, Event::JobFinished(output));
+            }
+            Input::ClientConnected(id) => {
+                let Some(connection) = self.world.connections.get(&id) else { return };
+                let address = format!("{}:{}", self.world.get_name(connection.client), 1024 + id % 60_000);
+                self.record_event("connect", id, &[]);
+                node.handle_event(self, Event::ClientConnected(id, &address));
+            }
+            Input::ClientReadable(id) => self.read_connection(node, id),
+            Input::ClientWritable(id) => {
+                if self.world.connections.get(&id).is_some_and(|connection| connection.is_server_open) {
+                    self.record_event("writable", id, &[]);
+                    node.handle_event(self, Event::ClientWritable(id));
+                }
+            }
+            Input::ShutdownRequested => {
+                self.record_event("shutdown", 0, &[]);
+                node.handle_event(self, Event::ShutdownRequested);
+            }
+        }
+    }
+
+    fn read_connection(&mut self, node: &mut dyn Node, id: ConnectionId) {
+        while let Some(connection) = self.world.connections.get_mut(&id).filter(|open| open.is_server_open) {
+            if !connection.is_paused && !connection.received.is_empty() {
+                let bytes = std::mem::take(&mut connection.received);
+                self.has_client_data = true;
+                self.record_event("request", id, &bytes);
+                node.handle_event(self, Event::ClientData(id, &bytes));
+            } else if connection.has_received_end {
+                self.world.close_server_end(id, self.cursor);
+                self.record_event("disconnect", id, &[]);
+                node.handle_event(self, Event::ClientClosed(id));
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Advances the cursor by the pending freeze if it starts at this call, and returns whether the
+    /// reading precedes it.
+    #[cold]
+    fn apply_clock_freeze(&mut self) -> bool {
+        let pending = &mut self.world.machines[self.index].clock_freeze;
+        let Some(freeze) =
+            pending.as_mut().filter(|freeze| self.has_client_data || !freeze.requires_client_data)
+        else {
+            return false;
+        };
+        if freeze.skip_count > 0 {
+            freeze.skip_count -= 1;
+            return false;
+        }
+        let freeze = pending.take().expect("the freeze was just inspected");
+        self.count_event("sim_frozen_inside_turn");
+        self.cursor = self.cursor.max(freeze.end_limit.min(self.cursor + freeze.duration));
+        self.world.trace.enter_endpoint(self.cursor, self.index);
+        freeze.is_after_reading
+    }
+}
+
+impl Host for TurnHost<'_> {
+    fn read_clock(&mut self) -> Instant {
+        self.cursor += 20;
+        let call_time = self.cursor;
+        let is_stale = self.world.machines[self.index].clock_freeze.is_some() && self.apply_clock_freeze();
+        self.world.clocks[self.index].read_monotonic(if is_stale { call_time } else { self.cursor })
+    }
+
+    fn read_wall_clock(&mut self) -> WallTime {
+        self.world.clocks[self.index].read_wall(self.cursor)
+    }
+
+    fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]) {
+        assert!(frame.len() <= MAX_FRAME_BYTES, "frame of {} bytes exceeds MAX_FRAME_BYTES", frame.len());
+        let destination = self.world.resolve_address(address);
+        let destination = destination.unwrap_or_else(|| panic!("frame sent to unknown address {address:?}"));
+        self.charge_cpu(frame.len());
+        let (source, departure_time) = (self.index, self.cursor);
+        let run = self.world.machines[source].get_run();
+        let arrival_times =
+            self.world.network.route_frame((source, destination), lane, departure_time, frame.len());
+        for arrival_time in arrival_times.into_iter().flatten() {
+            let mut bytes = self.world.spare_buffers.pop().unwrap_or_default();
+            bytes.clear();
+            bytes.extend_from_slice(frame);
+            let action = Action::DeliverFrame { source, destination, run, departure_time, bytes };
+            self.world.queue.push_event(arrival_time, action);
+        }
+    }
+
+    fn submit_job(&mut self, lane: JobLane, job: Job) {
+        self.charge_cpu(0);
+        self.world.submit_job(self.index, lane, self.cursor, job);
+    }
+
+    fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
+        self.charge_cpu(bytes.len());
+        self.world.write_to_client(connection, self.cursor, bytes)
+    }
+
+    fn set_client_paused(&mut self, id: ConnectionId, is_paused: bool) {
+        let Some(connection) = self.world.connections.get_mut(&id) else { return };
+        if std::mem::replace(&mut connection.is_paused, is_paused) && !is_paused {
+            self.get_process().inbox.push_back(Input::ClientReadable(id));
+        }
+    }
+
+    fn close_client(&mut self, connection: ConnectionId) {
+        self.world.close_server_end(connection, self.cursor);
+    }
+
+    fn count_event(&mut self, name: &'static str) {
+        self.world.count_probe(name, self.index, self.cursor);
+        self.world.trace.add_note(self.cursor, Some(self.index), None, format_args!("probe {name}"));
+    }
+
+    fn stop_node(&mut self, result: Result<(), String>) {
+        self.stop_result.get_or_insert(result);
+    }
+}

@@ -1,0 +1,218 @@
+//! The effect of each kind of fault and outage.
+
+use rushkv_manager::admin::AdminRequest;
+
+use super::{Injector, Scope, Timer};
+use crate::cluster::DiskLineage;
+use crate::driver::{ClockFreeze, Device, Endpoint, LinkEffect, LinkRule, MILLISECOND, Time, World};
+use crate::plan::{DataLoss, FaultKind, LinkDirection, Outage, OutageKind, StopKind};
+
+fn add_link_rule(
+    world: &mut World,
+    (targets, mut peers): (Vec<Endpoint>, Vec<Endpoint>),
+    direction: LinkDirection,
+    effect: LinkEffect,
+    end_time: Time,
+) {
+    // Links among the targets stay intact, unless they are the only links that the fault names.
+    if peers.iter().any(|peer| !targets.contains(peer)) {
+        peers.retain(|peer| !targets.contains(peer));
+    }
+    let (sources, destinations) =
+        if direction == LinkDirection::Inbound { (peers, targets) } else { (targets, peers) };
+    let is_one_way = direction != LinkDirection::Both;
+    world.network.rules.push(LinkRule { sources, destinations, is_one_way, effect, end_time });
+}
+
+fn format_names(world: &World, endpoints: &[Endpoint]) -> String {
+    endpoints.iter().map(|&endpoint| world.get_name(endpoint)).collect::<Vec<_>>().join(", ")
+}
+
+impl Injector {
+    pub(super) fn inject_fault(
+        &mut self,
+        scope: &mut Scope<'_>,
+        index: usize,
+        trigger_source: Option<Endpoint>,
+    ) {
+        let (fault, now) = (self.faults[index].clone(), scope.world.now);
+        let end_time = self.end_time.min(now + fault.duration_ms * MILLISECOND);
+        let targets = self.resolve_target(scope, &fault.target, trigger_source);
+        let (names, duration_ms) = (format_names(scope.world, &targets), (end_time - now) / MILLISECOND);
+        let text = format_args!("FAULT {:?} on [{names}] for {duration_ms} ms", fault.kind);
+        scope.world.trace.add_note(now, None, None, text);
+        if let FaultKind::Link { peers, direction, effect } = &fault.kind {
+            let peers = self.resolve_target(scope, peers, trigger_source);
+            let names = format_names(scope.world, &peers);
+            scope.world.trace.add_note(now, None, None, format_args!("      with peers [{names}]"));
+            return add_link_rule(scope.world, (targets, peers), *direction, *effect, end_time);
+        }
+        for endpoint in targets {
+            match fault.kind {
+                FaultKind::ResetConnections => reset_connections(scope.world, endpoint),
+                FaultKind::SetClockRate(rate_permille) => scope.world.set_clock_rate(endpoint, rate_permille),
+                _ if endpoint >= self.machines.len() => {}
+                _ => self.inject_machine_fault(scope, endpoint, &fault.kind, end_time),
+            }
+        }
+    }
+
+    fn inject_machine_fault(
+        &mut self,
+        scope: &mut Scope<'_>,
+        machine: Endpoint,
+        kind: &FaultKind,
+        end_time: Time,
+    ) {
+        let now = scope.world.now;
+        let (hardware, state) = (&mut scope.world.machines[machine], &mut self.machines[machine]);
+        match *kind {
+            FaultKind::Stop(stop_kind) => self.stop_node(scope, machine, stop_kind, end_time),
+            FaultKind::StopDuringRecovery(stop_kind, operation_count) => {
+                state.recovery_interruption = Some((stop_kind, operation_count));
+                self.stop_node(scope, machine, stop_kind, end_time);
+            }
+            FaultKind::LoseData(loss) => self.lose_data(scope, machine, loss, end_time),
+            FaultKind::SaveDiskImage => state.disk_image = Some(hardware.device.create_durable_image()),
+            FaultKind::Shutdown if hardware.is_running() => {
+                (state.is_stopping, state.down_until) = (true, end_time);
+                scope.world.request_shutdown(machine);
+            }
+            FaultKind::Freeze => scope.world.freeze_process(machine, end_time),
+            FaultKind::FreezeAtClockRead { skip_count, requires_client_data, is_after_reading } => {
+                let (duration, end_limit) = (end_time - now, self.end_time);
+                hardware.clock_freeze = Some(ClockFreeze {
+                    skip_count,
+                    requires_client_data,
+                    is_after_reading,
+                    duration,
+                    end_limit,
+                });
+            }
+            FaultKind::StallDisk => scope.world.stall_disk(machine, end_time),
+            FaultKind::SlowDiskMs(delay_ms) => hardware.disk_delay = (delay_ms * MILLISECOND, end_time),
+            FaultKind::FillDisk => {
+                hardware.device.is_full.set(true);
+                state.disk_full_until = end_time;
+                self.set_timer(scope.world, end_time, Timer::FreeDisk(machine));
+            }
+            FaultKind::FailSync => hardware.device.has_pending_sync_error.set(true),
+            FaultKind::FailRead => hardware.device.has_pending_read_error.set(true),
+            FaultKind::ShiftWallClockMs(shift_ms)
+                if self.permits_wall_clock_shift(scope, machine, shift_ms) =>
+            {
+                let offset_ms = &mut scope.world.clocks[machine].wall_offset_ms;
+                *offset_ms += shift_ms;
+                self.max_wall_clock_lag_ms =
+                    self.max_wall_clock_lag_ms.max((*offset_ms).min(0).unsigned_abs());
+                self.set_timer(scope.world, end_time, Timer::RevertWallClock(machine, shift_ms));
+            }
+            FaultKind::Drain if scope.cluster.get_servers().contains(&machine) => {
+                self.send_drain_request(scope, machine, true);
+                self.set_timer(scope.world, end_time, Timer::ActivateServer(machine));
+            }
+            _ => {
+                scope.world.trace.add_note(now, Some(machine), None, format_args!("the fault does not apply"))
+            }
+        }
+    }
+
+    fn lose_data(&mut self, scope: &mut Scope<'_>, machine: Endpoint, loss: DataLoss, end_time: Time) {
+        let is_permitted = self.permits_data_loss(scope, machine, loss);
+        self.stop_node(scope, machine, StopKind::PowerLoss, end_time);
+        let (device, state) = (&mut scope.world.machines[machine].device, &mut self.machines[machine]);
+        let probe = match (loss, &state.disk_image) {
+            _ if !is_permitted => None,
+            (DataLoss::EmptyDisk, _) => Some("sim_empty_disk"),
+            (DataLoss::OldDisk, None) => None,
+            (DataLoss::OldDisk, Some(image)) => {
+                *device = image.clone();
+                Some("sim_old_disk")
+            }
+            (DataLoss::BitFlips(byte_count), _) => {
+                let is_flipped = device.filesystem.get_mut().flip_bits(&mut self.random, byte_count);
+                state.has_flipped_bits |= is_flipped;
+                is_flipped.then_some("sim_bit_flip")
+            }
+        };
+        let now = scope.world.now;
+        let Some(probe) = probe else {
+            return scope.world.trace.add_note(
+                now,
+                Some(machine),
+                None,
+                format_args!("the disk stays intact"),
+            );
+        };
+        scope.world.count_probe(probe, machine, now);
+        self.record_data_loss(scope, machine, loss);
+        if loss == DataLoss::EmptyDisk {
+            self.replace_disk(scope, machine);
+        }
+    }
+
+    /// Gives a stopped machine an empty disk.
+    pub(super) fn replace_disk(&mut self, scope: &mut Scope<'_>, machine: Endpoint) {
+        scope.world.machines[machine].device = Device::default();
+        scope.cluster.lineages[machine] = DiskLineage::default();
+        let state = &mut self.machines[machine];
+        (state.disk_image, state.has_flipped_bits) = (None, false);
+    }
+
+    /// Sends one request, which may be lost, through a random server.
+    pub(super) fn send_drain_request(&mut self, scope: &mut Scope<'_>, machine: Endpoint, is_draining: bool) {
+        let server = scope.world.machines[machine].client_address.clone();
+        let request =
+            if is_draining { AdminRequest::Drain { server } } else { AdminRequest::Activate { server } };
+        let servers = scope.cluster.get_servers();
+        let gateway = servers.start + self.random.draw_below(servers.len() as u64) as usize;
+        scope.operator.send_request(scope.world, gateway, &request);
+    }
+
+    /// Starts the outages that leave the managers a quorum.
+    pub fn begin_outages(&mut self, scope: &mut Scope<'_>, outages: &[Outage]) {
+        for outage in outages {
+            for machine in self.resolve_target(scope, &outage.target, None) {
+                if machine < self.machines.len() && self.permits_outage(scope, machine) {
+                    self.begin_outage(scope, machine, outage.kind);
+                }
+            }
+        }
+    }
+
+    fn begin_outage(&mut self, scope: &mut Scope<'_>, machine: Endpoint, kind: OutageKind) {
+        let world = &mut *scope.world;
+        world.trace.add_note(world.now, Some(machine), None, format_args!("OUTAGE {kind:?}"));
+        self.unavailable_machines.push(machine);
+        match kind {
+            OutageKind::Stop(stop_kind) => self.stop_node(scope, machine, stop_kind, Time::MAX),
+            OutageKind::Freeze => world.freeze_process(machine, Time::MAX),
+            OutageKind::StallDisk => world.stall_disk(machine, Time::MAX),
+            OutageKind::Isolate(direction) => {
+                let sides = (vec![machine], (0..self.machines.len()).collect());
+                add_link_rule(world, sides, direction, LinkEffect::Drop, Time::MAX);
+            }
+        }
+    }
+
+    /// Ends all outages.
+    pub fn end_outages(&mut self, world: &mut World) {
+        world.trace.add_note(world.now, None, None, format_args!("ALL FAULTS HAVE ENDED"));
+        world.network.rules.clear();
+        for machine in std::mem::take(&mut self.unavailable_machines) {
+            world.freeze_process(machine, 0);
+            world.stall_disk(machine, 0);
+            self.machines[machine].down_until = 0;
+            self.set_timer(world, world.now, Timer::StartNode(machine));
+        }
+    }
+}
+
+fn reset_connections(world: &mut World, endpoint: Endpoint) {
+    world.reset_connections(endpoint);
+    let machine_count = world.machines.len();
+    for peer in (0..machine_count).filter(|&peer| peer != endpoint && endpoint < machine_count) {
+        world.notify_unreachable(peer, endpoint);
+        world.notify_unreachable(endpoint, peer);
+    }
+}

@@ -1,0 +1,136 @@
+//! Keeps faults within what the design promises to survive, and decides when service is owed.
+//!
+//! Crashes, power loss, freezes and network faults are never restricted. The restrictions are:
+//!
+//! - **An old or damaged disk looks valid**, so recovery tolerates it only by comparing two logs of which one
+//!   is complete. No other server loses data until no configuration relies on the affected store.
+//! - **An empty disk is recognized**, so several may coincide while each partition keeps an intact member.
+//! - **Only one manager** lacks synced data at a time, and never the only manager.
+//! - **Only one wall clock** is far from true time, because servers trust the median.
+
+use rushkv_types::{Configuration, PartitionId, StoreId, StoreState};
+
+use super::{Injector, Scope};
+use crate::driver::Endpoint;
+use crate::plan::DataLoss;
+
+/// The largest wall clock error that every server may have at once.
+pub const MAX_WALL_CLOCK_SKEW_MS: u64 = 50;
+
+/// Synced data that a disk has lost.
+#[derive(Clone, Copy)]
+pub(super) struct Loss {
+    /// The node cannot tell that data is missing.
+    is_silent: bool,
+    /// The store that was on a server's disk.
+    store: Option<StoreId>,
+}
+
+impl Injector {
+    pub(super) fn record_data_loss(&mut self, scope: &mut Scope<'_>, machine: Endpoint, loss: DataLoss) {
+        let lineage = &mut scope.cluster.lineages[machine];
+        lineage.first_intact_incarnation = u64::MAX;
+        let loss = Loss { is_silent: loss != DataLoss::EmptyDisk, store: lineage.store };
+        self.machines[machine].unrepaired_loss = Some(loss);
+    }
+
+    /// Forgets the losses that the cluster no longer depends on.
+    fn forget_repaired_losses(&mut self, scope: &Scope<'_>) {
+        let (world, cluster) = (&*scope.world, &*scope.cluster);
+        for (machine, state) in self.machines.iter_mut().enumerate() {
+            let Some(loss) = state.unrepaired_loss else { continue };
+            let is_repaired = match cluster.get_replicator(machine) {
+                None => cluster.get_manager(machine).is_some_and(|manager| manager.is_voting()),
+                // Once the new run has registered, no delayed proposal can add an earlier one.
+                Some(replicator) => {
+                    let members = cluster.map.partitions.iter().flat_map(Configuration::iter_members);
+                    let mut affected_members = members.filter(|member| Some(member.store) == loss.store);
+                    cluster.map.is_current(replicator.get_member())
+                        && affected_members.all(|member| cluster.find_intact_member(world, member).is_some())
+                }
+            };
+            state.unrepaired_loss.take_if(|_| is_repaired);
+        }
+    }
+
+    pub(super) fn permits_data_loss(&mut self, scope: &Scope<'_>, machine: Endpoint, loss: DataLoss) -> bool {
+        self.forget_repaired_losses(scope);
+        let (world, cluster) = (&*scope.world, &*scope.cluster);
+        let managers = cluster.get_managers();
+        if managers.contains(&machine) {
+            return managers.len() > 1
+                && self.machines[managers].iter().all(|state| state.unrepaired_loss.is_none());
+        }
+        let mut losses =
+            self.machines[cluster.get_servers()].iter().filter_map(|state| state.unrepaired_loss);
+        let is_combination_safe = losses.all(|other| loss == DataLoss::EmptyDisk && !other.is_silent);
+        let keeps_intact_member = |configuration: &Configuration| {
+            let mut intact_machines =
+                configuration.iter_members().filter_map(|member| cluster.find_intact_member(world, member));
+            intact_machines.any(|other| other != machine)
+        };
+        self.machines[machine].unrepaired_loss.is_none()
+            && is_combination_safe
+            && cluster.map.partitions.iter().all(keeps_intact_member)
+    }
+
+    pub(super) fn permits_wall_clock_shift(
+        &self,
+        scope: &Scope<'_>,
+        machine: Endpoint,
+        shift_ms: i64,
+    ) -> bool {
+        let is_far = |offset_ms: i64| offset_ms.unsigned_abs() > MAX_WALL_CLOCK_SKEW_MS;
+        let clocks = &scope.world.clocks;
+        !is_far(clocks[machine].wall_offset_ms + shift_ms)
+            || !clocks.iter().any(|clock| is_far(clock.wall_offset_ms))
+    }
+
+    /// A restarted manager needs a leader or a majority of the others before it votes, so a manager may be
+    /// taken out only if a majority of the rest is voting already.
+    pub(super) fn permits_outage(&mut self, scope: &Scope<'_>, machine: Endpoint) -> bool {
+        self.forget_repaired_losses(scope);
+        let managers = scope.cluster.get_managers();
+        let is_stable_voter = |&other: &Endpoint| {
+            other != machine
+                && !self.unavailable_machines.contains(&other)
+                && !self.machines[other].is_stopping
+                && scope.world.machines[other].device.error_count.get() == 0
+                && scope.cluster.get_manager(other).is_some_and(|manager| manager.is_voting())
+        };
+        !managers.contains(&machine) || managers.clone().filter(is_stable_voter).count() > managers.len() / 2
+    }
+
+    /// Returns whether the design promises that `partition` serves while the current outages last.
+    pub fn is_recoverable(&self, scope: &Scope<'_>, partition: PartitionId) -> bool {
+        let (world, cluster) = (&*scope.world, &*scope.cluster);
+        let Some(configuration) = cluster.map.partitions.get(partition as usize) else {
+            // The initial placement waits for every server.
+            return self.unavailable_machines.is_empty();
+        };
+        let is_available = |machine: &Endpoint| !self.unavailable_machines.contains(machine);
+        let (mut intact_machines, mut has_verified_member, mut has_absent_member) =
+            (Vec::new(), false, false);
+        for member in configuration.iter_members() {
+            let is_gone = cluster.map.get_current_member(member.store).is_none();
+            has_absent_member |=
+                !is_gone && !cluster.find_store(world, member.store).is_some_and(|m| is_available(&m));
+            if let Some(machine) = cluster.find_intact_member(world, member).filter(is_available) {
+                intact_machines.push(machine);
+                has_verified_member |=
+                    cluster.get_replicator(machine).is_some_and(|run| run.get_member() == member);
+            }
+        }
+        let has_second_store = cluster.map.stores.values().any(|record| {
+            let machine = cluster.find_store(world, record.member.store).filter(is_available);
+            record.state == StoreState::Active
+                && machine.is_some_and(|machine| !intact_machines.contains(&machine))
+        });
+        match intact_machines.len() {
+            0 => false,
+            1 if self.unavailable_machines.is_empty() => true,
+            1 => has_second_store && (has_verified_member || !has_absent_member),
+            _ => true,
+        }
+    }
+}

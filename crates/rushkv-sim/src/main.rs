@@ -1,0 +1,17 @@
+//! The simulator without RocksDB, which builds quickly. It takes the arguments of `rushkv sim`.
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs the deterministic fault simulator.
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    sim: rushkv_sim::SimArguments,
+}
+
+fn main() -> anyhow::Result<()> {
+    rushkv_sim::run_command(&Arguments::parse().sim)
+}

@@ -1,0 +1,261 @@
+//! Invariants that are checked after every turn, with access to all nodes and disks.
+//!
+//! They report a protocol bug at the step that causes it, even if no client happens to observe it.
+
+mod durability;
+mod reference;
+
+use std::collections::BTreeMap;
+
+use reference::ReferenceLog;
+use rushkv_replication::{ReplicaRole, ReplicaStatus, Replicator};
+use rushkv_types::frame::append_value;
+use rushkv_types::{ClusterMap, Configuration, Member, PartitionId, ReplicaId, Version};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::Cluster;
+use crate::driver::{Endpoint, World};
+use crate::report::{Violation, ViolationKind};
+
+/// One commit in this many is checked by running recovery, in addition to the search for its bytes.
+const RECOVERY_SAMPLE_INTERVAL: Version = 128;
+
+/// The part of a replica's state that has been checked.
+#[derive(Clone, Copy, Default)]
+struct Observation {
+    replica: ReplicaId,
+    commit_version: Version,
+    applied_version: Version,
+}
+
+/// What the oracles remember about one partition.
+struct PartitionRecord {
+    reference: ReferenceLog,
+    /// Indexed by machine.
+    observations: Vec<Observation>,
+    /// The machines that have been primary. A stale one may still believe so.
+    past_primaries: Vec<Endpoint>,
+}
+
+/// The state of all invariant checks.
+pub struct Oracles {
+    partitions: Vec<PartitionRecord>,
+    /// The hash of the map at each revision that a manager has applied.
+    map_hashes: BTreeMap<u64, u64>,
+    /// The latest checked revision of each manager.
+    manager_revisions: Vec<u64>,
+}
+
+impl Oracles {
+    /// Creates the checks for a cluster that does not exist yet.
+    pub fn new(partition_count: u32, machine_count: usize) -> Self {
+        let create_record = |_| PartitionRecord {
+            reference: ReferenceLog::default(),
+            observations: vec![Observation::default(); machine_count],
+            past_primaries: Vec::new(),
+        };
+        Self {
+            partitions: (0..partition_count).map(create_record).collect(),
+            map_hashes: BTreeMap::new(),
+            manager_revisions: vec![0; machine_count],
+        }
+    }
+
+    /// Checks the node of `machine` after its turn.
+    pub fn check_turn(
+        &mut self,
+        world: &mut World,
+        cluster: &mut Cluster,
+        machine: Endpoint,
+    ) -> Result<(), Violation> {
+        cluster.update_lineage(machine);
+        let Some(replicator) = cluster.get_replicator(machine) else {
+            return self.check_manager(world, cluster, machine);
+        };
+        for partition in replicator.iter_partitions() {
+            let status = replicator.inspect_replica(partition).expect("a listed partition has a replica");
+            let record = &mut self.partitions[partition as usize];
+            let replica = InspectedReplica { world, cluster, replicator, machine, partition, status };
+            record.check_commits(&replica)?;
+            record.check_checkpoint(&replica)?;
+            if status.role == ReplicaRole::Primary {
+                record.check_exclusive_lease(&replica)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that managers agree on each revision, and that every new member holds all committed entries.
+    fn check_manager(
+        &mut self,
+        world: &mut World,
+        cluster: &mut Cluster,
+        machine: Endpoint,
+    ) -> Result<(), Violation> {
+        let map = cluster.get_manager(machine).expect("a node is a server or a manager").get_map();
+        if std::mem::replace(&mut self.manager_revisions[machine], map.revision) == map.revision {
+            return Ok(());
+        }
+        let mut bytes = Vec::new();
+        append_value(&mut bytes, map);
+        if *self.map_hashes.entry(map.revision).or_insert(xxh3_64(&bytes)) != xxh3_64(&bytes) {
+            let message = format!("{} has another map at revision {}", world.get_name(machine), map.revision);
+            return Err(Violation::new(ViolationKind::Configuration, None, message));
+        }
+        if map.revision <= cluster.map.revision {
+            return Ok(());
+        }
+        let map = map.clone();
+        let old_map = std::mem::replace(&mut cluster.map, map);
+        for (partition, configuration) in (0..).zip(&cluster.map.partitions) {
+            let old = old_map.partitions.get(partition as usize);
+            if old == Some(configuration) {
+                continue;
+            }
+            record_configuration(world, &cluster.map, machine, partition);
+            check_transition(old, configuration)
+                .map_err(|message| Violation::new(ViolationKind::Configuration, Some(partition), message))?;
+            let last_commit = self.partitions[partition as usize].reference.get_last_entry();
+            for member in configuration.iter_members() {
+                if old.is_some_and(|old| old.iter_members().all(|other| other != member)) {
+                    durability::check_by_recovery(world, cluster, member, partition, last_commit)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn record_configuration(world: &mut World, map: &ClusterMap, manager: Endpoint, partition: PartitionId) {
+    world.count_probe("sim_configuration_changed", manager, world.now);
+    if !world.trace.has_timeline() {
+        return;
+    }
+    let configuration = &map.partitions[partition as usize];
+    let get_host = |store| &map.stores[store].info.host;
+    let describe = |member: Member| {
+        let suffix = if map.is_current(member) { "" } else { " (unverified)" };
+        format!("{}#{}{suffix}", map.stores[&member.store].info.host, member.incarnation)
+    };
+    let members: Vec<_> = configuration.iter_members().map(describe).collect();
+    let targets: Vec<_> = configuration.targets.iter().map(get_host).collect();
+    let (epoch, preferred) = (configuration.epoch, configuration.preferred_primary.as_ref().map(get_host));
+    let text =
+        format_args!("EPOCH {epoch}: members {members:?}, targets {targets:?}, preferred {preferred:?}");
+    world.trace.add_note(world.now, Some(manager), Some(partition), text);
+}
+
+fn check_transition(old: Option<&Configuration>, new: &Configuration) -> Result<(), String> {
+    let stores: Vec<_> = new.iter_members().map(|member| member.store).collect();
+    if stores.len() < 2 || (1..stores.len()).any(|index| stores[..index].contains(&stores[index])) {
+        return Err(format!("a configuration needs at least two members, all on different stores: {new:?}"));
+    }
+    match old {
+        Some(old) if new.epoch <= old.epoch => {
+            Err(format!("the epoch did not increase from {old:?} to {new:?}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// One replica at the end of its server's turn.
+struct InspectedReplica<'a> {
+    world: &'a World,
+    cluster: &'a Cluster,
+    replicator: &'a Replicator,
+    machine: Endpoint,
+    partition: PartitionId,
+    status: ReplicaStatus,
+}
+
+impl InspectedReplica<'_> {
+    fn create_violation(&self, kind: ViolationKind, message: &str) -> Violation {
+        let name = self.world.get_name(self.machine);
+        Violation::new(
+            kind,
+            Some(self.partition),
+            format!("{name} {message}; its replica is {:?}", self.status),
+        )
+    }
+}
+
+impl PartitionRecord {
+    /// Checks that the replica commits the same entries as all others, and that a first commit is durable.
+    #[inline]
+    fn check_commits(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
+        let InspectedReplica { world, cluster, partition, status, .. } = *replica;
+        let observation = &mut self.observations[replica.machine];
+        if observation.replica != status.replica {
+            *observation = Observation { replica: status.replica, ..Observation::default() };
+        }
+        let checked_version = std::mem::replace(&mut observation.commit_version, status.commit_version);
+        if checked_version >= status.commit_version {
+            return Ok(());
+        }
+        let entries = replica.replicator.inspect_entries(partition, checked_version);
+        for (entry, payload) in
+            entries.iter_entries().take_while(|(entry, _)| entry.version <= status.commit_version)
+        {
+            let result = self.reference.record_commit(entry, payload);
+            if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
+                continue;
+            }
+            let is_sampled = entry.version.is_multiple_of(RECOVERY_SAMPLE_INTERVAL);
+            for member in cluster.map.partitions[partition as usize].iter_members() {
+                if is_sampled
+                    || !durability::is_in_synced_log(world, cluster, member, partition, entry, payload)
+                {
+                    durability::check_by_recovery(world, cluster, member, partition, entry)?;
+                }
+            }
+        }
+        if status.commit_version > self.reference.get_last_entry().version {
+            return Err(
+                replica.create_violation(ViolationKind::Order, "committed entries that it does not hold")
+            );
+        }
+        Ok(())
+    }
+
+    /// Compares the engine with the reference after each checkpoint and each installed snapshot.
+    #[inline]
+    fn check_checkpoint(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
+        let ReplicaStatus { replica: id, applied_version, .. } = replica.status;
+        let observation = &mut self.observations[replica.machine];
+        if std::mem::replace(&mut observation.applied_version, applied_version) == applied_version {
+            return Ok(());
+        }
+        let engine = replica.world.machines[replica.machine].device.get_engine();
+        if self.reference.matches_engine(applied_version, engine, id) {
+            return Ok(());
+        }
+        Err(replica
+            .create_violation(ViolationKind::State, "has engine data that its applied entries do not yield"))
+    }
+
+    /// Checks that no other server would answer a read at the same time.
+    ///
+    /// Both are asked for the first instant at which neither is inside a turn. Suspending both until then is
+    /// a legal execution, so a correct protocol never lets both say yes.
+    #[inline]
+    fn check_exclusive_lease(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
+        let InspectedReplica { world, cluster, machine, partition, .. } = *replica;
+        if !self.past_primaries.contains(&machine) {
+            self.past_primaries.push(machine);
+        }
+        for &other in self.past_primaries.iter().filter(|&&other| other != machine) {
+            let time = world.machines[machine].get_turn_end().max(world.machines[other].get_turn_end());
+            let can_serve = |server: Endpoint| {
+                let reading = world.clocks[server].read_monotonic(time);
+                cluster
+                    .get_replicator(server)
+                    .is_some_and(|replicator| replicator.has_lease(partition, reading))
+            };
+            if can_serve(other) && can_serve(machine) {
+                let message = format!("and {} both hold a lease", world.get_name(other));
+                return Err(replica.create_violation(ViolationKind::DualPrimary, &message));
+            }
+        }
+        Ok(())
+    }
+}

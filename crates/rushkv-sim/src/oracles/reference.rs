@@ -1,0 +1,99 @@
+//! The committed log of one partition, and the state that it yields at every version.
+//!
+//! The reference applies one entry at a time and never restarts, whereas replicas apply merged batches, replay
+//! logs and install snapshots. The digest is a sum over keys, so each entry updates it incrementally.
+
+use rushkv_store::{MemoryEngine, apply_payloads};
+use rushkv_types::storage::{
+    Engine, REPLICA_PREFIX_BYTES, Scan, StorageResult, WriteBatch, get_replica_range,
+};
+use rushkv_types::{EntryId, ReplicaId, Version};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const REFERENCE_REPLICA: ReplicaId = ReplicaId(1);
+
+struct CommittedEntry {
+    id: EntryId,
+    payload_hash: u64,
+    /// The digest of the state after the entry.
+    digest: u64,
+}
+
+#[derive(Default)]
+pub(super) struct ReferenceLog {
+    /// The entry of version `v` is at index `v - 1`.
+    entries: Vec<CommittedEntry>,
+    engine: MemoryEngine,
+}
+
+fn hash_pair(key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(&key[REPLICA_PREFIX_BYTES..]))
+}
+
+fn compute_digest(engine: &dyn Engine, start: &[u8], end: &[u8]) -> StorageResult<u64> {
+    let mut digest = 0_u64;
+    engine.scan_range(Scan { start, end, is_reverse: false, snapshot: None }, &mut |key, value| {
+        digest = digest.wrapping_add(hash_pair(key, value));
+        true
+    })?;
+    Ok(digest)
+}
+
+fn compute_replica_digest(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<u64> {
+    let range = get_replica_range(replica);
+    compute_digest(engine, &range.start, &range.end)
+}
+
+impl ReferenceLog {
+    pub fn get_last_entry(&self) -> EntryId {
+        self.entries.last().map_or_else(EntryId::default, |entry| entry.id)
+    }
+
+    /// Records that a replica has committed an entry. Returns whether it is the first to do so.
+    pub fn record_commit(&mut self, id: EntryId, payload: &[u8]) -> Result<bool, String> {
+        let (payload_hash, last) = (xxh3_64(payload), self.get_last_entry());
+        match self.entries.get(id.version as usize - 1) {
+            Some(known) if known.id != id => {
+                Err(format!("committed {id:?}, but {:?} was committed first", known.id))
+            }
+            Some(known) if known.payload_hash != payload_hash => {
+                Err(format!("committed another payload as {id:?}"))
+            }
+            Some(_) => Ok(false),
+            None if id.version != last.version + 1 || id.epoch < last.epoch => {
+                Err(format!("committed {id:?} directly after {last:?}"))
+            }
+            None => {
+                let digest =
+                    self.apply_payload(payload).map_err(|error| format!("committed {id:?}: {error}"))?;
+                self.entries.push(CommittedEntry { id, payload_hash, digest });
+                Ok(true)
+            }
+        }
+    }
+
+    /// Applies `payload` and returns the new digest.
+    fn apply_payload(&mut self, payload: &[u8]) -> StorageResult<u64> {
+        let mut digest = self.entries.last().map_or(0, |entry| entry.digest);
+        let (mut batch, mut deletion) = (WriteBatch::default(), WriteBatch::default());
+        apply_payloads(&self.engine, REFERENCE_REPLICA, &[payload], &mut batch)?;
+        for range in batch.get_deleted_ranges() {
+            digest = digest.wrapping_sub(compute_digest(&self.engine, &range.start, &range.end)?);
+            deletion.delete_range(range.clone());
+            self.engine.write_batch(&deletion)?;
+        }
+        for (key, value) in batch.iter_operations() {
+            digest = digest.wrapping_sub(self.engine.get_value(key)?.map_or(0, |old| hash_pair(key, &old)));
+            digest = digest.wrapping_add(value.map_or(0, |value| hash_pair(key, value)));
+        }
+        self.engine.write_batch(&batch)?;
+        Ok(digest)
+    }
+
+    /// Returns whether the data of `replica` in `engine` is the state at `version`.
+    pub fn matches_engine(&self, version: Version, engine: &dyn Engine, replica: ReplicaId) -> bool {
+        let expected =
+            version.checked_sub(1).map_or(Some(0), |index| Some(self.entries.get(index as usize)?.digest));
+        expected.is_some_and(|digest| compute_replica_digest(engine, replica) == Ok(digest))
+    }
+}

@@ -1,0 +1,213 @@
+//! The phases of a run: creation, faults, outages, convergence and the final audit.
+
+use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_types::{Duration, PartitionId, StoreState, compute_slot, get_partition};
+
+use crate::clients::MAX_TTL;
+use crate::driver::{MILLISECOND, SECOND, Time};
+use crate::faults::MAX_WALL_CLOCK_SKEW_MS;
+use crate::plan::Plan;
+use crate::report::{Violation, ViolationKind};
+use crate::simulation::Simulation;
+
+/// The time within which a recoverable partition must serve.
+const SERVICE_DEADLINE: Time = 10 * SECOND;
+/// The time within which a cluster without faults must become healthy. It covers readmission backoff.
+const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
+const ADMIN_RETRY_INTERVAL: Time = 100 * MILLISECOND;
+
+/// The progress of one partition's availability check: a write, and then a read.
+struct ServiceProbe {
+    partition: PartitionId,
+    remaining_requests: Vec<Request>,
+    operation: Option<usize>,
+}
+
+impl ServiceProbe {
+    fn new(partition: PartitionId, partition_count: u32, now: Time) -> Self {
+        let mut keys = (0..).map(|index| format!("{{probe.{index}}}:a"));
+        let is_in_partition =
+            |key: &String| get_partition(compute_slot(key.as_bytes()), partition_count) == partition;
+        let key = keys.find(is_in_partition).expect("every partition has a key");
+        let remaining_requests =
+            [format!("GET {key}"), format!("SET {key} t{now}")].map(Request::Command).into();
+        Self { partition, remaining_requests, operation: None }
+    }
+
+    /// Sends the next request when the previous one has finished. Returns whether all have succeeded.
+    fn poll_progress(&mut self, simulation: &mut Simulation) -> bool {
+        match self.operation.map(|operation| simulation.clients.get_outcome(operation)) {
+            Some(None) => return false,
+            Some(Some(Outcome::Completed { .. })) => drop(self.remaining_requests.pop()),
+            _ => {}
+        }
+        let submit = |request| simulation.clients.submit_audit_request(&mut simulation.world, request);
+        self.operation = self.remaining_requests.last().cloned().map(submit);
+        self.operation.is_none()
+    }
+}
+
+impl Simulation {
+    /// Runs all phases of `plan`.
+    pub fn run_phases(&mut self, plan: &Plan) -> Result<(), Violation> {
+        self.create_cluster(plan)?;
+        let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
+        self.clients.set_load_enabled(&mut self.world, true);
+        self.injector.begin_fault_phase(&mut self.world, end_time);
+        self.run_until(end_time)?;
+        self.injector.end_fault_phase(&mut self.world);
+        if !plan.outages.is_empty() {
+            let (injector, mut scope) = self.get_injector();
+            injector.begin_outages(&mut scope, &plan.outages);
+            self.check_service(plan.topology.partition_count)?;
+        }
+        self.injector.end_outages(&mut self.world);
+        let is_complete = self.check_service(plan.topology.partition_count)?;
+        self.clients.set_load_enabled(&mut self.world, false);
+        if is_complete {
+            self.wait_for_health()?;
+            self.read_all_keys()?;
+        } else {
+            self.world.count_probe("sim_partition_needs_operator", 0, self.world.now);
+        }
+        self.check_client_history(plan)
+    }
+
+    /// Starts all nodes and repeats `admin init` until it succeeds.
+    pub fn create_cluster(&mut self, plan: &Plan) -> Result<(), Violation> {
+        for machine in 0..self.world.machines.len() {
+            let (injector, mut scope) = self.get_injector();
+            injector.start_node(&mut scope, machine)?;
+        }
+        let (partition_count, server_count) =
+            (plan.topology.partition_count, plan.topology.server_count as u32);
+        loop {
+            match self.execute_admin_request(&AdminRequest::Init { partition_count, server_count })? {
+                Ok(AdminReply::Done { .. }) => return Ok(()),
+                result if self.world.now > SERVICE_DEADLINE => {
+                    let message = format!("admin init did not finish; the last result is {result:?}");
+                    return Err(Violation::new(ViolationKind::Availability, None, message));
+                }
+                _ => self.run_until(self.world.now + ADMIN_RETRY_INTERVAL)?,
+            }
+        }
+    }
+
+    /// Requires every recoverable partition to complete a write and a read within [`SERVICE_DEADLINE`].
+    /// Returns whether all partitions did.
+    pub fn check_service(&mut self, partition_count: u32) -> Result<bool, Violation> {
+        let start_time = self.world.now;
+        let create_probe = |partition| ServiceProbe::new(partition, partition_count, start_time);
+        let mut probes: Vec<_> = (0..partition_count).map(create_probe).collect();
+        let mut late_partition = None;
+        self.wait_until(start_time + SERVICE_DEADLINE, |simulation| {
+            probes.retain_mut(|probe| !probe.poll_progress(simulation));
+            let (injector, scope) = simulation.get_injector();
+            let mut partitions = probes.iter().map(|probe| probe.partition);
+            late_partition = partitions.find(|&partition| injector.is_recoverable(&scope, partition));
+            late_partition.is_none()
+        })?;
+        let Some(partition) = late_partition else { return Ok(probes.is_empty()) };
+        let message = format!(
+            "no write and read completed within 10 s although the partition is recoverable{}",
+            self.describe_replicas(partition)
+        );
+        Err(Violation::new(ViolationKind::Availability, Some(partition), message))
+    }
+
+    /// Waits until the manager reports a healthy and settled cluster, and every manager votes.
+    pub fn wait_for_health(&mut self) -> Result<(), Violation> {
+        let deadline = self.world.now + CONVERGENCE_DEADLINE;
+        loop {
+            // A drain request can overtake the request that ends it.
+            let draining =
+                self.cluster.map.stores.values().find(|record| record.state == StoreState::Draining);
+            let request = draining.map_or(AdminRequest::Status, |record| AdminRequest::Activate {
+                server: record.member.store.to_string(),
+            });
+            let result = self.execute_admin_request(&request)?;
+            let is_voting =
+                |machine| self.cluster.get_manager(machine).is_some_and(|manager| manager.is_voting());
+            let are_managers_voting = self.cluster.get_managers().all(is_voting);
+            let (partition, description) = match result {
+                Ok(AdminReply::Status(status))
+                    if status.healthy && status.pending_moves == 0 && are_managers_voting =>
+                {
+                    return Ok(());
+                }
+                _ if self.world.now < deadline => {
+                    self.run_until(self.world.now + ADMIN_RETRY_INTERVAL)?;
+                    continue;
+                }
+                Ok(AdminReply::Status(status)) => {
+                    let unhealthy =
+                        status.partitions.iter().find(|p| p.problem.is_some() || p.backups.len() != 2);
+                    let replicas =
+                        unhealthy.map(|partition| self.describe_replicas(partition.id)).unwrap_or_default();
+                    let (moves, managers) = (status.pending_moves, &status.managers);
+                    (
+                        unhealthy.map(|p| p.id),
+                        format!("{moves} pending moves, {managers:?}, {unhealthy:?}{replicas}"),
+                    )
+                }
+                result => (None, format!("{request:?} returned {result:?}")),
+            };
+            let message = format!(
+                "the cluster is not healthy {} s after the last fault: ",
+                CONVERGENCE_DEADLINE / SECOND
+            );
+            return Err(Violation::new(ViolationKind::Convergence, partition, message + &description));
+        }
+    }
+
+    /// Reads every key that was ever written, so that the history check notices a lost write.
+    pub fn read_all_keys(&mut self) -> Result<(), Violation> {
+        let requests = build_audit_requests(&self.clients.history).into_iter();
+        let operations: Vec<_> =
+            requests.map(|request| self.clients.submit_audit_request(&mut self.world, request)).collect();
+        self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
+            simulation.clients.count_pending() == 0
+        })?;
+        let has_reply = |&operation: &usize| {
+            matches!(self.clients.get_outcome(operation), Some(Outcome::Completed { .. }))
+        };
+        let Some(operation) = operations.into_iter().find(|operation| !has_reply(operation)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "a healthy cluster did not answer {}",
+            self.clients.history.operations[operation].request
+        );
+        Err(Violation::new(ViolationKind::Availability, None, message))
+    }
+
+    /// Checks the recorded history against the model of the commands.
+    pub fn check_client_history(&self, plan: &Plan) -> Result<(), Violation> {
+        // A wall clock that is behind may delay expiry. One that jumps ahead must have no effect.
+        let skew = Duration::from_millis(2 * MAX_WALL_CLOCK_SKEW_MS + self.injector.max_wall_clock_lag_ms);
+        let settings = CheckSettings {
+            partition_count: plan.topology.partition_count,
+            expiry_tolerance: skew + MAX_TTL / 10,
+            ..CheckSettings::default()
+        };
+        let Some(violation) = check_history(&self.clients.history, &settings).violations.into_iter().next()
+        else {
+            return Ok(());
+        };
+        let message = format!("{:?}: {}", violation.kind, violation.description);
+        Err(Violation {
+            time: violation.time,
+            ..Violation::new(ViolationKind::History, Some(violation.partition), message)
+        })
+    }
+
+    fn describe_replicas(&self, partition: PartitionId) -> String {
+        let describe = |machine| {
+            let replicator = self.cluster.get_replicator(machine)?;
+            let (name, incarnation) = (self.world.get_name(machine), replicator.get_member().incarnation);
+            Some(format!("\n  {name}#{incarnation}: {:?}", replicator.inspect_replica(partition)?))
+        };
+        self.cluster.get_servers().filter_map(describe).collect()
+    }
+}

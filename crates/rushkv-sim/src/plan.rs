@@ -1,0 +1,309 @@
+//! The complete description of one run.
+//!
+//! A seed only generates a [`Plan`]; the run is a function of the plan. A plan stays meaningful when the
+//! generator changes, so it is the unit that is saved, edited, shrunk and kept as a regression test.
+
+use rushkv_types::PartitionId;
+use serde::{Deserialize, Serialize};
+
+use crate::driver::{Hardware, LinkEffect};
+
+/// The version of the JSON form of [`Plan`].
+pub const PLAN_FORMAT_VERSION: u32 = 1;
+
+/// Everything that determines a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// Must be [`PLAN_FORMAT_VERSION`].
+    pub format_version: u32,
+    /// Seeds the latencies, the nodes and the workload.
+    pub seed: u64,
+    /// The size of the cluster.
+    pub topology: Topology,
+    /// The hardware.
+    pub hardware: Hardware,
+    /// The nodes' settings.
+    pub tuning: Tuning,
+    /// The clients.
+    pub load: Load,
+    /// The length of the fault phase. Every fault in `faults` ends by then.
+    pub fault_phase_ms: u64,
+    /// The fault schedule.
+    pub faults: Vec<Fault>,
+    /// Faults that start when the fault phase ends, and last until every recoverable partition serves.
+    pub outages: Vec<Outage>,
+}
+
+/// The size of the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    /// The number of managers.
+    pub manager_count: usize,
+    /// The number of servers, each on its own host.
+    pub server_count: usize,
+    /// The number of zones, over which the servers are spread in turn.
+    pub zone_count: usize,
+    /// The number of partitions.
+    pub partition_count: u32,
+}
+
+/// The settings of servers and managers. Each field sets the product setting of the same name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "the product's settings document these fields")]
+pub struct Tuning {
+    pub beacon_interval_ms: u64,
+    pub lease_period_ms: u64,
+    pub grace_period_ms: u64,
+    pub min_eviction_timeout_ms: u64,
+    pub max_eviction_timeout_ms: u64,
+    pub heartbeat_interval_ms: u64,
+    pub checkpoint_bytes: u64,
+    pub checkpoint_interval_ms: u64,
+    pub retained_log_bytes: u64,
+    pub segment_bytes: u64,
+    pub max_spare_segments: usize,
+    pub chunk_bytes: usize,
+    pub copy_rate: u64,
+    pub digest_interval_ms: u64,
+    pub cache_bytes: usize,
+    pub page_elements: usize,
+    pub connection_output_bytes: usize,
+    pub max_waiting_requests: usize,
+    pub max_requests_per_turn: usize,
+    pub hold_timeout_ms: u64,
+    pub write_timeout_ms: u64,
+    pub election_timeout_ms: u64,
+    pub absence_timeout_ms: u64,
+    pub replacement_timeout_ms: u64,
+    pub stability_period_ms: u64,
+    pub manager_checkpoint_bytes: usize,
+    pub manager_retained_entry_count: usize,
+}
+
+/// The clients and their requests.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    /// The number of clients that use the native protocol.
+    pub native_client_count: usize,
+    /// The number of clients that use the Redis Cluster protocol.
+    pub stock_client_count: usize,
+    /// The mean interval between two bursts of one client.
+    pub burst_interval_us: u64,
+    /// The largest number of requests in a burst.
+    pub max_burst_size: u64,
+    /// The largest number of unfinished requests of one client.
+    pub max_pending_count: usize,
+    /// The time after which a client abandons a request.
+    pub call_timeout_ms: u64,
+    /// The number of hash keys that requests use.
+    pub hash_key_count: u32,
+}
+
+/// One scheduled fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// The start, or the time from which `trigger` applies, counted from the start of the fault phase.
+    pub at_ms: u64,
+    /// Delays the start until a probe is hit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trigger: Option<Trigger>,
+    /// The affected endpoints.
+    pub target: Target,
+    /// What happens to them.
+    pub kind: FaultKind,
+    /// The time until the fault ends or the process restarts.
+    pub duration_ms: u64,
+}
+
+/// Aims a fault at a moment in the protocol.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Trigger {
+    /// Only probes whose name starts with this text count.
+    pub probe_prefix: String,
+    /// The number of distinct probes to let pass first. Counting names keeps frequent probes from dominating.
+    pub skip_count: usize,
+    /// The time between the hit and the fault.
+    pub delay_us: u64,
+}
+
+/// Selects endpoints. Roles are resolved when the fault starts, and indexes wrap around.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    /// One server.
+    Server(usize),
+    /// One manager.
+    Manager(usize),
+    /// One client.
+    Client(usize),
+    /// The primary of a partition.
+    Primary(PartitionId),
+    /// The backup of a partition at an index in its succession order.
+    Backup(PartitionId, usize),
+    /// A store that a partition is being copied to.
+    Learner(PartitionId),
+    /// The manager that leads.
+    ManagerLeader,
+    /// The machine that hit the trigger's probe.
+    TriggerSource,
+    /// All servers.
+    Servers,
+    /// All managers.
+    Managers,
+    /// All servers and managers.
+    Machines,
+    /// The union of several targets.
+    Union(Vec<Target>),
+}
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StopKind {
+    /// The process is killed. The page cache survives.
+    Crash,
+    /// The machine loses power.
+    PowerLoss,
+}
+
+/// How synced data is lost while a process is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DataLoss {
+    /// The disk is replaced with an empty one.
+    EmptyDisk,
+    /// The disk returns to its latest image from [`FaultKind::SaveDiskImage`].
+    OldDisk,
+    /// One bit flips in each of this many consecutive synced log bytes.
+    BitFlips(usize),
+}
+
+/// The effect of a fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// Ends the process, and restarts it later.
+    Stop(StopKind),
+    /// Ends the process, and ends its recovery again after this many storage operations.
+    StopDuringRecovery(StopKind, u64),
+    /// Ends the process and loses synced data, if the design promises to survive that.
+    LoseData(DataLoss),
+    /// Records an image of the disk for [`DataLoss::OldDisk`].
+    SaveDiskImage,
+    /// Requests a graceful stop, and restarts the process later.
+    Shutdown,
+    /// Suspends the process between two turns.
+    Freeze,
+    /// Suspends the process inside a turn, at a call of `read_clock`.
+    FreezeAtClockRead {
+        /// The number of calls to let pass first.
+        skip_count: u64,
+        /// Counts only the calls in turns that have received client data.
+        requires_client_data: bool,
+        /// Suspends after the reading is taken instead of before.
+        is_after_reading: bool,
+    },
+    /// Makes all jobs wait.
+    StallDisk,
+    /// Adds this many milliseconds to each job.
+    SlowDiskMs(u64),
+    /// Refuses writes that allocate space.
+    FillDisk,
+    /// Fails the next sync.
+    FailSync,
+    /// Fails the next engine read.
+    FailRead,
+    /// Affects the traffic between the target and `peers`, excluding the target itself.
+    Link {
+        /// The other side.
+        peers: Target,
+        /// The affected directions.
+        direction: LinkDirection,
+        /// The effect.
+        effect: LinkEffect,
+    },
+    /// Resets the target's client connections, and reports its peer connections as reset.
+    ResetConnections,
+    /// Sets the rate of the monotonic clock, in thousandths of the true rate, for the rest of the run.
+    SetClockRate(u64),
+    /// Shifts the wall clock by this many milliseconds for the duration.
+    ShiftWallClockMs(i64),
+    /// Drains the server, and activates it again after the duration.
+    Drain,
+}
+
+/// The directions of a link that a fault affects, seen from its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkDirection {
+    /// What the target sends and receives.
+    Both,
+    /// What the target sends.
+    Outbound,
+    /// What the target receives.
+    Inbound,
+}
+
+/// A machine that stays unavailable while the rest of the cluster must restore service.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outage {
+    /// The affected machines.
+    pub target: Target,
+    /// Why they are unavailable.
+    pub kind: OutageKind,
+}
+
+/// The cause of an [`Outage`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutageKind {
+    /// The process is down.
+    Stop(StopKind),
+    /// The process is suspended.
+    Freeze,
+    /// All jobs wait.
+    StallDisk,
+    /// Frames to or from all other machines are lost.
+    Isolate(LinkDirection),
+}
+
+impl Plan {
+    /// Parses and validates the JSON form.
+    pub fn parse_json(text: &str) -> Result<Self, String> {
+        let plan: Self = serde_json::from_str(text).map_err(|error| error.to_string())?;
+        let Topology { manager_count, server_count, zone_count, partition_count } = plan.topology;
+        if plan.format_version != PLAN_FORMAT_VERSION {
+            return Err(format!("format_version is {}; expected {PLAN_FORMAT_VERSION}", plan.format_version));
+        }
+        if manager_count == 0 || server_count < 3 || zone_count == 0 || partition_count == 0 {
+            return Err(format!(
+                "{:?} needs a manager, three servers, a zone and a partition",
+                plan.topology
+            ));
+        }
+        Ok(plan)
+    }
+
+    /// Returns the JSON form, with one line for each section and each fault.
+    pub fn format_json(&self) -> String {
+        let serde_json::Value::Object(fields) = serde_json::to_value(self).expect("a plan is serializable")
+        else {
+            unreachable!("a struct serializes to an object")
+        };
+        let format_field = |(name, value): (&String, &serde_json::Value)| match value.as_array() {
+            Some(items) if !items.is_empty() => {
+                let lines: Vec<_> = items.iter().map(|item| format!("    {item}")).collect();
+                format!("  \"{name}\": [\n{}\n  ]", lines.join(",\n"))
+            }
+            _ => format!("  \"{name}\": {value}"),
+        };
+        format!("{{\n{}\n}}\n", fields.iter().map(format_field).collect::<Vec<_>>().join(",\n"))
+    }
+}

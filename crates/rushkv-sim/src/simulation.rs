@@ -1,0 +1,139 @@
+//! One simulated cluster with its clients, faults and oracles, and the loop that advances it.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_types::Random;
+
+use crate::clients::{Clients, Operator};
+use crate::cluster::Cluster;
+use crate::driver::{Endpoint, MILLISECOND, SECOND, Step, Time, World};
+use crate::faults::{Injector, Scope};
+use crate::oracles::Oracles;
+use crate::plan::Plan;
+use crate::report::{Violation, ViolationKind};
+use crate::trace::{Recorder, Recording, Trace};
+
+/// The interval at which [`Simulation::wait_until`] evaluates its condition.
+const POLL_INTERVAL: Time = 10 * MILLISECOND;
+/// The time for which the operator waits for one reply.
+const ADMIN_TIMEOUT: Time = SECOND;
+/// The number of consecutive turns without input and without idle time that counts as a busy loop.
+const MAX_SPIN_COUNT: u32 = 10_000;
+
+/// A running simulation. Scenarios drive it with [`Simulation::run_until`] and inspect its parts.
+pub struct Simulation {
+    /// The hardware.
+    pub world: World,
+    /// The nodes.
+    pub cluster: Cluster,
+    /// The clients and their history.
+    pub clients: Clients,
+    /// The faults and the process supervisor.
+    pub injector: Injector,
+    operator: Operator,
+    oracles: Oracles,
+    random: Random,
+}
+
+impl Simulation {
+    /// Creates the machines and clients of `plan`. No node is running yet.
+    pub fn new(plan: &Plan, recording: Recording, recorder: &Recorder) -> Self {
+        let mut random = Random::new(plan.seed);
+        let cluster = Cluster::new(plan);
+        let machine_names = cluster.list_machine_names();
+        let (machine_count, client_count) = (machine_names.len(), Clients::count_endpoints(plan));
+        let client_names = (0..client_count - 1).map(|index| format!("client-{index}"));
+        let names = machine_names
+            .iter()
+            .cloned()
+            .chain(client_names)
+            .chain(["auditor", "operator"].map(String::from));
+        let trace = Trace::new(recording, recorder.clone(), names.collect());
+        let world = World::new(machine_names, client_count + 1, plan.hardware.clone(), trace, &mut random);
+        Self {
+            clients: Clients::new(plan, &world, &mut random),
+            injector: Injector::new(plan, random.fork_stream()),
+            operator: Operator::new(machine_count + client_count),
+            oracles: Oracles::new(plan.topology.partition_count, machine_count),
+            world,
+            cluster,
+            random,
+        }
+    }
+
+    /// Returns the injector together with the parts that it acts on.
+    pub fn get_injector(&mut self) -> (&mut Injector, Scope<'_>) {
+        (
+            &mut self.injector,
+            Scope { world: &mut self.world, cluster: &mut self.cluster, operator: &mut self.operator },
+        )
+    }
+
+    /// Processes all events up to `end_time`, or up to the first violation.
+    pub fn run_until(&mut self, end_time: Time) -> Result<(), Violation> {
+        while let Some(step) = self.world.advance_time(end_time) {
+            match step {
+                Step::Turn(machine) => self.run_turn(machine)?,
+                Step::Stream(endpoint, connection, event) if endpoint == self.operator.endpoint => {
+                    self.operator.handle_stream(&mut self.world, connection, event)?;
+                }
+                Step::Stream(endpoint, connection, event) => {
+                    self.clients.handle_stream(&mut self.world, endpoint, connection, event)?;
+                }
+                Step::ClientTimer(endpoint) => self.clients.handle_timer(&mut self.world, endpoint),
+                Step::FaultTimer(token) => {
+                    let (injector, mut scope) = self.get_injector();
+                    injector.handle_timer(&mut scope, token)?;
+                }
+            }
+            if !self.world.probe_hits.is_empty() {
+                self.injector.handle_probe_hits(&mut self.world);
+            }
+        }
+        Ok(())
+    }
+
+    fn run_turn(&mut self, machine: Endpoint) -> Result<(), Violation> {
+        let node = self.cluster.get_node(machine).expect("a running process has a node");
+        let stop_result = self.world.run_turn(machine, node);
+        self.oracles.check_turn(&mut self.world, &mut self.cluster, machine)?;
+        if self.world.machines[machine].get_spin_count() > MAX_SPIN_COUNT {
+            let name = self.world.get_name(machine);
+            let message =
+                format!("{name} returned a past deadline from {MAX_SPIN_COUNT} turns without input");
+            return Err(Violation::new(ViolationKind::BusyLoop, None, message));
+        }
+        let Some(result) = stop_result else { return Ok(()) };
+        let (injector, mut scope) = self.get_injector();
+        injector.handle_exit(&mut scope, machine, result)
+    }
+
+    /// Runs until `condition` holds, and returns false if `deadline` comes first.
+    pub fn wait_until(
+        &mut self,
+        deadline: Time,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) -> Result<bool, Violation> {
+        while !condition(self) {
+            if self.world.now >= deadline {
+                return Ok(false);
+            }
+            self.run_until(deadline.min(self.world.now + POLL_INTERVAL))?;
+        }
+        Ok(true)
+    }
+
+    /// Sends `request` through a random server and runs until it finishes. The inner error says why there
+    /// is no reply.
+    pub fn execute_admin_request(
+        &mut self,
+        request: &AdminRequest,
+    ) -> Result<Result<AdminReply, String>, Violation> {
+        let servers = self.cluster.get_servers();
+        let gateway = servers.start + self.random.draw_below(servers.len() as u64) as usize;
+        let ticket = self.operator.send_request(&mut self.world, gateway, request);
+        self.wait_until(self.world.now + ADMIN_TIMEOUT, |simulation| {
+            simulation.operator.is_finished(ticket)
+        })?;
+        Ok(self.operator.take_result(&mut self.world, ticket))
+    }
+}

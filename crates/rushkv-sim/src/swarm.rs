@@ -1,0 +1,344 @@
+//! Draws a [`Plan`] from a seed.
+//!
+//! Each seed enables only a random subset of the fault kinds, because faults mask each other: a run with
+//! frequent crashes never reaches the states that a long freeze produces. Faults come in bursts that
+//! concentrate on one partition, since most protocol bugs need a second fault during the first recovery.
+
+use rushkv_types::{PartitionId, Random};
+
+use crate::driver::{Hardware, LinkEffect};
+use crate::plan::{
+    DataLoss, Fault, FaultKind, LinkDirection, Load, Outage, OutageKind, PLAN_FORMAT_VERSION, Plan, StopKind,
+    Target, Topology, Trigger, Tuning,
+};
+
+const FAULT_CLASS_COUNT: u64 = 22;
+
+/// Returns the plan of the `swarm` scenario for `seed`.
+pub fn draw_plan(seed: u64) -> Plan {
+    let mut random = Random::new(seed ^ 0x5eed_91a2_5eed_91a2);
+    let topology = Topology {
+        manager_count: choose_value(&mut random, &[1, 3, 3, 3, 3, 5]),
+        server_count: choose_value(&mut random, &[3, 3, 4, 4, 4, 5, 5, 6]),
+        zone_count: choose_value(&mut random, &[1, 1, 3]),
+        partition_count: choose_value(&mut random, &[1, 1, 2, 3, 4, 8]),
+    };
+    let mut plan = Plan {
+        format_version: PLAN_FORMAT_VERSION,
+        seed,
+        hardware: draw_hardware(&mut random),
+        tuning: draw_tuning(&mut random),
+        load: draw_load(&mut random, topology.partition_count),
+        topology,
+        fault_phase_ms: choose_value(&mut random, &[2_000, 4_000, 6_000, 10_000]),
+        faults: Vec::new(),
+        outages: Vec::new(),
+    };
+    let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
+    (plan.faults, plan.outages) = (generator.draw_schedule(), generator.draw_outages());
+    plan
+}
+
+fn choose_value<T: Clone>(random: &mut Random, values: &[T]) -> T {
+    values[random.draw_below(values.len() as u64) as usize].clone()
+}
+
+/// Draws from `low..=high` so that each order of magnitude is about equally likely.
+fn draw_magnitude(random: &mut Random, low: u64, high: u64) -> u64 {
+    let bound = (low << random.draw_between(1, u64::from((high / low).ilog2()) + 1)).min(high);
+    random.draw_between((bound / 2).max(low), bound)
+}
+
+fn draw_hardware(random: &mut Random) -> Hardware {
+    Hardware {
+        network_latency_us: draw_magnitude(random, 30, 4_000),
+        link_bytes_per_us: draw_magnitude(random, 5, 1_250),
+        sync_latency_us: draw_magnitude(random, 100, 8_000),
+        read_latency_us: draw_magnitude(random, 20, 5_000),
+        disk_bytes_per_us: draw_magnitude(random, 20, 2_000),
+        event_cost_ns: draw_magnitude(random, 500, 50_000),
+        socket_buffer_bytes: choose_value(random, &[64, 1 << 10, 64 << 10, 64 << 10]),
+        fragmentation_percent: choose_value(random, &[0, 0, 5, 50]),
+    }
+}
+
+fn draw_tuning(random: &mut Random) -> Tuning {
+    let beacon_interval_ms = choose_value(random, &[20, 25, 25, 40, 60]);
+    let lease_period_ms = beacon_interval_ms * random.draw_between(5, 8);
+    let min_eviction_timeout_ms = random.draw_between(10, 60);
+    Tuning {
+        beacon_interval_ms,
+        lease_period_ms,
+        // Half of the seeds use the shortest grace period that the drift bound allows.
+        grace_period_ms: (lease_period_ms * 11).div_ceil(9) + choose_value(random, &[0, 0, 15, 100]),
+        min_eviction_timeout_ms,
+        max_eviction_timeout_ms: min_eviction_timeout_ms.max(choose_value(random, &[50, 120, 120, 400])),
+        heartbeat_interval_ms: choose_value(random, &[100, 200]),
+        checkpoint_bytes: draw_magnitude(random, 2 << 10, 1 << 20),
+        checkpoint_interval_ms: draw_magnitude(random, 100, 20_000),
+        retained_log_bytes: choose_value(random, &[0, 1 << 10, 16 << 10, 1 << 20]),
+        segment_bytes: draw_magnitude(random, 8 << 10, 128 << 10),
+        max_spare_segments: choose_value(random, &[1, 2, 8]),
+        chunk_bytes: draw_magnitude(random, 64, 16 << 10) as usize,
+        copy_rate: draw_magnitude(random, 32 << 10, 32 << 20),
+        digest_interval_ms: choose_value(random, &[200, 2_000, 600_000]),
+        cache_bytes: draw_magnitude(random, 1 << 10, 4 << 20) as usize,
+        page_elements: choose_value(random, &[1, 2, 64]),
+        connection_output_bytes: choose_value(random, &[64, 1 << 20, 1 << 20]),
+        max_waiting_requests: choose_value(random, &[2, 4_096, 4_096]),
+        max_requests_per_turn: choose_value(random, &[1, 1_024, 1_024]),
+        hold_timeout_ms: choose_value(random, &[200, 4_000]),
+        write_timeout_ms: choose_value(random, &[500, 10_000]),
+        election_timeout_ms: choose_value(random, &[150, 200, 200, 400]),
+        absence_timeout_ms: choose_value(random, &[600, 1_000]),
+        replacement_timeout_ms: choose_value(random, &[1_000, 1_000, 2_500, 60_000]),
+        stability_period_ms: choose_value(random, &[50, 200, 1_000]),
+        manager_checkpoint_bytes: draw_magnitude(random, 256, 64 << 10) as usize,
+        manager_retained_entry_count: choose_value(random, &[1, 4, 1_024]),
+    }
+}
+
+fn draw_load(random: &mut Random, partition_count: u32) -> Load {
+    let client_count = random.draw_between(2, 5);
+    let native_client_count = random.draw_between(0, client_count);
+    let max_burst_size = choose_value(random, &[1, 1, 3, 7]);
+    let request_rate = draw_magnitude(random, 60, 600);
+    Load {
+        native_client_count: native_client_count as usize,
+        stock_client_count: (client_count - native_client_count) as usize,
+        burst_interval_us: 500_000 * client_count * (max_burst_size + 1) / request_rate,
+        max_burst_size,
+        max_pending_count: choose_value(random, &[2, 4, 8]),
+        call_timeout_ms: choose_value(random, &[300, 2_000, 15_000]),
+        hash_key_count: partition_count * choose_value(random, &[1, 2, 4]),
+    }
+}
+
+struct FaultGenerator<'a> {
+    random: Random,
+    plan: &'a Plan,
+    /// The partition on which the current burst concentrates.
+    partition: PartitionId,
+}
+
+impl FaultGenerator<'_> {
+    fn draw_schedule(&mut self) -> Vec<Fault> {
+        let enabled_eighths = choose_value(&mut self.random, &[1, 2, 3, 4, 8]);
+        let mut classes = vec![self.random.draw_below(FAULT_CLASS_COUNT)];
+        classes.extend((0..FAULT_CLASS_COUNT).filter(|_| self.random.draw_chance(enabled_eighths, 8)));
+        let manager_percent = choose_value(&mut self.random, &[0, 10, 25, 60]);
+        let trigger_percent = choose_value(&mut self.random, &[0, 25, 70]);
+        let burst_interval_ms = choose_value(&mut self.random, &[300, 700, 1_500]);
+        let mut faults = self.draw_background_faults();
+        let mut burst_start_ms = self.random.draw_below(500);
+        while burst_start_ms < self.plan.fault_phase_ms {
+            self.partition = self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32;
+            let mut at_ms = burst_start_ms;
+            for index in 0..choose_value(&mut self.random, &[1, 2, 2, 3, 4, 6]) {
+                let is_triggered = index > 0 && self.random.draw_chance(trigger_percent, 100);
+                let trigger = is_triggered.then(|| self.draw_trigger());
+                if index > 0 && !is_triggered {
+                    at_ms += draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.grace_period_ms) - 1;
+                }
+                let class = choose_value(&mut self.random, &classes);
+                let target = self.draw_target(manager_percent, is_triggered);
+                let kind = self.draw_kind(class);
+                if kind == FaultKind::LoseData(DataLoss::OldDisk) {
+                    let image_ms = at_ms.saturating_sub(draw_magnitude(&mut self.random, 10, 3_000));
+                    faults.push(create_fault(image_ms, Target::Machines, FaultKind::SaveDiskImage, 0));
+                }
+                faults.push(Fault { at_ms, trigger, target, kind, duration_ms: self.draw_duration_ms() });
+            }
+            burst_start_ms += self.random.draw_between(burst_interval_ms / 4, 2 * burst_interval_ms);
+        }
+        faults.sort_by_key(|fault| fault.at_ms);
+        faults
+    }
+
+    /// Draws the clock errors and link conditions that last for the whole fault phase.
+    fn draw_background_faults(&mut self) -> Vec<Fault> {
+        let mut faults = Vec::new();
+        let mut add_fault =
+            |target, kind| faults.push(create_fault(0, target, kind, self.plan.fault_phase_ms));
+        let Topology { server_count, manager_count, .. } = self.plan.topology;
+        let (has_drift, has_skew) = (self.random.draw_chance(1, 2), self.random.draw_chance(1, 2));
+        for target in (0..server_count).map(Target::Server).chain((0..manager_count).map(Target::Manager)) {
+            if has_drift {
+                let rate_permille = choose_value(&mut self.random, &[900, 1_100, 900, 1_100, 990]);
+                add_fault(target.clone(), FaultKind::SetClockRate(rate_permille));
+            }
+            if has_skew && matches!(target, Target::Server(_)) {
+                add_fault(target, FaultKind::ShiftWallClockMs(self.random.draw_below(101) as i64 - 50));
+            }
+        }
+        for effect in [LinkEffect::LosePercent, LinkEffect::DuplicatePercent, LinkEffect::ReorderPercent] {
+            if self.random.draw_chance(1, 4) {
+                let effect = effect(draw_magnitude(&mut self.random, 1, 12));
+                let kind =
+                    FaultKind::Link { peers: Target::Machines, direction: LinkDirection::Both, effect };
+                add_fault(Target::Machines, kind);
+            }
+        }
+        faults
+    }
+
+    fn draw_duration_ms(&mut self) -> u64 {
+        let Tuning { lease_period_ms, grace_period_ms, .. } = self.plan.tuning;
+        match self.random.draw_below(8) {
+            0 | 1 => draw_magnitude(&mut self.random, 1, lease_period_ms),
+            2..=4 => self.random.draw_between(lease_period_ms * 3 / 4, 2 * grace_period_ms),
+            _ => draw_magnitude(&mut self.random, grace_period_ms, 3_500),
+        }
+    }
+
+    fn draw_trigger(&mut self) -> Trigger {
+        let prefixes = ["replication_", "replication_", "manager_", "sim_configuration_changed", ""];
+        let probe_prefix = choose_value(&mut self.random, &prefixes).to_owned();
+        let is_single_probe = probe_prefix.starts_with("sim_");
+        let round_trip_us = 2 * self.plan.hardware.network_latency_us + self.plan.hardware.sync_latency_us;
+        Trigger {
+            probe_prefix,
+            skip_count: if is_single_probe {
+                0
+            } else {
+                draw_magnitude(&mut self.random, 1, 12) as usize - 1
+            },
+            delay_us: self.random.draw_below(round_trip_us) * choose_value(&mut self.random, &[0, 1, 1, 3]),
+        }
+    }
+
+    fn draw_server(&mut self) -> Target {
+        match self.random.draw_below(10) {
+            0..=3 => Target::Primary(self.partition),
+            4..=6 => Target::Backup(self.partition, self.random.draw_below(2) as usize),
+            7 => Target::Learner(self.partition),
+            _ => Target::Server(self.random.draw_below(self.plan.topology.server_count as u64) as usize),
+        }
+    }
+
+    fn draw_manager(&mut self) -> Target {
+        let index = self.random.draw_below(self.plan.topology.manager_count as u64) as usize;
+        choose_value(&mut self.random, &[Target::ManagerLeader, Target::Manager(index)])
+    }
+
+    fn draw_target(&mut self, manager_percent: u64, is_triggered: bool) -> Target {
+        if is_triggered && self.random.draw_chance(1, 2) {
+            return Target::TriggerSource;
+        }
+        match (self.random.draw_chance(manager_percent, 100), self.random.draw_below(24)) {
+            (true, 0 | 1) => Target::Managers,
+            (true, _) => self.draw_manager(),
+            (false, 0) => Target::Servers,
+            (false, 1) => Target::Machines,
+            (false, 2..=4) => Target::Union(vec![self.draw_server(), self.draw_server()]),
+            (false, _) => self.draw_server(),
+        }
+    }
+
+    fn draw_stop_kind(&mut self) -> StopKind {
+        choose_value(&mut self.random, &[StopKind::Crash, StopKind::PowerLoss])
+    }
+
+    fn draw_direction(&mut self) -> LinkDirection {
+        use LinkDirection::{Both, Inbound, Outbound};
+        choose_value(&mut self.random, &[Both, Both, Inbound, Outbound])
+    }
+
+    fn draw_link_fault(&mut self, effects: &[LinkEffect]) -> FaultKind {
+        let client = Target::Client(self.random.draw_below(5) as usize);
+        let peers = match self.random.draw_below(10) {
+            0..=2 => Target::Machines,
+            3 | 4 => Target::Servers,
+            5 => Target::Managers,
+            6 => Target::Union(vec![Target::Machines, client]),
+            7 => client,
+            _ => self.draw_server(),
+        };
+        FaultKind::Link {
+            peers,
+            direction: self.draw_direction(),
+            effect: choose_value(&mut self.random, effects),
+        }
+    }
+
+    fn draw_kind(&mut self, class: u64) -> FaultKind {
+        let percent = self.random.draw_between(10, 70);
+        let delay_ms = draw_magnitude(&mut self.random, 5, 400);
+        match class {
+            0 => FaultKind::Stop(StopKind::Crash),
+            1 => FaultKind::Stop(StopKind::PowerLoss),
+            2 => FaultKind::StopDuringRecovery(self.draw_stop_kind(), self.random.draw_below(8)),
+            3 => FaultKind::LoseData(DataLoss::EmptyDisk),
+            4 => FaultKind::LoseData(DataLoss::OldDisk),
+            5 => FaultKind::LoseData(DataLoss::BitFlips(choose_value(&mut self.random, &[1, 1, 8, 512]))),
+            6 => FaultKind::Shutdown,
+            7 => FaultKind::Freeze,
+            8 => FaultKind::FreezeAtClockRead {
+                skip_count: self.random.draw_below(6),
+                requires_client_data: self.random.draw_chance(1, 2),
+                is_after_reading: self.random.draw_chance(2, 3),
+            },
+            9 => FaultKind::StallDisk,
+            10 => FaultKind::SlowDiskMs(delay_ms),
+            11 => FaultKind::FillDisk,
+            12 => choose_value(
+                &mut self.random,
+                &[FaultKind::FailSync, FaultKind::FailSync, FaultKind::FailRead],
+            ),
+            13 | 14 => self.draw_link_fault(&[LinkEffect::Drop]),
+            15 => self.draw_link_fault(&[LinkEffect::Hold]),
+            16 => self.draw_link_fault(&[LinkEffect::DelayMs(delay_ms)]),
+            17 => self.draw_link_fault(
+                &[LinkEffect::LosePercent, LinkEffect::DuplicatePercent, LinkEffect::ReorderPercent]
+                    .map(|effect| effect(percent)),
+            ),
+            18 => FaultKind::ResetConnections,
+            19 => FaultKind::SetClockRate(choose_value(&mut self.random, &[900, 1_100])),
+            20 => {
+                let shifts_ms = [-3_600_000, -2_000, -200, 200, 2_000, 3_600_000];
+                FaultKind::ShiftWallClockMs(choose_value(&mut self.random, &shifts_ms))
+            }
+            _ => FaultKind::Drain,
+        }
+    }
+
+    fn draw_outages(&mut self) -> Vec<Outage> {
+        let mut outages = Vec::new();
+        for (target, percent) in [(self.draw_server(), 60), (self.draw_manager(), 25)] {
+            let kinds = [
+                OutageKind::Stop(self.draw_stop_kind()),
+                OutageKind::Freeze,
+                OutageKind::StallDisk,
+                OutageKind::Isolate(self.draw_direction()),
+            ];
+            if self.random.draw_chance(percent, 100) {
+                outages.push(Outage { target, kind: choose_value(&mut self.random, &kinds) });
+            }
+        }
+        outages
+    }
+}
+
+fn create_fault(at_ms: u64, target: Target, kind: FaultKind, duration_ms: u64) -> Fault {
+    Fault { at_ms, trigger: None, target, kind, duration_ms }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drawn_plans_survive_a_json_round_trip() {
+        for plan in (0..200).map(draw_plan) {
+            assert_eq!(Plan::parse_json(&plan.format_json()), Ok(plan));
+        }
+    }
+
+    #[test]
+    fn magnitudes_stay_within_their_bounds() {
+        let mut random = Random::new(1);
+        for (low, high) in [(1, 12), (30, 4_000), (700, 1_000)] {
+            assert!((0..1_000).all(|_| (low..=high).contains(&draw_magnitude(&mut random, low, high))));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+# Simulator design
+
+The problem: run 100,000 seeds of a whole cluster on one machine, and find protocol bugs that need two or three faults
+within a few milliseconds of each other.
+
+## A turn is atomic but has a duration
+
+A freeze "between reading the clock and using it" seems to need coroutines or a thread per node. Both were rejected
+without measurement: they put a context switch on every event. Instead a turn runs to completion while a cursor advances,
+and each effect carries the cursor's time. A freeze inside `read_clock` only advances the cursor. A kill discards the
+effects with a later time, which also yields a crash in the middle of a turn at no cost. This is sound because a node
+receives no input during a turn.
+
+The price is that a node's state can be ahead of global time. The lease oracle therefore asks two servers about the
+later of their two turn ends.
+
+## A job runs at one instant
+
+Options: run a job at its start and undo it after a crash; or run it at its end. Undo needs a versioned engine. Running
+at the end never produces "durable but not yet reported". The job now runs between two delays, and a crash runs each
+started job against a device that ignores everything after a random number of operations.
+
+## The durability oracle has two paths
+
+Asking the replica for its durable version trusts the code under test. Running recovery at every commit is exact, but it
+copies the disk and replays the log three times per write. The oracle first searches the durable bytes of the last few
+synced ranges for the payload. Recovery runs when that fails, for each empty payload, for each new member, and for every
+128th version.
+
+## Replica state is compared with a reference, not with other replicas
+
+Replicas checkpoint at different versions, so their engines can rarely be compared with each other during a run. The
+reference applies one entry at a time and keeps an additive digest for every version, so every checkpoint and every
+installed snapshot is checked.
+
+## Plans, not seeds
+
+A seed changes its meaning with every change to the generator. The generator therefore emits an explicit plan, with
+targets named by role and with probe triggers, which still aim at the right node after the timing has changed. The
+shrinker tries each candidate with up to 8 latency seeds for the same reason.
+
+## Worker processes
+
+The release profile aborts on panic, and a second profile would rebuild RocksDB. Workers are processes that receive
+plans over a pipe. This also reports stack overflows and endless loops with their seed.
