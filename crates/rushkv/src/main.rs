@@ -28,6 +28,8 @@ struct Arguments {
 enum Command {
     /// Runs a whole cluster on this machine.
     Dev(dev::DevOptions),
+    /// Runs one storage server.
+    Server(node::server::ServerOptions),
     /// Runs one manager.
     Manager(node::manager::ManagerOptions),
     /// Serves a plain, non-cluster Redis endpoint with exactly-once retry across failovers.
@@ -46,6 +48,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(options) => dev::run_dev(&options),
+        Command::Server(options) => node::server::run_server(&options),
         Command::Manager(options) => node::manager::run_manager(&options),
         Command::Proxy(options) => proxy::run_proxy(&options),
         Command::Bench(arguments) => bench::run_bench(*arguments),

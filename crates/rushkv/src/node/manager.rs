@@ -47,6 +47,6 @@ pub fn run_manager(options: &ManagerOptions) -> anyhow::Result<()> {
 }
 
 fn describe_manager(manager: &Manager, report: &mut Report) {
-    report.is_ready = manager.is_leader();
+    report.is_ready = manager.is_voting();
     report.add_gauge("manager_is_leader", "1 on the Raft leader.", u8::from(manager.is_leader()));
 }

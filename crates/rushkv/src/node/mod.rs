@@ -2,6 +2,7 @@
 
 pub mod config_file;
 pub mod manager;
+pub mod server;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
