@@ -14,7 +14,10 @@ use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size of unexecuted input at which the driver stops reading from a connection.
 const PAUSE_INPUT_BYTES: usize = 16 << 10;
-/// The limit of unsent replies per connection while more than half of the total memory is in use.
+/// The same size for a client that is not reading, while less than half of the total memory is in use.
+/// Many clients send a whole pipeline before they read, and would deadlock if the server stopped reading too.
+const PIPELINE_INPUT_BYTES: usize = 32 << 20;
+/// The limit of unsent replies per connection while more than three quarters of the total memory are in use.
 const LOW_MEMORY_OUTPUT_BYTES: usize = 16 << 10;
 /// The bounds of the pool of output buffers.
 const MAX_POOLED_BUFFERS: usize = 128;
@@ -179,7 +182,7 @@ impl Clients {
     ) {
         let mut dirty = std::mem::take(&mut self.dirty);
         for id in dirty.drain(..) {
-            if self.flush_connection(host, id) {
+            if self.flush_connection(host, id, self.memory_bytes < settings.client_buffer_bytes / 2) {
                 wake_output_waiters(id);
             }
             self.schedule_connection(id);
@@ -190,14 +193,14 @@ impl Clients {
         }
         // A connection that exceeds only the lowered limit has unsent replies, so it is flushed and
         // scheduled again when they drain. Raising the limit therefore needs no scan.
-        self.limits.output_bytes = match self.memory_bytes > settings.client_buffer_bytes / 2 {
+        self.limits.output_bytes = match self.memory_bytes > settings.client_buffer_bytes / 4 * 3 {
             true => settings.connection_output_bytes.min(LOW_MEMORY_OUTPUT_BYTES),
             false => settings.connection_output_bytes,
         };
     }
 
     /// Returns whether the connection's output waiters should run again.
-    fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId) -> bool {
+    fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId, has_spare_memory: bool) -> bool {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
         let mut written_bytes = 0;
@@ -225,8 +228,13 @@ impl Clients {
                 connection.output.shrink_reservations(RETAINED_RESERVATION_BYTES);
             }
         }
+        let pause_bytes = if connection.is_write_blocked && has_spare_memory {
+            PIPELINE_INPUT_BYTES
+        } else {
+            PAUSE_INPUT_BYTES
+        };
         let should_pause =
-            connection.has_backlog && connection.input.len() - connection.input_offset >= PAUSE_INPUT_BYTES;
+            connection.has_backlog && connection.input.len() - connection.input_offset >= pause_bytes;
         if should_pause != connection.is_paused {
             connection.is_paused = should_pause;
             host.set_client_paused(id, should_pause);

@@ -29,7 +29,9 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
         ("myid", []) => call.writer.write_bulk(format_node_id(own_store)),
         ("keyslot", [key]) => call.writer.write_unsigned(compute_slot(key).into()),
         _ => {
-            return Err(call.create_subcommand_error(&["info", "keyslot", "myid", "nodes", "shards", "slots"]));
+            return Err(
+                call.create_subcommand_error(&["info", "keyslot", "myid", "nodes", "shards", "slots"])
+            );
         }
     }
     Ok(())
