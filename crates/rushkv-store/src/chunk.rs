@@ -56,6 +56,26 @@ impl<'a> Entry<'a> {
     }
 }
 
+/// A key and its first four bytes as an integer, which decides most comparisons without reading the other key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SearchKey<'a> {
+    bytes: &'a [u8],
+    prefix: u32,
+}
+
+impl<'a> SearchKey<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        let pad_with_zeros = || std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0));
+        Self {
+            bytes,
+            prefix: u32::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(pad_with_zeros)),
+        }
+    }
+}
+
+/// The number of slots between two samples of a search.
+const SEARCH_STRIDE: usize = 6;
 const GAP_KNOWN: u32 = 1 << 31;
 const POINT_KNOWN: u32 = 1 << 30;
 const PRESENT: u32 = 1 << 29;
@@ -65,7 +85,10 @@ const KEY_LENGTH_BITS: u32 = 18;
 const MAX_STORED_VERSION: Version = Version::MAX >> KEY_LENGTH_BITS;
 
 #[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
 struct Slot {
+    /// See [`SearchKey`].
+    key_prefix: u32,
     /// The version, above the key length.
     version_and_key_length: u64,
     offset: u32,
@@ -140,8 +163,26 @@ impl Chunk {
     /// Returns the index of the entry at `key`, or the index at which it would be inserted.
     #[inline]
     pub fn search_key(&self, key: &[u8]) -> Result<usize, usize> {
-        self.slots
-            .binary_search_by(|slot| self.bytes[slot.offset as usize..][..slot.get_key_length()].cmp(key))
+        let key = SearchKey::new(key);
+        // Appends and reads of the newest page end here.
+        if self.compare_key(self.slots.len() - 1, key).is_lt() {
+            return Err(self.slots.len());
+        }
+        // The loads of a strided pass overlap, whereas each step of a binary search waits for a cache miss.
+        let samples = self.slots.iter().step_by(SEARCH_STRIDE).map(|slot| slot.key_prefix);
+        let (below_count, not_above_count) = samples.fold((0, 0), |(below, not_above), prefix| {
+            (below + usize::from(prefix < key.prefix), not_above + usize::from(prefix <= key.prefix))
+        });
+        let start = below_count.saturating_sub(1) * SEARCH_STRIDE;
+        let candidates = &self.slots[start..self.slots.len().min(not_above_count * SEARCH_STRIDE)];
+        let position = candidates.binary_search_by(|&slot| self.compare_slot(slot, key));
+        position.map(|index| start + index).map_err(|index| start + index)
+    }
+
+    /// Compares the key of the entry at `index` with `key`.
+    #[inline]
+    pub fn compare_key(&self, index: usize, key: SearchKey<'_>) -> Ordering {
+        self.compare_slot(self.slots[index], key)
     }
 
     /// Returns the knowledge about `key`, which must not be below the lower bound.
@@ -260,6 +301,12 @@ impl Chunk {
     }
 
     #[inline]
+    fn compare_slot(&self, slot: Slot, key: SearchKey<'_>) -> Ordering {
+        let compare_bytes = || self.bytes[slot.offset as usize..][..slot.get_key_length()].cmp(key.bytes);
+        slot.key_prefix.cmp(&key.prefix).then_with(compare_bytes)
+    }
+
+    #[inline]
     fn write_entry(&mut self, entry: Entry<'_>) -> Slot {
         let (value, flags): (&[u8], u32) = match entry.point {
             Point::Unknown => (&[], 0),
@@ -273,7 +320,12 @@ impl Chunk {
         self.bytes.extend_from_slice(value);
         self.live_bytes += entry.key.len() + value.len();
         let state = flags | value.len() as u32 | if entry.is_gap_known { GAP_KNOWN } else { 0 };
-        let mut slot = Slot { version_and_key_length: entry.key.len() as u64, offset, state };
+        let mut slot = Slot {
+            key_prefix: SearchKey::new(entry.key).prefix,
+            version_and_key_length: entry.key.len() as u64,
+            offset,
+            state,
+        };
         slot.raise_version(entry.version);
         slot
     }

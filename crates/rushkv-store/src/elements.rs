@@ -9,15 +9,19 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use rushkv_types::Version;
+use smallvec::SmallVec;
 
 use crate::Ticket;
-use crate::chunk::{Chunk, Entry, Point};
+use crate::chunk::{Chunk, Entry, Point, SearchKey};
 use crate::pin::{Horizon, Pin};
 
 /// A chunk of at least two entries is split when its keys and values exceed this size.
 const MAX_CHUNK_BYTES: usize = 16 << 10;
 /// The share of one segment in the nodes of the B-tree, which are half full after ascending insertions.
-const TREE_BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<Box<[u8]>>());
+const TREE_BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<TreeKey>());
+
+/// A lower bound. It is inline, so that a search of a B-tree node follows no pointers.
+type TreeKey = SmallVec<[u8; 64]>;
 
 #[derive(Debug)]
 struct Segment {
@@ -44,7 +48,7 @@ impl Segment {
 /// The segments after the first, by lower bound.
 #[derive(Debug, Default)]
 struct Tree {
-    segments: BTreeMap<Box<[u8]>, Segment>,
+    segments: BTreeMap<TreeKey, Segment>,
     byte_count: usize,
     /// The lower bound of the segment at which eviction continues.
     eviction_cursor: Box<[u8]>,
@@ -210,7 +214,7 @@ impl Elements {
         if !is_gap_known {
             return report_unknown(range.start.to_vec());
         }
-        let mut previous_key: &[u8] = &[];
+        let (mut previous_key, end): (&[u8], _) = (&[], range.end.map(SearchKey::new));
         loop {
             segment.is_referenced.set(true);
             for index in index..segment.chunk.get_entry_count() {
@@ -219,7 +223,9 @@ impl Elements {
                     return report_unknown(build_successor(previous_key));
                 }
                 match entry.point {
-                    _ if range.end.is_some_and(|end| entry.key >= end) => return ScanEnd::Exhausted,
+                    _ if end.is_some_and(|end| segment.chunk.compare_key(index, end).is_ge()) => {
+                        return ScanEnd::Exhausted;
+                    }
                     Point::Unknown => return report_unknown(entry.key.to_vec()),
                     Point::Present(value) if !visit(entry.key, value) => return ScanEnd::Stopped,
                     _ => (previous_key, is_gap_known) = (entry.key, entry.is_gap_known),
@@ -246,7 +252,7 @@ impl Elements {
             Some(end) => segment.chunk.search_key(end).unwrap_or_else(|index| index),
             None => segment.chunk.get_entry_count(),
         };
-        let mut end = range.end;
+        let (start, mut end) = (SearchKey::new(range.start), range.end);
         loop {
             segment.is_referenced.set(true);
             for index in (0..end_index).rev() {
@@ -254,7 +260,7 @@ impl Elements {
                 if !entry.is_gap_known && !is_gap_empty(entry.key, end, None) {
                     return report_unknown(end.map(<[u8]>::to_vec));
                 }
-                let order = entry.key.cmp(range.start);
+                let order = segment.chunk.compare_key(index, start);
                 match entry.point {
                     _ if order.is_lt() => return ScanEnd::Exhausted,
                     Point::Unknown => return report_unknown(Some(build_successor(entry.key))),

@@ -41,6 +41,8 @@ pub(crate) struct Waiter {
     pub wait_count: usize,
     /// The number of times that the request has waited.
     pub attempt_count: u32,
+    /// The seed of its first attempt. A random command must choose the same elements after they are loaded.
+    pub seed: Option<u64>,
 }
 
 /// See the module documentation.

@@ -71,20 +71,21 @@ impl Store {
 
     /// Runs `request` and, unless the outcome says that there is none, appends its reply to `reply`.
     pub fn execute_request(&mut self, call: Call, request: &Request<'_>, reply: &mut Vec<u8>) -> Outcome<'_> {
-        let (reply_length, seed) = (reply.len(), self.random.draw_u64());
+        let (reply_length, new_seed) = (reply.len(), self.random.draw_u64());
         let mut sees_pending = call.sees_pending || request.is_write();
         loop {
             let partition = get_partition(&self.partitions, call.partition);
             if !partition.is_open || (sees_pending && partition.is_clear_pending) {
                 return Outcome::Waiting(self.block_request(call));
             }
+            let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
+            let seed = waiter.and_then(|waiter| waiter.seed).unwrap_or(new_seed);
             // A key that only a pending write's time has expired is deleted again, which makes the reply wait.
             let partition_time = partition.cache.state.time;
             let now =
                 call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
             let environment =
                 Environment { now, partition_time, next_version: call.next_version.unwrap_or(0), seed };
-            let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
             let doubling_count =
                 waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
             let view =
@@ -92,7 +93,7 @@ impl Store {
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
             let (dependency, loads) = (view.dependency.get(), view.loads.into_inner());
-            let Ok(outcome) = result else { return Outcome::Waiting(self.wait_for_loads(call, loads)) };
+            let Ok(outcome) = result else { return Outcome::Waiting(self.wait_for_loads(call, loads, seed)) };
             self.reply_version = outcome.version;
             if !self.mutations.is_empty() && !sees_pending {
                 reply.truncate(reply_length);
@@ -239,8 +240,12 @@ impl Store {
             self.last_ticket += 1;
             self.last_ticket
         });
-        let new_waiter =
-            Waiter { persisted_version: partition.persisted_version, wait_count: 0, attempt_count: 0 };
+        let new_waiter = Waiter {
+            persisted_version: partition.persisted_version,
+            wait_count: 0,
+            attempt_count: 0,
+            seed: None,
+        };
         let waiter = partition.waiters.entry(ticket).or_insert(new_waiter);
         waiter.wait_count = wait_count;
         waiter.attempt_count += 1;
@@ -273,11 +278,12 @@ impl Store {
         }
     }
 
-    fn wait_for_loads(&mut self, call: Call, loads: Vec<Load>) -> Ticket {
+    fn wait_for_loads(&mut self, call: Call, loads: Vec<Load>, seed: u64) -> Ticket {
         assert!(!loads.is_empty(), "a miss names what is missing");
         self.statistics.miss_count += 1;
         let ticket = self.begin_wait(call.partition, call.ticket, loads.len());
         let partition = get_partition_mut(&mut self.partitions, call.partition);
+        partition.waiters.entry(ticket).and_modify(|waiter| waiter.seed = Some(seed));
         for load in loads {
             let tickets = partition.loads.entry(load).or_insert_with_key(|load| {
                 self.queued_loads.push((partition.promotion, load.clone()));

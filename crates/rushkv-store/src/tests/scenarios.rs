@@ -65,6 +65,15 @@ fn one_round_loads_many_keys_a_small_collection_or_an_absent_key() {
 }
 
 #[test]
+fn a_random_command_chooses_the_same_member_after_its_load() {
+    let mut harness = open_harness(1 << 30);
+    (0..20_000).for_each(|index| append_message(&mut harness, index));
+    restart_cold(&mut harness);
+    assert!(harness.run_command("ZRANDMEMBER inbox").contains("message"));
+    assert!(count_misses(&harness) <= 3, "the header and one or two pages");
+}
+
+#[test]
 fn concurrent_requests_share_a_load() {
     let mut harness = open_harness(1 << 20);
     harness.run_command("SET a 1");
