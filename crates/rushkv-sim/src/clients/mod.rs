@@ -7,11 +7,13 @@ mod native;
 mod operator;
 mod stock;
 
+use std::collections::BTreeMap;
+
 use native::NativeClient;
 pub use operator::Operator;
 use rushkv_check::history::{GeneratorSettings, History, Outcome, Request, RequestGenerator};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Random, get_partition};
+use rushkv_types::{Duration, Random, Slot, get_partition};
 use stock::StockClient;
 
 use crate::driver::{Endpoint, MICROSECOND, MILLISECOND, Step, StreamEvent, Time, World};
@@ -20,6 +22,10 @@ use crate::report::Violation;
 
 /// The longest TTL that a request sets.
 pub const MAX_TTL: Duration = Duration::from_millis(1_500);
+/// The most writes of one slot that may be unfinished or uncertain. The cost of the history check is
+/// exponential in their number, so further writes go to other hash keys.
+const MAX_UNRESOLVED_WRITE_COUNT: u32 = 8;
+const ROTATION_PERIOD: Duration = Duration::from_secs(1);
 const AUDITOR_TIMEOUT_MS: u64 = 15_000;
 
 /// The index of an operation in the history, and its outcome.
@@ -61,6 +67,7 @@ pub struct Clients {
     completions: Vec<Completion>,
     /// Whether each operation of the history has its final outcome.
     finished_flags: Vec<bool>,
+    unresolved_write_counts: BTreeMap<Slot, u32>,
     /// Every request so far.
     pub history: History,
     /// The number of operations that received a reply.
@@ -81,6 +88,7 @@ impl Clients {
         let settings = GeneratorSettings {
             hash_key_count: plan.load.hash_key_count.into(),
             max_ttl: MAX_TTL,
+            rotation_period: ROTATION_PERIOD,
             ..GeneratorSettings::default()
         };
         let create_client = |index: usize| {
@@ -113,6 +121,7 @@ impl Clients {
             partition_count,
             completions: Vec::new(),
             finished_flags: Vec::new(),
+            unresolved_write_counts: BTreeMap::new(),
             history: History::default(),
             completed_count: 0,
         }
@@ -176,6 +185,10 @@ impl Clients {
                 0..burst_size.min(self.load.max_pending_count.saturating_sub(client.pending_count))
             {
                 let request = self.clients[index].generator.generate_request(world.now);
+                let unresolved_count = self.unresolved_write_counts.get(&request.compute_slot());
+                if unresolved_count >= Some(&MAX_UNRESOLVED_WRITE_COUNT) && request.is_write() {
+                    continue;
+                }
                 let operation = self.submit_request(world, index, request);
                 // A stock client sends the requests of a burst for one partition on one connection.
                 let is_pipelined = index >= self.load.native_client_count && burst_size > 1;
@@ -186,6 +199,9 @@ impl Clients {
     }
 
     fn submit_request(&mut self, world: &mut World, index: usize, request: Request) -> usize {
+        if request.is_write() {
+            *self.unresolved_write_counts.entry(request.compute_slot()).or_default() += 1;
+        }
         let operation = self.history.begin_operation(index as u64, request, world.now);
         self.finished_flags.push(false);
         self.clients[index].pending_count += 1;
@@ -206,6 +222,11 @@ impl Clients {
             self.completed_count += u64::from(matches!(outcome, Outcome::Completed { .. }));
             let operation = self.history.complete_operation(operation, outcome, world.now);
             client.generator.observe_outcome(operation);
+            if operation.outcome != Outcome::Uncertain && operation.request.is_write() {
+                self.unresolved_write_counts
+                    .entry(operation.request.compute_slot())
+                    .and_modify(|count| *count -= 1);
+            }
             if world.trace.has_timeline() {
                 let partition = get_partition(operation.request.compute_slot(), self.partition_count);
                 let (request, outcome) = (&operation.request, &operation.outcome);
