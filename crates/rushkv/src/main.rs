@@ -1,5 +1,6 @@
 //! The RushKV command line.
 
+mod admin;
 mod bench;
 mod chaos;
 mod credentials;
@@ -34,6 +35,8 @@ enum Command {
     Manager(node::manager::ManagerOptions),
     /// Serves a plain, non-cluster Redis endpoint with exactly-once retry across failovers.
     Proxy(proxy::ProxyOptions),
+    /// Creates, inspects and changes a cluster.
+    Admin(admin::AdminArguments),
     /// Generates open-loop load, validates every reply, and reports latency and outages.
     Bench(Box<bench::BenchArguments>),
     /// Injects faults into real processes under load, and checks the recorded history.
@@ -51,6 +54,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Server(options) => node::server::run_server(&options),
         Command::Manager(options) => node::manager::run_manager(&options),
         Command::Proxy(options) => proxy::run_proxy(&options),
+        Command::Admin(arguments) => admin::run_admin(arguments),
         Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Chaos(arguments) => chaos::run_command(&arguments),
         Command::Sim(arguments) => sim::run_command(&arguments),

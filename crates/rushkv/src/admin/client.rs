@@ -1,0 +1,56 @@
+//! Sends administrative requests to the managers through any server.
+
+use anyhow::{Context, bail};
+use rushkv_client::{ClientConfig, Connection, ConnectionPool};
+use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
+use rushkv_resp::Reply;
+
+/// A client of `RKV.ADMIN`.
+#[derive(Clone)]
+pub struct AdminClient {
+    config: ClientConfig,
+    pool: ConnectionPool,
+}
+
+impl AdminClient {
+    /// Creates a client. It connects on first use.
+    pub fn new(config: ClientConfig) -> Self {
+        Self { pool: ConnectionPool::new(config.clone()), config }
+    }
+
+    /// Returns the connections, for commands that servers answer themselves.
+    pub fn get_pool(&self) -> &ConnectionPool {
+        &self.pool
+    }
+
+    /// Returns the address of a server that accepts connections.
+    pub async fn find_reachable_server(&self) -> std::io::Result<String> {
+        Ok(Connection::open_any(&self.config).await?.get_address().to_owned())
+    }
+
+    /// Returns the managers' reply to `request`, which may be a refusal.
+    pub async fn send_request(&self, request: &AdminRequest) -> anyhow::Result<AdminReply> {
+        let arguments = [&b"RKV.ADMIN"[..], &serde_json::to_vec(request)?];
+        match self.pool.execute_on_any(&arguments).await? {
+            Reply::Bulk(json) => serde_json::from_slice(&json).context("the managers' reply is invalid"),
+            Reply::Error(message) => bail!("{}", String::from_utf8_lossy(&message)),
+            reply => bail!("unexpected reply to RKV.ADMIN: {reply:?}"),
+        }
+    }
+
+    /// Like [`Self::send_request`], but a refusal is an error.
+    pub async fn execute_request(&self, request: &AdminRequest) -> anyhow::Result<AdminReply> {
+        match self.send_request(request).await? {
+            AdminReply::Error { message } => bail!(message),
+            reply => Ok(reply),
+        }
+    }
+
+    /// Returns the state of the cluster.
+    pub async fn fetch_status(&self) -> anyhow::Result<ClusterStatus> {
+        match self.execute_request(&AdminRequest::Status).await? {
+            AdminReply::Status(status) => Ok(*status),
+            reply => bail!("unexpected reply to a status request: {reply:?}"),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! `rushkv admin`: creates, inspects and changes a cluster through any of its servers.
+
+mod client;
+mod operations;
+mod status;
+mod verify;
+
+use clap::{Args, Subcommand};
+use rushkv_client::ClientOptions;
+use rushkv_manager::admin::AdminRequest;
+use rushkv_types::PartitionId;
+
+pub use client::AdminClient;
+
+/// The arguments of `rushkv admin`.
+#[derive(Args)]
+#[command(mut_arg("addresses", |argument| argument.global(true)))]
+#[command(mut_arg("credentials", |argument| argument.global(true)))]
+pub struct AdminArguments {
+    #[command(flatten)]
+    client: ClientOptions,
+    /// Prints the result as one JSON object.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: AdminCommand,
+}
+
+#[derive(Subcommand)]
+enum AdminCommand {
+    /// Creates the cluster. All managers must be running. An existing cluster is never changed.
+    Init {
+        /// The number of partitions, from 1 to 16384. It cannot be changed later.
+        #[arg(long, default_value_t = 2048)]
+        partitions: u32,
+        /// The number of servers to wait for. Every server that is running by then is used.
+        #[arg(long, default_value_t = 3)]
+        servers: u32,
+        /// Fails if the cluster is not serving after this many seconds.
+        #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+        timeout: u64,
+    },
+    /// Shows the health of the cluster, and what to do about each problem.
+    Status {
+        /// Lists every server and the whole log of reconfigurations.
+        #[arg(long)]
+        all: bool,
+    },
+    /// Compares the members' digests at equal versions, and fails on a difference.
+    Verify {
+        /// The partitions to verify. The default is all.
+        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+        partitions: Vec<PartitionId>,
+    },
+    /// Moves all primaries and replicas off a server.
+    Drain {
+        /// The server's client address, peer address or store id.
+        server: String,
+        /// Lets the server receive replicas again. Also reverses `remove`.
+        #[arg(long)]
+        cancel: bool,
+        /// Returns at once instead of showing progress until the server is empty.
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Declares the data of a stopped or drained server, or of a stopped manager, gone.
+    Remove {
+        /// The server's client address, peer address or store id, or the manager's address.
+        server: String,
+    },
+    /// Shows or controls the balancer.
+    Balance {
+        #[command(subcommand)]
+        action: Option<BalanceAction>,
+    },
+    /// Shows, or performs, the recovery of partitions that cannot recover without data loss.
+    Recover {
+        /// Performs the recovery. Acknowledged writes may be lost.
+        #[arg(long)]
+        accept_data_loss: bool,
+        /// The partitions to recover. The default is all that cannot recover by themselves.
+        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+        partitions: Vec<PartitionId>,
+        /// Rebuilds the manager group from its most recent survivor, after a majority is lost for good.
+        #[arg(long, requires = "accept_data_loss", conflicts_with = "partitions")]
+        managers: bool,
+    },
+}
+
+#[derive(Subcommand)]
+enum BalanceAction {
+    /// Lists the moves that the planner would make next. This is the default.
+    Plan,
+    /// Stops starting balancing moves. Repairs and drains continue.
+    Pause,
+    /// Starts balancing again.
+    Resume,
+    /// Shows progress until no move is pending.
+    Wait,
+}
+
+/// Runs `rushkv admin`.
+pub fn run_admin(arguments: AdminArguments) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let client = AdminClient::new(arguments.client.load_config()?);
+    runtime.block_on(run_subcommand(&client, arguments.command, arguments.json))
+}
+
+async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bool) -> anyhow::Result<()> {
+    let request = match command {
+        AdminCommand::Init { partitions, servers, timeout } => {
+            return operations::initialize_cluster(client, partitions, servers, timeout, is_json).await;
+        }
+        AdminCommand::Status { all } => return status::print_status(client, all, is_json).await,
+        AdminCommand::Verify { partitions } => {
+            return verify::verify_partitions(client, partitions, is_json).await;
+        }
+        AdminCommand::Drain { server, cancel: true, .. } => AdminRequest::Activate { server },
+        AdminCommand::Drain { server, no_wait: true, .. } => AdminRequest::Drain { server },
+        AdminCommand::Drain { server, .. } => return operations::drain_server(client, server, is_json).await,
+        AdminCommand::Remove { server } => AdminRequest::Remove { server },
+        AdminCommand::Balance { action } => match action.unwrap_or(BalanceAction::Plan) {
+            BalanceAction::Plan => AdminRequest::PlanBalance,
+            BalanceAction::Pause => AdminRequest::SetBalancePaused { is_paused: true },
+            BalanceAction::Resume => AdminRequest::SetBalancePaused { is_paused: false },
+            BalanceAction::Wait => return operations::wait_for_balance(client, is_json).await,
+        },
+        AdminCommand::Recover { managers: true, .. } => AdminRequest::RecoverManagers,
+        AdminCommand::Recover { accept_data_loss, partitions, .. } => {
+            AdminRequest::Recover { partitions, accept_data_loss }
+        }
+    };
+    operations::print_reply(&client.execute_request(&request).await?, is_json)
+}
+
+/// Writes `text` to standard output. A reader that has left, such as `head`, is not an error.
+fn write_output(text: &str) -> anyhow::Result<()> {
+    use std::io::{ErrorKind, Write};
+    match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,204 @@
+//! The commands that change the cluster, and their progress and results.
+
+use std::fmt::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus, PartitionRecovery, PlannedMove};
+
+use super::status::format_bytes;
+use super::{AdminClient, write_output};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A wait fails when no server or no manager leader has answered for this long.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The balancer ignores a server for a few seconds after its start, so a quiet moment proves nothing.
+const SETTLING_PERIOD: Duration = Duration::from_secs(3);
+
+/// Prints changes of a progress line on standard error, at a bounded rate.
+pub struct Progress {
+    line: String,
+    printed_at: Instant,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        Self { line: String::new(), printed_at: Instant::now() }
+    }
+
+    pub fn report_line(&mut self, line: String) {
+        if line != self.line && self.printed_at.elapsed() >= PROGRESS_INTERVAL {
+            eprintln!("{line}");
+            *self = Self { line, printed_at: Instant::now() };
+        }
+    }
+}
+
+/// Creates the cluster, and waits until every partition serves.
+pub async fn initialize_cluster(
+    client: &AdminClient,
+    partition_count: u32,
+    server_count: u32,
+    timeout_seconds: u64,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let (started_at, timeout) = (Instant::now(), Duration::from_secs(timeout_seconds));
+    let request = AdminRequest::Init { partition_count, server_count };
+    let mut progress = Progress::new();
+    let mut is_new = false;
+    let reply = loop {
+        let line = match client.send_request(&request).await {
+            Ok(AdminReply::Pending { message }) => {
+                is_new = true;
+                message
+            }
+            Ok(AdminReply::Error { message }) => bail!(message),
+            Ok(reply) => break reply,
+            // Scripts start the servers and run this command at the same time.
+            Err(error) if is_connection_refused(&error) => format!("{error:#}"),
+            Err(error) => return Err(error),
+        };
+        ensure!(started_at.elapsed() < timeout, "timed out after {timeout_seconds} s: {line}");
+        progress.report_line(line);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    if !is_new {
+        let message = "the cluster already exists; nothing was changed".to_owned();
+        return print_reply(&AdminReply::Done { message }, is_json);
+    }
+    wait_for_status(client, |status| {
+        let serving_count = status.partitions.iter().filter(|partition| partition.is_serving).count();
+        let line = format!("{serving_count} of {partition_count} partitions serve");
+        ensure!(started_at.elapsed() < timeout, "timed out after {timeout_seconds} s: {line}");
+        Ok((serving_count < partition_count as usize).then_some(line))
+    })
+    .await?;
+    print_reply(&reply, is_json)
+}
+
+/// Starts a drain, and waits until the server holds no replica.
+pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -> anyhow::Result<()> {
+    client.execute_request(&AdminRequest::Drain { server: server.clone() }).await?;
+    wait_for_status(client, |status| {
+        let mut records = status.servers.iter().filter(|record| record.state != "replaced");
+        let record =
+            records.find(|record| [&record.address, &record.peer_address, &record.store].contains(&&server));
+        let Some(record) = record.filter(|record| record.state != "drained") else { return Ok(None) };
+        ensure!(record.state != "up", "the drain of {server} was cancelled");
+        let (primary_count, replica_count) = (record.primary_count, record.replica_count);
+        let copies = describe_copies(status);
+        Ok(Some(format!("{server}: {primary_count} primaries and {replica_count} replicas remain{copies}")))
+    })
+    .await?;
+    print_reply(
+        &AdminReply::Done { message: format!("server {server} is drained and can be removed") },
+        is_json,
+    )
+}
+
+/// Waits until no move has been pending for a few seconds.
+pub async fn wait_for_balance(client: &AdminClient, is_json: bool) -> anyhow::Result<()> {
+    let mut busy_at = Instant::now();
+    wait_for_status(client, |status| {
+        if status.pending_moves > 0 {
+            busy_at = Instant::now();
+        }
+        let line = format!("{} moves pending{}", status.pending_moves, describe_copies(status));
+        Ok((busy_at.elapsed() < SETTLING_PERIOD).then_some(line))
+    })
+    .await?;
+    print_reply(&AdminReply::Done { message: "no move is pending".to_owned() }, is_json)
+}
+
+/// Prints a reply other than a status.
+pub fn print_reply(reply: &AdminReply, is_json: bool) -> anyhow::Result<()> {
+    write_output(&match reply {
+        _ if is_json => serde_json::to_string(reply)?,
+        AdminReply::Done { message } => message.clone(),
+        AdminReply::Plan { is_paused, moves } => format_plan(*is_paused, moves)?,
+        AdminReply::Recovery { is_applied, partitions } => format_recovery(*is_applied, partitions)?,
+        reply => bail!("unexpected reply: {reply:?}"),
+    })
+}
+
+fn is_connection_refused(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref::<std::io::Error>()
+        .is_some_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+}
+
+/// Polls the status until `describe_remaining` returns no progress line.
+async fn wait_for_status(
+    client: &AdminClient,
+    mut describe_remaining: impl FnMut(&ClusterStatus) -> anyhow::Result<Option<String>>,
+) -> anyhow::Result<()> {
+    let mut progress = Progress::new();
+    let mut answered_at = Instant::now();
+    loop {
+        match client.fetch_status().await {
+            Ok(status) => {
+                answered_at = Instant::now();
+                let Some(line) = describe_remaining(&status)? else { return Ok(()) };
+                progress.report_line(line);
+            }
+            Err(error) if answered_at.elapsed() < OUTAGE_TIMEOUT => {
+                progress.report_line(format!("{error:#}"))
+            }
+            Err(error) => return Err(error),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns a clause about the snapshots in progress, or nothing if there are none.
+pub fn describe_copies(status: &ClusterStatus) -> String {
+    let copies = status.partitions.iter().flat_map(|partition| {
+        partition.copies.iter().map(|copy| (copy.sent_bytes, partition.size_bytes.max(copy.sent_bytes)))
+    });
+    match copies.fold((0, 0, 0), |totals, (sent, size)| (totals.0 + 1, totals.1 + sent, totals.2 + size)) {
+        (0, ..) => String::new(),
+        (count, sent, size) => {
+            format!("; {count} copies at {} of about {}", format_bytes(sent), format_bytes(size))
+        }
+    }
+}
+
+fn format_plan(is_paused: bool, moves: &[PlannedMove]) -> anyhow::Result<String> {
+    let mut text = String::new();
+    for planned in moves {
+        let mut steps: Vec<_> = planned.added.iter().map(|address| format!("copy to {address}")).collect();
+        steps.extend(planned.new_primary.iter().map(|address| format!("make {address} the primary")));
+        steps.extend(planned.removed.iter().map(|address| format!("drop from {address}")));
+        writeln!(text, "partition {}: {} ({})", planned.partition, steps.join(", "), planned.reason)?;
+    }
+    let copy_count: usize = moves.iter().map(|planned| planned.added.len()).sum();
+    let swap_count = moves.iter().filter(|planned| planned.new_primary.is_some()).count();
+    let state = if is_paused { "paused" } else { "running" };
+    write!(text, "{copy_count} copies and {swap_count} role swaps are planned; the balancer is {state}")?;
+    Ok(text)
+}
+
+fn format_recovery(is_applied: bool, partitions: &[PartitionRecovery]) -> anyhow::Result<String> {
+    let mut text = String::new();
+    for PartitionRecovery { partition, primary, last_version, known_committed_version } in partitions {
+        write!(
+            text,
+            "partition {partition}: {primary} has versions up to {last_version}; later writes are lost"
+        )?;
+        match known_committed_version.saturating_sub(*last_version) {
+            0 => writeln!(text, ", if there were any")?,
+            lost_count => writeln!(text, ", at least {lost_count}")?,
+        }
+    }
+    match (partitions.len(), is_applied) {
+        (0, _) => write!(text, "no partition needs this recovery")?,
+        (count, true) => write!(text, "recovered {count} partitions")?,
+        (count, false) => {
+            write!(text, "nothing was changed; add --accept-data-loss to recover {count} partitions")?
+        }
+    }
+    Ok(text)
+}

@@ -1,0 +1,153 @@
+//! `admin verify`: asks each primary for its members' digests at one version, and compares them.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rushkv_resp::Reply;
+use rushkv_types::{Address, PartitionId, Version};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+use super::operations::Progress;
+use super::{AdminClient, write_output};
+
+/// A digest scans a whole replica, so few run on one primary at a time.
+const CONCURRENCY_PER_SERVER: usize = 32;
+const CONCURRENT_BYTES_PER_SERVER: u64 = 512 << 20;
+const MAX_CONCURRENCY: usize = 256;
+
+/// How long a partition that is reconfiguring is retried.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The reply to `RKV.VERIFY`.
+#[derive(Debug, Serialize, Deserialize)]
+struct Verification {
+    partition: PartitionId,
+    version: Version,
+    digests: Vec<MemberDigest>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct MemberDigest {
+    store: String,
+    digest: String,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    /// The number of partitions whose members agree.
+    verified: usize,
+    differences: Vec<Verification>,
+    /// Partitions that could not be compared, with the cause.
+    errors: Vec<String>,
+}
+
+/// Verifies `partitions`, or all if it is empty. Fails if any differs or cannot be compared.
+pub async fn verify_partitions(
+    client: &AdminClient,
+    partitions: Vec<PartitionId>,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let status = client.fetch_status().await?;
+    let partition_count = status.partitions.len();
+    let selected =
+        if partitions.is_empty() { (0..partition_count as PartitionId).collect() } else { partitions };
+    ensure!(!selected.is_empty(), "the cluster has no partitions yet");
+    let mut queues: BTreeMap<&Address, Vec<PartitionId>> = BTreeMap::new();
+    let mut largest_bytes = 1;
+    for &id in &selected {
+        let partition = status.partitions.get(id as usize);
+        let partition = partition
+            .with_context(|| format!("partition {id} does not exist; there are {partition_count}"))?;
+        queues.entry(&partition.primary).or_default().push(id);
+        largest_bytes = partition.size_bytes.max(largest_bytes);
+    }
+    let server_limit =
+        ((CONCURRENT_BYTES_PER_SERVER / largest_bytes) as usize).clamp(1, CONCURRENCY_PER_SERVER);
+    // Each slot permits one request to its server, and is reused when that request ends.
+    let mut free_slots: Vec<Address> =
+        (0..server_limit).flat_map(|_| queues.keys().map(|address| (*address).clone())).collect();
+    let (mut tasks, mut report, mut progress) = (JoinSet::new(), Report::default(), Progress::new());
+    loop {
+        while tasks.len() < MAX_CONCURRENCY
+            && let Some(address) = free_slots.pop()
+        {
+            let Some(partition) = queues.get_mut(&address).and_then(Vec::pop) else { continue };
+            let client = client.clone();
+            tasks.spawn(
+                async move { (fetch_digests(&client, &address, partition).await, partition, address) },
+            );
+        }
+        let Some(result) = tasks.join_next().await else { break };
+        let (result, partition, address) = result?;
+        match result {
+            Ok(found) if found.digests.iter().all(|member| member.digest == found.digests[0].digest) => {
+                report.verified += 1
+            }
+            Ok(found) => report.differences.push(found),
+            Err(error) => {
+                report.errors.push(format!("partition {partition}: {error:#}"));
+                // Each further request to a server that is down would wait for the whole retry timeout.
+                let skipped = queues.remove(&address).unwrap_or_default();
+                report.errors.extend(
+                    skipped.iter().map(|id| format!("partition {id}: skipped after an error on {address}")),
+                );
+            }
+        }
+        free_slots.push(address);
+        progress.report_line(format!("verified {} of {} partitions", report.verified, selected.len()));
+    }
+    let addresses =
+        status.servers.iter().map(|server| (server.store.as_str(), server.address.as_str())).collect();
+    write_output(&if is_json {
+        serde_json::to_string(&report)?
+    } else {
+        format_report(&report, &addresses)
+    })?;
+    ensure!(report.differences.is_empty(), "the members of {} partitions differ", report.differences.len());
+    ensure!(report.errors.is_empty(), "{} partitions could not be verified", report.errors.len());
+    Ok(())
+}
+
+async fn fetch_digests(
+    client: &AdminClient,
+    address: &str,
+    partition: PartitionId,
+) -> anyhow::Result<Verification> {
+    let arguments = ["RKV.VERIFY".to_owned(), partition.to_string()];
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    let mut address = address.to_owned();
+    loop {
+        let error = match client.get_pool().execute_on_primary(&address, &arguments).await {
+            Ok(Reply::Bulk(json)) => {
+                let found: Verification = serde_json::from_slice(&json)?;
+                ensure!(found.digests.len() >= 2, "only {} member answered", found.digests.len());
+                return Ok(found);
+            }
+            Ok(Reply::Error(message)) => String::from_utf8_lossy(&message).into_owned(),
+            Ok(reply) => bail!("unexpected reply to RKV.VERIFY: {reply:?}"),
+            Err(error) => {
+                // Any other server redirects to the new primary.
+                address = client.find_reachable_server().await.unwrap_or(address);
+                error.to_string()
+            }
+        };
+        let is_denied = error.starts_with("NOAUTH") || error.starts_with("NOPERM");
+        ensure!(Instant::now() < deadline && !is_denied, error);
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn format_report(report: &Report, addresses: &BTreeMap<&str, &str>) -> String {
+    let mut lines = report.errors.clone();
+    for Verification { partition, version, digests } in &report.differences {
+        lines.push(format!("partition {partition} differs at version {version}:"));
+        lines.extend(digests.iter().map(|MemberDigest { store, digest }| {
+            format!("  {digest} on {}", addresses.get(store.as_str()).unwrap_or(&store.as_str()))
+        }));
+    }
+    lines.push(format!("{} partitions have identical members", report.verified));
+    lines.join("\n")
+}
