@@ -15,8 +15,7 @@ use crate::{ClientSettings, Credentials};
 #[derive(Clone, Debug, clap::Args)]
 pub struct ClientOptions {
     /// Client addresses of any servers.
-    #[arg(long = "address", value_name = "ADDR,...", value_delimiter = ',')]
-    #[arg(env = "RUSHKV_ADDRESS", default_value = "127.0.0.1:7000")]
+    #[arg(long = "address", value_name = "ADDR,...", value_delimiter = ',', env = "RUSHKV_ADDRESS")]
     pub addresses: Vec<String>,
     /// A directory with the files `username` and `password`, and `ca.pem` if the cluster uses TLS.
     #[arg(long, value_name = "DIR", env = "RUSHKV_CREDENTIALS")]
@@ -26,6 +25,10 @@ pub struct ClientOptions {
 impl ClientOptions {
     /// Reads the files that the options name.
     pub fn load_config(&self) -> io::Result<ClientConfig> {
+        // There is no default, because a tool must never write to a server that the user did not name.
+        if self.addresses.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "pass --address, or set RUSHKV_ADDRESS"));
+        }
         let mut config = ClientConfig::new(self.addresses.clone());
         if let Some(directory) = &self.credentials {
             config.load_credentials(directory)?;
