@@ -2,12 +2,16 @@
 
 #![allow(dead_code, unused_imports, reason = "each test binary uses a part of the harness")]
 
+mod plain_client;
+
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::time::Duration;
 
 pub use rushkv_chaos::{Cluster, ClusterSettings, Role, wait_until};
 use tempfile::TempDir;
+
+pub use self::plain_client::PlainClient;
 
 /// The path of the `rushkv` executable.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_rushkv");

@@ -10,8 +10,8 @@ use std::process::Command;
 
 use rushkv_client::{ClientConfig, Connection};
 
-use self::common::{BINARY, ClusterSettings, TIMEOUT, TestCluster, wait_until};
-use self::support::{PlainClient, Proxy};
+use self::common::{BINARY, ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
+use self::support::Proxy;
 
 #[test]
 fn commands_behave_as_on_a_standalone_server() {
