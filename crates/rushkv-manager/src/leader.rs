@@ -117,7 +117,7 @@ impl Leader {
         self.publisher.record_revision(sender.store, &reply_address, map_revision, state.map.revision, now);
         match request {
             ManagerRequest::Heartbeat(heartbeat) => {
-                self.handle_heartbeat(host, consensus, sender, heartbeat, now)
+                self.handle_heartbeat(host, consensus, sender, map_revision, heartbeat, now)
             }
             ManagerRequest::Register { info, boot_id, previous_incarnation } => {
                 if self.permits_registration(consensus, sender.store, &info, now)
@@ -228,13 +228,16 @@ impl Leader {
         host: &mut dyn Host,
         consensus: &mut Consensus,
         sender: Member,
-        heartbeat: Heartbeat,
+        map_revision: u64,
+        mut heartbeat: Heartbeat,
         now: Instant,
     ) {
         let state = consensus.get_state();
         if state.map.stores.get(&sender.store).is_none_or(|record| record.member != sender) {
             return;
         }
+        heartbeat.is_unfit |=
+            self.liveness.detect_receive_failure(&state.map, sender.store, map_revision, now);
         let snapshot_count =
             heartbeat.report.as_ref().map_or(0, |report| report.replaced_replica_count.min(1 << 40));
         if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {

@@ -33,6 +33,8 @@ struct StoreActivity {
     stable_at: Instant,
     fault_at: Instant,
     fault_count: u32,
+    /// A map revision that the store lacks, and the time since which the leader has been sending it.
+    missing_revision: Option<(u64, Instant)>,
     is_unfit: bool,
     report: Arc<StoreReport>,
     /// Sorted by partition.
@@ -47,6 +49,7 @@ pub struct StoreView {
     pub is_up: bool,
     /// How long the store has not been both up and fit.
     pub absence: Duration,
+    /// The store reports a disk problem or a shutdown, or receives nothing.
     pub is_unfit: bool,
     pub report: Arc<StoreReport>,
     positions: Arc<[ReplicaPosition]>,
@@ -147,6 +150,23 @@ impl Liveness {
             self.record_fault(sender.store, now);
         }
         has_positions
+    }
+
+    /// Records the map revision in a heartbeat, and returns whether the store evidently receives nothing.
+    /// Such a store cannot take over or be appointed, however regular its heartbeats are.
+    pub fn detect_receive_failure(
+        &mut self,
+        map: &ClusterMap,
+        store: StoreId,
+        revision: u64,
+        now: Instant,
+    ) -> bool {
+        let (absence_timeout, listening_since) = (self.absence_timeout, self.listening_since);
+        let missing_revision = &mut self.get_activity(store).missing_revision;
+        if missing_revision.is_none_or(|(expected, _)| revision >= expected) {
+            *missing_revision = (revision < map.revision).then_some((map.revision, now));
+        }
+        missing_revision.is_some_and(|(_, since)| now - since.max(listening_since) >= absence_timeout)
     }
 
     /// Delays the time at which `store` receives primaries again, for longer after each recent fault.

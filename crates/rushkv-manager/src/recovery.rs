@@ -57,7 +57,7 @@ pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessmen
     let best = candidates.max_by_key(|(member, position)| rank_position(configuration, *member, position));
     match best {
         Some(&(primary, position)) if intact_count > 0 && position.last_entry >= configuration.committed => {
-            let get_delay = |store: &StoreId| match view.stores[store].is_up {
+            let get_delay = |store: &StoreId| match view.stores[store].is_up && !view.stores[store].is_unfit {
                 true => STARTING_WITNESS_TIMEOUT,
                 false => ABSENT_WITNESS_TIMEOUT,
             };

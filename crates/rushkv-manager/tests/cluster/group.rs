@@ -1,0 +1,218 @@
+//! The manager group: creation, elections, and managers that return with old or empty disks.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_types::Member;
+
+use crate::disk::MemoryDisk;
+use crate::harness::{Cluster, ManagerNode};
+
+/// Commits a new epoch of partition 0, and returns it.
+fn advance_epoch(cluster: &mut Cluster) -> u64 {
+    let configuration = cluster.servers[0].map.partitions[0].clone();
+    let members: Vec<Member> = configuration.iter_members().collect();
+    let primary = cluster.find_server(configuration.primary.store);
+    assert!(cluster.run_proposal(primary, 0, &members));
+    cluster.servers[primary].map.partitions[0].epoch
+}
+
+fn wait_for_voters(cluster: &mut Cluster, expected_count: usize) {
+    cluster.wait_until(5_000, "all managers vote", |cluster| {
+        cluster.count_voters() == expected_count && cluster.find_leader().is_some()
+    });
+}
+
+fn assert_error(reply: AdminReply, expected_text: &str) {
+    assert!(matches!(&reply, AdminReply::Error { message } if message.contains(expected_text)), "{reply:?}");
+}
+
+#[test]
+fn only_init_creates_a_cluster_and_only_once() {
+    let mut cluster = Cluster::start_nodes(1, 3, 3);
+    cluster.run_for(3_000);
+    assert_eq!(cluster.find_leader(), None);
+    assert_error(cluster.run_admin(&AdminRequest::Status), "not initialized");
+    assert_error(
+        cluster.run_admin(&AdminRequest::Init { partition_count: 0, server_count: 3 }),
+        "partition_count is 0",
+    );
+
+    let mut cluster = Cluster::create(1, 3, 3, 8);
+    let request = AdminRequest::Init { partition_count: 16, server_count: 3 };
+    assert_error(cluster.run_admin(&request), "already exists");
+    (0..3).for_each(|index| cluster.start_manager_with_disk(index, MemoryDisk::default()));
+    cluster.run_for(2_000);
+    assert_error(cluster.run_admin(&request), "running servers belong to cluster");
+}
+
+#[test]
+fn group_survives_a_crashed_leader_and_a_whole_restart() {
+    for manager_count in [1, 3, 5] {
+        let mut cluster = Cluster::create(2, manager_count, 3, 8);
+        for _ in 0..100 {
+            advance_epoch(&mut cluster);
+        }
+        if manager_count > 1 {
+            let leader = cluster.find_leader().unwrap();
+            cluster.managers[leader].manager = None;
+            cluster.wait_until(500, "a leader is elected", |cluster| cluster.find_leader().is_some());
+        }
+        let epoch = advance_epoch(&mut cluster);
+        (0..manager_count).for_each(|index| cluster.start_manager(index));
+        wait_for_voters(&mut cluster, manager_count);
+        assert_eq!(cluster.get_configuration(0).epoch, epoch);
+    }
+}
+
+#[test]
+fn leader_with_a_stalled_disk_steps_down() {
+    let mut cluster = Cluster::create(3, 3, 3, 8);
+    let leader = cluster.find_leader().unwrap();
+    cluster.managers[leader].is_disk_stalled = true;
+    advance_epoch(&mut cluster);
+    assert_ne!(cluster.find_leader(), Some(leader));
+}
+
+#[test]
+fn old_disk_does_not_form_a_majority_with_a_lagging_manager() {
+    let mut cluster = Cluster::create(4, 3, 3, 8);
+    let leader = cluster.find_leader().unwrap();
+    let (restored, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+    let old_disk = cluster.managers[restored].disk.clone();
+    cluster.managers[lagging].is_isolated = true;
+    let epoch = advance_epoch(&mut cluster);
+    cluster.servers.iter_mut().for_each(|server| server.is_stopped = true);
+    cluster.managers[leader].manager = None;
+    cluster.managers[lagging].is_isolated = false;
+    cluster.start_manager_with_disk(restored, old_disk);
+    cluster.run_for(5_000);
+    assert_eq!(cluster.find_leader(), None);
+    cluster.start_manager(leader);
+    wait_for_voters(&mut cluster, 3);
+    assert_eq!(cluster.get_configuration(0).epoch, epoch);
+}
+
+#[test]
+fn empty_or_corrupt_manager_rejoins_and_a_new_address_replaces_a_dead_one() {
+    let mut cluster = Cluster::create(5, 3, 3, 8);
+    for index in 0..3 {
+        if index == 0 {
+            cluster.managers[index].disk.0.borrow_mut().get_mut("manager-state").unwrap()[9] ^= 1;
+            cluster.start_manager(index);
+        } else {
+            cluster.start_manager_with_disk(index, MemoryDisk::default());
+        }
+        wait_for_voters(&mut cluster, 3);
+        advance_epoch(&mut cluster);
+    }
+    let removal = AdminRequest::Remove { server: "manager-1".to_owned() };
+    assert_error(cluster.run_admin(&removal), "is up");
+    cluster.managers[1].manager = None;
+    cluster.managers.push(ManagerNode::default());
+    cluster.start_manager(3);
+    wait_for_voters(&mut cluster, 3);
+    cluster.run_for(1_000);
+    assert!(matches!(cluster.run_admin(&removal), AdminReply::Done { .. }));
+    // Servers reach a leader at the new address only through the other managers.
+    while let Some(leader) = cluster.find_leader().filter(|leader| *leader != 3) {
+        cluster.start_manager(leader);
+        wait_for_voters(&mut cluster, 3);
+    }
+    advance_epoch(&mut cluster);
+    assert_eq!(cluster.fetch_status().managers.len(), 3);
+}
+
+#[test]
+fn operator_rebuilds_a_group_that_lost_its_majority() {
+    let mut cluster = Cluster::create(6, 3, 3, 8);
+    assert_error(cluster.run_admin(&AdminRequest::RecoverManagers), "have a leader");
+    let epoch = advance_epoch(&mut cluster);
+    let survivor = cluster.find_leader().unwrap();
+    (1..3).for_each(|offset| cluster.start_manager_with_disk((survivor + offset) % 3, MemoryDisk::default()));
+    cluster.run_for(3_000);
+    assert_error(cluster.run_admin(&AdminRequest::Status), "no leader");
+    assert!(matches!(cluster.run_admin(&AdminRequest::RecoverManagers), AdminReply::Done { .. }));
+    wait_for_voters(&mut cluster, 3);
+    assert_eq!(advance_epoch(&mut cluster), epoch + 1);
+}
+
+#[test]
+fn sole_manager_with_an_old_disk_does_not_act_until_overridden() {
+    let mut cluster = Cluster::create(7, 1, 3, 8);
+    let old_disk = cluster.managers[0].disk.clone();
+    let epoch = advance_epoch(&mut cluster);
+    cluster.start_manager_with_disk(0, old_disk);
+    cluster.run_for(2_000);
+    assert_error(cluster.run_admin(&AdminRequest::Status), "older than");
+    assert!(matches!(cluster.run_admin(&AdminRequest::RecoverManagers), AdminReply::Done { .. }));
+    assert!(cluster.get_configuration(0).epoch > epoch);
+}
+
+#[test]
+fn malformed_frames_are_dropped() {
+    let mut cluster = Cluster::create(8, 3, 3, 8);
+    for length in 0..2_000 {
+        let mut frame = vec![1, length as u8 % 5];
+        frame.extend((0..length % 90).map(|_| cluster.random.draw_below(4) as u8 * 0x55));
+        let leader = cluster.find_leader().unwrap();
+        cluster.send_frame(format!("manager-{leader}"), frame);
+    }
+    advance_epoch(&mut cluster);
+}
+
+/// Injects random faults with at most one old or empty disk at a time. The harness checks that no epoch ever
+/// names two configurations.
+fn run_random_faults(seed: u64) {
+    let manager_count = [3, 5][seed as usize % 2];
+    let mut cluster = Cluster::create(seed, manager_count, 3, 4);
+    let mut old_disks = vec![MemoryDisk::default(); manager_count];
+    let primary = cluster.list_members(0)[0];
+    let members: Vec<Member> = cluster.get_configuration(0).iter_members().collect();
+    for _ in 0..6 {
+        cluster.fault_percent = cluster.random.draw_below(3) * 5;
+        let disk_victim = cluster.random.draw_below(manager_count as u64) as usize;
+        let is_wiped = cluster.random.draw_chance(1, 3);
+        let mut restored_disk =
+            Some(if is_wiped { MemoryDisk::default() } else { old_disks[disk_victim].clone() });
+        for _ in 0..12 {
+            let index = cluster.random.draw_below(manager_count as u64) as usize;
+            match cluster.random.draw_below(9) {
+                0 => cluster.managers[index].manager = None,
+                1 | 2 => cluster.start_manager(index),
+                3 => cluster.managers[index].is_isolated ^= true,
+                4 => cluster.managers[index].is_frozen ^= true,
+                5 => cluster.managers[index].is_disk_stalled ^= true,
+                6 => old_disks[index] = cluster.managers[index].disk.clone(),
+                7 => restored_disk
+                    .take()
+                    .into_iter()
+                    .for_each(|disk| cluster.start_manager_with_disk(disk_victim, disk)),
+                _ => {}
+            }
+            for _ in 0..cluster.random.draw_below(40) {
+                cluster.send_proposal(primary, 0, &members);
+                cluster.run_for(15);
+            }
+        }
+        cluster.fault_percent = 0;
+        for index in 0..manager_count {
+            let node = &mut cluster.managers[index];
+            (node.is_isolated, node.is_frozen, node.is_disk_stalled) = (false, false, false);
+            if node.manager.is_none() {
+                cluster.start_manager(index);
+            }
+        }
+        cluster.run_for(1_500);
+        wait_for_voters(&mut cluster, manager_count);
+        advance_epoch(&mut cluster);
+        cluster.run_for(200);
+    }
+}
+
+#[test]
+fn random_faults_never_lose_a_committed_configuration() {
+    let seed_count = std::env::var("RUSHKV_SEED_COUNT").map_or(100, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        run_random_faults(seed);
+    }
+}

@@ -1,0 +1,367 @@
+//! Real managers and scripted servers on virtual time. The servers register and send heartbeats; each test
+//! makes their proposals.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rushkv_log::LogSettings;
+use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
+use rushkv_manager::{Manager, ManagerSettings};
+use rushkv_store::MemoryEngine;
+use rushkv_types::control::{
+    ChangeReason, FromManager, Heartbeat, ManagerReply, ManagerRequest, Proposal, ReplicaPosition, ToManager,
+};
+use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node};
+use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
+use rushkv_types::storage::Storage;
+use rushkv_types::{
+    ClusterId, ClusterMap, Configuration, Duration, EntryId, Instant, Member, PartitionId, Random, StoreId,
+    StoreInfo, WallTime,
+};
+
+use crate::disk::MemoryDisk;
+
+/// The duration of one step. A frame, and a job, take one step.
+const STEP: Duration = Duration::from_micros(500);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct TestHost {
+    now: Instant,
+    frames: Vec<(String, Vec<u8>)>,
+    jobs: VecDeque<Job>,
+}
+
+impl Host for TestHost {
+    fn read_clock(&mut self) -> Instant {
+        self.now
+    }
+    fn read_wall_clock(&mut self) -> WallTime {
+        self.now.0 / 1_000_000
+    }
+    fn send_frame(&mut self, address: &str, _lane: FrameLane, frame: &[u8]) {
+        self.frames.push((address.to_owned(), frame.to_vec()));
+    }
+    fn submit_job(&mut self, _lane: JobLane, job: Job) {
+        self.jobs.push_back(job);
+    }
+    fn write_client(&mut self, _connection: ConnectionId, _bytes: &[u8]) -> usize {
+        unreachable!("a manager has no clients")
+    }
+    fn set_client_paused(&mut self, _connection: ConnectionId, _is_paused: bool) {}
+    fn close_client(&mut self, _connection: ConnectionId) {}
+    fn count_event(&mut self, _name: &'static str) {}
+    fn stop_node(&mut self, result: Result<(), String>) {
+        result.expect("the manager failed");
+    }
+}
+
+#[derive(Default)]
+pub struct ManagerNode {
+    pub manager: Option<Manager>,
+    pub disk: MemoryDisk,
+    pub is_isolated: bool,
+    pub is_frozen: bool,
+    pub is_disk_stalled: bool,
+    host: TestHost,
+    inbox: Vec<Vec<u8>>,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+pub struct ServerNode {
+    pub is_stopped: bool,
+    pub is_receive_blocked: bool,
+    pub member: Member,
+    pub cluster: Option<ClusterId>,
+    pub map: ClusterMap,
+    /// The last entry that the server reports for every partition, and whether its log is damaged.
+    pub position: Option<(EntryId, bool)>,
+    boot_id: u64,
+    next_heartbeat_at: Instant,
+}
+
+pub struct Cluster {
+    pub now: Instant,
+    pub random: Random,
+    pub managers: Vec<ManagerNode>,
+    pub servers: Vec<ServerNode>,
+    /// The share of frames that are lost, and the share that are delayed, in percent.
+    pub fault_percent: u64,
+    initial_manager_count: usize,
+    network: BTreeMap<(Instant, u64), (String, Vec<u8>)>,
+    admin_replies: BTreeMap<u64, AdminReply>,
+    /// Every configuration that any server has received. One epoch must never name two.
+    history: BTreeMap<(PartitionId, u64), Configuration>,
+}
+
+impl Cluster {
+    /// Starts the nodes, without creating a cluster.
+    pub fn start_nodes(seed: u64, manager_count: usize, server_count: usize) -> Self {
+        let mut cluster = Self {
+            now: Instant::ZERO + Duration::from_secs(1),
+            random: Random::new(seed),
+            managers: (0..manager_count).map(|_| ManagerNode::default()).collect(),
+            servers: (0..server_count).map(|_| ServerNode::default()).collect(),
+            fault_percent: 0,
+            initial_manager_count: manager_count,
+            network: BTreeMap::new(),
+            admin_replies: BTreeMap::new(),
+            history: BTreeMap::new(),
+        };
+        (0..manager_count).for_each(|index| cluster.start_manager(index));
+        (0..server_count).for_each(|index| cluster.wipe_server(index));
+        cluster
+    }
+
+    /// Starts the nodes and creates a cluster of `partition_count` partitions.
+    pub fn create(seed: u64, manager_count: usize, server_count: usize, partition_count: u32) -> Self {
+        let mut cluster = Self::start_nodes(seed, manager_count, server_count);
+        let request = AdminRequest::Init { partition_count, server_count: server_count as u32 };
+        while !matches!(cluster.run_admin(&request), AdminReply::Done { .. }) {
+            assert!(cluster.now < Instant::ZERO + Duration::from_secs(4), "the cluster was not created");
+            cluster.run_for(50);
+        }
+        cluster.run_for(300);
+        cluster
+    }
+
+    /// Starts, or restarts, a manager on its current disk.
+    pub fn start_manager(&mut self, index: usize) {
+        let addresses = (0..self.initial_manager_count).map(|index| format!("manager-{index}")).collect();
+        let settings = ManagerSettings {
+            checkpoint_bytes: 4096,
+            retained_entry_count: 4,
+            log: LogSettings {
+                segment_bytes: 16 << 10,
+                initial_segment_bytes: 8 << 10,
+                max_spare_segments: 2,
+            },
+            replacement_timeout: Duration::from_secs(10),
+            ..ManagerSettings::new(format!("manager-{index}"), addresses)
+        };
+        let disk = std::mem::take(&mut self.managers[index].disk);
+        let storage = Storage { disk: &disk, engine: &MemoryEngine::default() };
+        let manager = Some(Manager::open(settings, storage, self.random.draw_u64()).unwrap());
+        self.managers[index] = ManagerNode { manager, disk, ..ManagerNode::default() };
+    }
+
+    pub fn start_manager_with_disk(&mut self, index: usize, disk: MemoryDisk) {
+        self.managers[index].disk = disk;
+        self.start_manager(index);
+    }
+
+    pub fn restart_server(&mut self, index: usize) {
+        let ServerNode { member, cluster, .. } = self.servers[index];
+        let (member, boot_id) = (Member { incarnation: 0, ..member }, self.random.draw_u64());
+        self.servers[index] = ServerNode { member, cluster, boot_id, ..ServerNode::default() };
+    }
+
+    pub fn wipe_server(&mut self, index: usize) {
+        self.servers[index].member.store = StoreId(self.random.draw_u64());
+        self.servers[index].cluster = None;
+        self.restart_server(index);
+    }
+
+    pub fn find_leader(&self) -> Option<usize> {
+        self.managers.iter().position(|node| node.manager.as_ref().is_some_and(Manager::is_leader))
+    }
+
+    pub fn count_voters(&self) -> usize {
+        self.managers.iter().filter(|node| node.manager.as_ref().is_some_and(Manager::is_voting)).count()
+    }
+
+    /// Returns the leader's configuration of `partition`.
+    pub fn get_configuration(&self, partition: PartitionId) -> Configuration {
+        let leader = &self.managers[self.find_leader().expect("there is a leader")];
+        leader.manager.as_ref().unwrap().get_map().partitions[partition as usize].clone()
+    }
+
+    pub fn find_server(&self, store: StoreId) -> usize {
+        self.servers.iter().position(|server| server.member.store == store).unwrap()
+    }
+
+    /// Returns the servers of `partition`, primary first.
+    pub fn list_members(&self, partition: PartitionId) -> Vec<usize> {
+        self.get_configuration(partition)
+            .iter_members()
+            .map(|member| self.find_server(member.store))
+            .collect()
+    }
+
+    /// Sends one proposal from `proposer`, based on its map, and returns the base epoch.
+    pub fn send_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> u64 {
+        let base_epoch = self.servers[proposer].map.partitions[partition as usize].epoch;
+        let (primary, backups) = (members[0], members[1..].to_vec());
+        let committed = EntryId { epoch: 1, version: 10 };
+        let proposal =
+            Proposal { partition, base_epoch, primary, backups, committed, reason: ChangeReason::Eviction };
+        self.send_request(proposer, ManagerRequest::Propose(vec![proposal]));
+        base_epoch
+    }
+
+    /// Retransmits a proposal until it is decided, and returns whether it was accepted.
+    pub fn run_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> bool {
+        let base_epoch = self.send_proposal(proposer, partition, members);
+        self.wait_until(3_000, "the proposal is decided", |cluster| {
+            let is_decided = cluster.servers[proposer].map.partitions[partition as usize].epoch > base_epoch;
+            if !is_decided && cluster.random.draw_chance(1, 20) {
+                cluster.send_proposal(proposer, partition, members);
+            }
+            is_decided
+        });
+        let configuration = &self.servers[proposer].map.partitions[partition as usize];
+        configuration.primary == members[0]
+            && configuration.backups.len() + 1 == members.len()
+            && configuration.backups.iter().all(|backup| members.contains(backup))
+    }
+
+    /// Retransmits `request` through a running server until it is answered.
+    pub fn run_admin(&mut self, request: &AdminRequest) -> AdminReply {
+        let (request_id, body) = (self.random.draw_u64(), serde_json::to_string(request).unwrap());
+        let server =
+            self.servers.iter().position(|server| !server.is_stopped && !server.is_receive_blocked).unwrap();
+        for _ in 0..100 {
+            self.send_request(server, ManagerRequest::Admin { request_id, body: body.clone() });
+            self.run_for(50);
+            if let Some(reply) = self.admin_replies.remove(&request_id) {
+                return reply;
+            }
+        }
+        panic!("no reply to {request:?}");
+    }
+
+    pub fn fetch_status(&mut self) -> ClusterStatus {
+        match self.run_admin(&AdminRequest::Status) {
+            AdminReply::Status(status) => *status,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+
+    pub fn run_for(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        while self.now < end {
+            self.run_step();
+        }
+    }
+
+    /// Runs until `condition` holds, for at most `timeout_ms` of virtual time.
+    #[track_caller]
+    pub fn wait_until(
+        &mut self,
+        timeout_ms: u64,
+        description: &str,
+        mut condition: impl FnMut(&mut Self) -> bool,
+    ) {
+        let deadline = self.now + Duration::from_millis(timeout_ms);
+        while !condition(self) {
+            assert!(self.now < deadline, "timed out waiting until {description}");
+            self.run_step();
+        }
+    }
+
+    pub fn send_frame(&mut self, address: String, frame: Vec<u8>) {
+        if self.random.draw_chance(self.fault_percent, 100) {
+            return;
+        }
+        let is_delayed = self.random.draw_chance(self.fault_percent, 100);
+        let delay = if is_delayed { Duration::from_millis(1 << self.random.draw_below(11)) } else { STEP };
+        let sequence =
+            self.network.range(..(self.now + delay, u64::MAX)).next_back().map_or(0, |(key, _)| key.1 + 1);
+        self.network.insert((self.now + delay, sequence), (address, frame));
+    }
+
+    fn send_request(&mut self, index: usize, request: ManagerRequest) {
+        let ServerNode { member: sender, cluster, ref map, .. } = self.servers[index];
+        let reply_address = format!("server-{index}");
+        let message = ToManager { cluster, sender, reply_address, map_revision: map.revision, request };
+        for manager in 0..self.initial_manager_count {
+            self.send_frame(format!("manager-{manager}"), encode_frame(FrameKind::ToManager, &message));
+        }
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        while let Some(entry) = self.network.first_entry().filter(|entry| entry.key().0 <= self.now) {
+            let (address, frame) = entry.remove();
+            let (role, index) = address.split_once('-').unwrap();
+            let index: usize = index.parse().unwrap();
+            if role == "server" {
+                self.deliver_to_server(index, &frame);
+            } else if self.managers[index].manager.is_some() && !self.managers[index].is_isolated {
+                self.managers[index].inbox.push(frame);
+            }
+        }
+        (0..self.managers.len()).for_each(|index| self.run_manager(index));
+        (0..self.servers.len()).for_each(|index| self.run_server(index));
+    }
+
+    fn run_manager(&mut self, index: usize) {
+        let node = &mut self.managers[index];
+        let Some(manager) = node.manager.as_mut().filter(|_| !node.is_frozen) else { return };
+        let jobs = if node.is_disk_stalled { VecDeque::new() } else { std::mem::take(&mut node.host.jobs) };
+        if jobs.is_empty() && node.inbox.is_empty() && self.now < node.deadline {
+            return;
+        }
+        node.host.now = self.now;
+        for job in jobs {
+            let output = job(Storage { disk: &node.disk, engine: &MemoryEngine::default() });
+            manager.handle_event(&mut node.host, Event::JobFinished(output));
+        }
+        node.inbox.drain(..).for_each(|frame| manager.handle_event(&mut node.host, Event::Frame(&frame)));
+        node.deadline = manager.finish_turn(&mut node.host);
+        let frames = std::mem::take(&mut node.host.frames);
+        if !node.is_isolated {
+            frames.into_iter().for_each(|(address, frame)| self.send_frame(address, frame));
+        }
+    }
+
+    fn deliver_to_server(&mut self, index: usize, frame: &[u8]) {
+        let message: FromManager = take_value(&mut split_frame(frame).unwrap().1).unwrap();
+        let server = &mut self.servers[index];
+        server.cluster = server.cluster.or(message.cluster);
+        match message.reply {
+            _ if server.is_stopped || server.is_receive_blocked => {}
+            ManagerReply::Heartbeat { .. } => {}
+            ManagerReply::Admin { request_id, body } => {
+                self.admin_replies.entry(request_id).or_insert(serde_json::from_str(&body).unwrap());
+            }
+            ManagerReply::Map(delta) => {
+                for (partition, configuration) in &delta.partitions {
+                    let key = (*partition, configuration.epoch);
+                    assert_eq!(self.history.entry(key).or_insert(configuration.clone()), configuration);
+                }
+                server.map.apply_delta(delta);
+                if let Some(record) = server.map.stores.get(&server.member.store)
+                    && record.boot_id == server.boot_id
+                {
+                    server.member = record.member;
+                }
+            }
+        }
+    }
+
+    fn run_server(&mut self, index: usize) {
+        let server = &mut self.servers[index];
+        if server.is_stopped || self.now < server.next_heartbeat_at {
+            return;
+        }
+        server.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
+        let positions = server.map.partitions.iter().zip(0..).filter_map(|(configuration, partition)| {
+            let (last_entry, is_damaged) = server.position?;
+            Some(ReplicaPosition { partition, epoch: configuration.epoch, last_entry, is_damaged })
+        });
+        let heartbeat =
+            Heartbeat { sent_at: self.now, positions: positions.collect(), ..Heartbeat::default() };
+        let info = StoreInfo {
+            client_address: format!("client-{index}"),
+            peer_address: format!("server-{index}"),
+            ..StoreInfo::default()
+        };
+        let record = server.map.stores.get(&server.member.store);
+        let previous_incarnation = record.map_or(0, |record| record.member.incarnation);
+        let registration = (server.cluster.is_some() && server.member.incarnation == 0)
+            .then_some(ManagerRequest::Register { info, boot_id: server.boot_id, previous_incarnation });
+        self.send_request(index, ManagerRequest::Heartbeat(heartbeat));
+        registration.into_iter().for_each(|request| self.send_request(index, request));
+    }
+}

@@ -1,0 +1,6 @@
+//! Tests of whole manager groups.
+
+mod disk;
+mod group;
+mod harness;
+mod partitions;

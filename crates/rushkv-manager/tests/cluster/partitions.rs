@@ -1,0 +1,214 @@
+//! Proposals, recovery, repair and the operator's commands.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_types::{EntryId, Member};
+
+use crate::harness::Cluster;
+
+/// Creates a cluster of one partition, and returns its primary, its backups and one spare server.
+fn create_cluster(seed: u64) -> (Cluster, [usize; 4]) {
+    let cluster = Cluster::create(seed, 3, 4, 1);
+    let mut servers = cluster.list_members(0);
+    servers.push((0..4).find(|server| !servers.contains(server)).unwrap());
+    (cluster, servers.try_into().unwrap())
+}
+
+fn list_members(cluster: &Cluster, servers: &[usize]) -> Vec<Member> {
+    servers.iter().map(|server| cluster.servers[*server].member).collect()
+}
+
+fn propose_servers(cluster: &mut Cluster, proposer: usize, servers: &[usize]) -> bool {
+    let members = list_members(cluster, servers);
+    cluster.run_proposal(proposer, 0, &members)
+}
+
+fn restart_at_version(cluster: &mut Cluster, server: usize, version: u64, is_damaged: bool) {
+    cluster.restart_server(server);
+    cluster.servers[server].position = Some((EntryId { epoch: 1, version }, is_damaged));
+}
+
+fn wait_for_primary(cluster: &mut Cluster, server: usize) {
+    cluster.wait_until(3_000, "the primary is appointed", |cluster| {
+        cluster.get_configuration(0).primary == cluster.servers[server].member
+    });
+}
+
+fn assert_no_recovery(cluster: &mut Cluster) {
+    let primary = cluster.get_configuration(0).primary;
+    cluster.run_for(4_000);
+    assert_eq!(cluster.get_configuration(0).primary, primary);
+}
+
+#[test]
+fn competing_proposals_have_one_winner() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(1);
+    let (eviction, failover) =
+        (list_members(&cluster, &[primary, second]), list_members(&cluster, &[first, second]));
+    cluster.send_proposal(primary, 0, &eviction);
+    cluster.send_proposal(first, 0, &failover);
+    cluster.run_for(20);
+    assert_eq!(cluster.get_configuration(0).epoch, 2);
+    assert_eq!(cluster.list_members(0), [primary, second]);
+    assert_eq!(cluster.servers[first].map.partitions[0], cluster.get_configuration(0));
+}
+
+#[test]
+fn ineligible_proposals_are_rejected_by_a_new_epoch() {
+    let (mut cluster, [primary, first, second, spare]) = create_cluster(2);
+    assert!(!propose_servers(&mut cluster, primary, &[primary, first, spare]), "not a target");
+    assert!(!propose_servers(&mut cluster, primary, &[spare, first]), "not a member");
+    assert!(!propose_servers(&mut cluster, primary, &[primary, primary]), "duplicate store");
+    assert!(!propose_servers(&mut cluster, primary, &[primary]), "one member");
+    assert!(!propose_servers(&mut cluster, first, &[primary, first]), "eviction by a backup");
+    assert!(propose_servers(&mut cluster, primary, &[primary, first]));
+
+    let delayed_admission = list_members(&cluster, &[primary, first, second]);
+    let delayed_handover = list_members(&cluster, &[first, primary]);
+    cluster.restart_server(first);
+    cluster.restart_server(second);
+    cluster.run_for(500);
+    assert!(!cluster.run_proposal(primary, 0, &delayed_admission), "old incarnation");
+    assert!(!cluster.run_proposal(primary, 0, &delayed_handover), "unverified primary");
+    assert!(propose_servers(&mut cluster, primary, &[primary, first, second]));
+    assert_eq!(cluster.fetch_status().counters.copies, 0, "returning stores had the data");
+}
+
+#[test]
+fn recovery_needs_two_witnesses_and_takes_the_latest_log() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(3);
+    let old_members = list_members(&cluster, &[primary, second]);
+    cluster.servers[first].is_stopped = true;
+    cluster.servers[second].is_stopped = true;
+    restart_at_version(&mut cluster, primary, 5, false);
+    assert_no_recovery(&mut cluster);
+    restart_at_version(&mut cluster, first, 9, false);
+    wait_for_primary(&mut cluster, first);
+    let backups = cluster.get_configuration(0).backups;
+    assert!(old_members.iter().all(|member| backups.contains(member)));
+}
+
+#[test]
+fn verified_member_is_left_to_take_over_by_itself() {
+    let (mut cluster, [primary, first, ..]) = create_cluster(4);
+    restart_at_version(&mut cluster, primary, 5, false);
+    restart_at_version(&mut cluster, first, 5, false);
+    assert_no_recovery(&mut cluster);
+}
+
+#[test]
+fn member_that_receives_nothing_does_not_block_recovery() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(12);
+    cluster.servers[second].is_receive_blocked = true;
+    restart_at_version(&mut cluster, primary, 5, false);
+    restart_at_version(&mut cluster, first, 6, false);
+    cluster.run_for(1_000);
+    wait_for_primary(&mut cluster, first);
+}
+
+#[test]
+fn damaged_log_counts_only_when_all_members_have_answered() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(5);
+    cluster.servers[second].is_stopped = true;
+    restart_at_version(&mut cluster, primary, 3, true);
+    restart_at_version(&mut cluster, first, 5, false);
+    assert_no_recovery(&mut cluster);
+    cluster.wipe_server(second);
+    wait_for_primary(&mut cluster, first);
+}
+
+#[test]
+fn one_witness_suffices_when_the_others_came_back_empty() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(6);
+    cluster.wipe_server(primary);
+    cluster.wipe_server(first);
+    restart_at_version(&mut cluster, second, 5, false);
+    wait_for_primary(&mut cluster, second);
+    cluster.wait_until(1_000, "both replicas are replaced", |cluster| {
+        let targets = cluster.get_configuration(0).targets;
+        targets.iter().all(|store| cluster.servers.iter().any(|server| server.member.store == *store))
+    });
+}
+
+#[test]
+fn log_below_a_committed_entry_needs_the_operator() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(7);
+    let recover = |accept_data_loss| AdminRequest::Recover { partitions: vec![0], accept_data_loss };
+    assert!(propose_servers(&mut cluster, primary, &[primary, first]), "records version 10 as committed");
+    assert!(matches!(cluster.run_admin(&recover(true)), AdminReply::Error { .. }));
+    cluster.wipe_server(primary);
+    restart_at_version(&mut cluster, first, 4, false);
+    restart_at_version(&mut cluster, second, 7, false);
+    assert_no_recovery(&mut cluster);
+    assert!(cluster.fetch_status().partitions[0].problem.as_ref().unwrap().contains("--accept-data-loss"));
+
+    let AdminReply::Recovery { is_applied: false, partitions } = cluster.run_admin(&recover(false)) else {
+        panic!("expected a preview");
+    };
+    assert_eq!((partitions[0].last_version, partitions[0].known_committed_version), (7, 10));
+    assert_no_recovery(&mut cluster);
+    assert!(matches!(cluster.run_admin(&recover(true)), AdminReply::Recovery { is_applied: true, .. }));
+    let configuration = cluster.get_configuration(0);
+    assert_eq!(configuration.primary, cluster.servers[second].member);
+    assert_eq!(configuration.recovery_epoch, configuration.primary_epoch);
+}
+
+#[test]
+fn absent_store_is_replaced_after_the_timeout_and_at_once_if_urgent() {
+    let (mut cluster, [primary, first, second, spare]) = create_cluster(8);
+    let spare_store = cluster.servers[spare].member.store;
+    let has_spare = |cluster: &mut Cluster| cluster.get_configuration(0).targets.contains(&spare_store);
+    cluster.servers[first].is_stopped = true;
+    cluster.run_for(3_000);
+    assert!(!has_spare(&mut cluster));
+
+    cluster.servers[second].is_stopped = true;
+    cluster.wait_until(1_500, "the urgent repair starts", has_spare);
+    cluster.servers[second].is_stopped = false;
+    cluster.wait_until(1_000, "the copy is cancelled", |cluster| !has_spare(cluster));
+
+    cluster.wait_until(7_000, "the absent store is replaced", has_spare);
+    cluster.run_for(5);
+    assert!(propose_servers(&mut cluster, primary, &[primary, second, spare]));
+    assert_eq!(cluster.fetch_status().counters.copies, 1);
+}
+
+#[test]
+fn frozen_leader_does_not_mistake_its_own_silence_for_absence() {
+    let mut cluster = Cluster::create(9, 1, 4, 8);
+    let revision = cluster.fetch_status().revision;
+    (cluster.managers[0].is_frozen, cluster.managers[0].is_isolated) = (true, true);
+    cluster.run_for(20_000);
+    (cluster.managers[0].is_frozen, cluster.managers[0].is_isolated) = (false, false);
+    cluster.run_for(3_000);
+    assert_eq!(cluster.fetch_status().revision, revision);
+}
+
+#[test]
+fn drain_swaps_the_primary_first_and_removal_waits_for_it() {
+    let (mut cluster, [primary, first, ..]) = create_cluster(10);
+    let name_server = |server: usize| format!("client-{server}");
+    let removal = AdminRequest::Remove { server: name_server(primary) };
+    assert!(matches!(cluster.run_admin(&removal), AdminReply::Error { .. }));
+    assert!(matches!(
+        cluster.run_admin(&AdminRequest::Drain { server: name_server(primary) }),
+        AdminReply::Done { .. }
+    ));
+    let second_drain = cluster.run_admin(&AdminRequest::Drain { server: name_server(first) });
+    assert!(matches!(second_drain, AdminReply::Error { .. }), "two servers would remain");
+    cluster.run_for(1_000);
+    let configuration = cluster.get_configuration(0);
+    assert!(configuration.preferred_primary.is_some());
+    assert!(!configuration.targets.contains(&configuration.primary.store));
+}
+
+#[test]
+fn successors_of_one_primary_are_spread_over_its_peers() {
+    let cluster = Cluster::create(11, 1, 6, 2048);
+    let mut successor_counts = [0; 6];
+    for members in
+        (0..2048).map(|partition| cluster.list_members(partition)).filter(|members| members[0] == 0)
+    {
+        successor_counts[members[1]] += 1;
+    }
+    assert!(successor_counts[1..].iter().all(|count| (60..=76).contains(count)), "{successor_counts:?}");
+}
