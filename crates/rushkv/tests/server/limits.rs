@@ -1,0 +1,106 @@
+//! Malformed and oversized input, and the memory that connections can hold.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::ensure;
+use rushkv_resp::encode_request;
+
+use crate::common::{PlainClient, TIMEOUT, wait_until};
+use crate::{fetch_info_field, find_primary, start_single_partition_cluster};
+
+fn execute_binary_command(client: &mut PlainClient, arguments: &[&[u8]]) -> String {
+    let mut request = Vec::new();
+    encode_request(&mut request, arguments);
+    client.stream.write_all(&request).unwrap();
+    client.read_reply().unwrap()
+}
+
+#[test]
+fn malformed_input_closes_only_its_connection() {
+    let cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let mut other_client = PlainClient::connect(&primary);
+    let malformed_inputs = ["*1\r\n#\r\n", "*x\r\n", "*1\r\n$-5\r\n", "GET \"key\r\n", "POST / HTTP/1.1\r\n"];
+    for (index, input) in malformed_inputs.into_iter().enumerate() {
+        let mut client = PlainClient::connect(&primary);
+        client.stream.write_all(format!("INCR count\r\n{input}\r\nINCR count\r\n").as_bytes()).unwrap();
+        assert_eq!(client.read_reply(), Some((index + 1).to_string()));
+        assert!(client.read_reply().unwrap().starts_with("-ERR Protocol error"), "{input}");
+        assert_eq!(client.read_reply(), None);
+    }
+    for frame in [&[1, 0, 0, 0, 77][..], &[255, 255, 255, 255], &[3, 0, 0, 0, 1, 0, 0]] {
+        let mut client = PlainClient::connect(&primary);
+        client.execute_command("RKV.NATIVE 1").parse::<u64>().unwrap();
+        client.stream.write_all(frame).unwrap();
+        assert_eq!(client.read_reply(), None);
+    }
+    other_client.assert_replies(&[("GET count", "5")]);
+}
+
+#[test]
+fn oversized_requests_are_refused_and_the_connection_stays_usable() {
+    let cluster = start_single_partition_cluster(&[]);
+    let client = &mut PlainClient::connect(&find_primary(&cluster));
+    let bytes = vec![b'x'; 33 << 20];
+    let largest_value = &bytes[..8 << 20];
+    for (arguments, expected) in [
+        (&[b"SET", &bytes[..65_537], b"1"], "key size of 65537 bytes exceeds the limit of 65536 bytes"),
+        (
+            &[b"SET", b"k", &bytes[..(8 << 20) + 1]],
+            "value size of 8388609 bytes exceeds the limit of 8388608",
+        ),
+        (&[b"SET", b"k", &bytes[..]], "exceeds the limit of 33554432 bytes"),
+    ] {
+        let reply = execute_binary_command(client, arguments);
+        assert!(reply.starts_with("-ERR") && reply.contains(expected), "{reply}");
+    }
+    client.assert_replies(&[("MULTI", "OK")]);
+    let replies = [(); 4].map(|()| execute_binary_command(client, &[b"SET", b"k", largest_value]));
+    assert!(replies[2] == "QUEUED" && replies[3].starts_with("-ERR transaction size"), "{replies:?}");
+    client.assert_replies(&[("EXEC", "-EXECABORT"), ("EXISTS k", "0")]);
+    assert_eq!(execute_binary_command(client, &[b"SET", b"k", largest_value]), "OK");
+    assert!(client.execute_command("GET k").as_bytes() == largest_value);
+}
+
+#[test]
+fn client_that_never_reads_holds_bounded_memory() {
+    let cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let (mut client, mut silent_client) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
+    assert_eq!(execute_binary_command(&mut client, &[b"SET", b"k", &[b'x'; 100_000]]), "OK");
+    silent_client.stream.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    let requests = "GET k\r\n".repeat(150_000);
+    let accepted_count =
+        (0..200).take_while(|_| silent_client.stream.write_all(requests.as_bytes()).is_ok()).count();
+    assert!(accepted_count < 200, "the server never stopped reading");
+    let buffer_bytes = fetch_info_field(&mut client, "client_buffer_bytes");
+    assert!((1 << 20..80 << 20).contains(&buffer_bytes), "{buffer_bytes}");
+    client.assert_replies(&[("INCR count", "1")]);
+    assert_eq!(silent_client.read_reply().unwrap().len(), 100_000);
+    drop(silent_client);
+    wait_until(TIMEOUT, || {
+        ensure!(fetch_info_field(&mut client, "client_buffer_bytes") < 4096, "the buffers were not freed");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn pipeline_larger_than_the_socket_buffers_completes_without_concurrent_reading() {
+    let cluster = start_single_partition_cluster(&[]);
+    let mut client = PlainClient::connect(&find_primary(&cluster));
+    let (key, value) = ("k".repeat(1000), "v".repeat(2000));
+    client.assert_replies(&[(&format!("SET {key} {value}"), "OK")]);
+    let replies = client.execute_pipeline(&vec![format!("GET {key}"); 24_000]);
+    assert!(replies.iter().all(|reply| *reply == value));
+}
+
+#[test]
+fn connections_beyond_the_limit_are_refused() {
+    let cluster = start_single_partition_cluster(&["--server-option=max-clients=20"]);
+    let address = cluster.list_addresses().remove(0);
+    let mut clients: Vec<_> = (0..21).map(|_| PlainClient::connect(&address)).collect();
+    assert_eq!(clients[20].read_reply().unwrap(), "-ERR max number of clients reached");
+    clients[0].assert_replies(&[("PING", "PONG")]);
+}

@@ -1,0 +1,141 @@
+//! The replies that a stock client gets while its partition changes.
+
+use std::io::Write;
+
+use anyhow::ensure;
+
+use crate::common::{Cluster, PlainClient, Role, TIMEOUT, wait_until};
+use crate::{fetch_info_field, find_primary, parse_redirect, start_single_partition_cluster};
+
+/// Runs `command` on `address` or wherever that redirects to, until it is not refused.
+fn execute_with_retries(address: &str, command: &str) -> String {
+    wait_until(TIMEOUT, || {
+        let mut reply = PlainClient::connect(address).execute_command(command);
+        if let Some(primary) = parse_redirect(&reply) {
+            reply = PlainClient::connect(primary).execute_command(command);
+        }
+        ensure!(!reply.starts_with("-MOVED") && !reply.starts_with("-TRYAGAIN"), "{reply}");
+        Ok(reply)
+    })
+    .unwrap()
+}
+
+fn list_other_servers(cluster: &Cluster, address: &str) -> Vec<String> {
+    cluster
+        .list_nodes(Role::Server)
+        .into_iter()
+        .filter(|name| cluster.get_node(name).address != address)
+        .collect()
+}
+
+fn wait_for_parked_requests(client: &mut PlainClient, expected_count: u64) {
+    wait_until(TIMEOUT, || {
+        let parked_count = fetch_info_field(client, "parked_requests");
+        ensure!(
+            parked_count == expected_count,
+            "{parked_count} requests are parked, expected {expected_count}"
+        );
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn isolated_primary_holds_requests_and_redirects_them_afterwards() {
+    let cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let (mut client, mut observer) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
+    client.assert_replies(&[("SET key old", "OK")]);
+    let primary_name = cluster.find_node(&primary).unwrap();
+    let backup = &cluster.get_node(&list_other_servers(&cluster, &primary)[0]).address;
+    cluster.set_faults(&primary_name, &["block *"]).unwrap();
+    wait_until(TIMEOUT, || {
+        let reply = PlainClient::connect(backup).execute_command("GET key");
+        ensure!(parse_redirect(&reply) != Some(&primary), "the backup still redirects to the old primary");
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(execute_with_retries(backup, "SET key new"), "OK");
+
+    client.stream.write_all(b"GET key\r\nAPPEND key suffix\r\nPING\r\n").unwrap();
+    wait_for_parked_requests(&mut observer, 2);
+    cluster.set_faults(&primary_name, &[]).unwrap();
+    for _ in 0..2 {
+        let reply = client.read_reply().unwrap();
+        assert!(parse_redirect(&reply).is_some_and(|address| address != primary), "{reply}");
+    }
+    assert_eq!(client.read_reply().unwrap(), "PONG");
+    assert_eq!(execute_with_retries(backup, "GET key"), "new");
+}
+
+#[test]
+fn refused_and_abandoned_writes_are_never_applied() {
+    let cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let (mut client, mut observer) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
+    let backups = list_other_servers(&cluster, &primary);
+    backups.iter().for_each(|name| cluster.freeze_node(name).unwrap());
+    wait_until(TIMEOUT, || {
+        ensure!(
+            client.execute_command("GET key").starts_with("-TRYAGAIN partition 0"),
+            "the lease is still valid"
+        );
+        Ok(())
+    })
+    .unwrap();
+    client.assert_replies(&[("INCR key", "-TRYAGAIN"), ("INCR key", "-TRYAGAIN"), ("DBSIZE", "-TRYAGAIN")]);
+    client.stream.write_all(b"INCR key\r\nINCR key\r\n").unwrap();
+    wait_for_parked_requests(&mut observer, 2);
+    drop(client);
+    wait_for_parked_requests(&mut observer, 0);
+    backups.iter().for_each(|name| cluster.resume_node(name).unwrap());
+    assert_eq!(execute_with_retries(&primary, "GET key"), "nil");
+}
+
+#[test]
+fn logged_write_without_an_outcome_is_uncertain() {
+    let cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let mut client = PlainClient::connect(&primary);
+    client.assert_replies(&[("INCR key", "1")]);
+    let servers = cluster.list_nodes(Role::Server);
+    servers.iter().for_each(|name| cluster.set_faults(name, &["stall-disk"]).unwrap());
+    let mut acknowledged_count = 1;
+    let error = loop {
+        match client.execute_command("INCR key") {
+            reply if reply.starts_with('-') => break reply,
+            _ => acknowledged_count += 1,
+        }
+    };
+    assert!(error.starts_with("-UNCERTAIN partition 0"), "{error}");
+    servers.iter().for_each(|name| cluster.set_faults(name, &[]).unwrap());
+    let count: u64 = execute_with_retries(&primary, "GET key").parse().unwrap();
+    assert!((acknowledged_count..=acknowledged_count + 1).contains(&count));
+}
+
+#[test]
+fn stopping_primary_answers_every_write_with_its_result_or_a_redirect() {
+    let mut cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let mut client = PlainClient::connect(&primary);
+    client.assert_replies(&[("INCR key", "1")]);
+    let writer = std::thread::spawn(move || {
+        let mut acknowledged_count = 1;
+        loop {
+            let replies = client.execute_pipeline(&["INCR key"; 20]);
+            let applied_count = replies.iter().take_while(|reply| parse_redirect(reply).is_none()).count();
+            for reply in &replies[..applied_count] {
+                acknowledged_count += 1;
+                assert_eq!(*reply, acknowledged_count.to_string());
+            }
+            if let [redirect, rest @ ..] = &replies[applied_count..] {
+                assert!(rest.iter().all(|reply| reply == redirect), "{replies:?}");
+                return (acknowledged_count, parse_redirect(redirect).unwrap().to_owned());
+            }
+        }
+    });
+    let primary_name = cluster.find_node(&primary).unwrap();
+    cluster.stop_node(&primary_name).unwrap();
+    let (acknowledged_count, new_primary) = writer.join().unwrap();
+    assert_eq!(execute_with_retries(&new_primary, "GET key"), acknowledged_count.to_string());
+}

@@ -1,0 +1,82 @@
+//! Authentication, roles and key prefixes.
+
+use std::io::Write;
+use std::process::Command;
+
+use crate::common::{BINARY, Cluster, PlainClient};
+use crate::{create_single_partition_settings, parse_redirect};
+
+#[test]
+fn users_get_only_their_role_and_their_keys() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path().join("credentials").display().to_string();
+    for arguments in [
+        vec!["create", &directory, "--plaintext"],
+        vec!["add-user", &directory, "inbox", "--role", "read-write", "--key-prefix", "{u}:inbox"],
+        vec!["add-user", &directory, "reader", "--role", "read-only"],
+    ] {
+        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
+    }
+    let settings = create_single_partition_settings(&[&format!("--credentials={directory}")]);
+    let cluster =
+        Cluster::start(BINARY.as_ref(), &temporary_directory.path().join("cluster"), settings).unwrap();
+    let read_password = |user: &str| {
+        std::fs::read_to_string(format!("{directory}/clients/{user}/password")).unwrap().trim().to_owned()
+    };
+    let connect_user = |address: &str, user: &str| {
+        let mut client = PlainClient::connect(address);
+        client.assert_replies(&[(&format!("AUTH {user} {}", read_password(user)), "OK")]);
+        client
+    };
+    let address = cluster.list_addresses().remove(0);
+    let reply = connect_user(&address, "admin").execute_command("GET key");
+    let primary = parse_redirect(&reply).unwrap_or(&address);
+
+    let mut client = PlainClient::connect(primary);
+    client.assert_replies(&[
+        ("GET key", "-NOAUTH"),
+        ("CLUSTER SLOTS", "-NOAUTH"),
+        ("RKV.NATIVE 1", "-NOAUTH"),
+        ("HELLO 3", "-NOAUTH"),
+        ("AUTH admin incorrect", "-WRONGPASS"),
+        (&format!("AUTH admin {}", read_password("reader")), "-WRONGPASS"),
+    ]);
+    write!(client.stream, "*2\r\n$4\r\nAUTH\r\n$5000\r\n{}\r\n", "x".repeat(5000)).unwrap();
+    assert!(client.read_reply().unwrap().contains("exceeds the limit of 4096 bytes"));
+    assert!(
+        client
+            .execute_command(&format!("HELLO 2 AUTH default {}", read_password("default")))
+            .contains("cluster")
+    );
+    client.assert_replies(&[("SET {u}:secret 1", "OK"), ("RESET", "RESET"), ("GET {u}:secret", "-NOAUTH")]);
+
+    connect_user(primary, "reader").assert_replies(&[
+        ("GET {u}:secret", "1"),
+        ("DEL {u}:secret", "-NOPERM"),
+        ("RKV.ONCE {u}:secret id DEL {u}:secret", "-NOPERM"),
+    ]);
+    connect_user(primary, "inbox").assert_replies(&[
+        ("SET {u}:inbox 1", "OK"),
+        ("MGET {u}:inbox {u}:secret", "-NOPERM"),
+        ("RENAME {u}:inbox {u}:secret", "-NOPERM"),
+        ("RKV.IFVERSION {u}:inbox 0 GET {u}:secret", "-NOPERM"),
+        ("WATCH {u}:secret", "-NOPERM"),
+        ("KEYS *", "[{u}:inbox]"),
+        ("RKV.PARTITION 0 SCAN 0", "[0 [{u}:inbox]]"),
+        ("MULTI", "OK"),
+        ("GET {u}:secret", "-NOPERM"),
+        ("EXEC", "-EXECABORT"),
+    ]);
+    let admin_commands = [
+        "FLUSHALL",
+        "RKV.PARTITION 0 FLUSHALL",
+        "RKV.ADMIN {}",
+        "RKV.VERIFY 0",
+        "RKV.HOT KEYS",
+        "SLOWLOG GET",
+        "CLIENT LIST",
+        "CLIENT KILL ID 1",
+    ];
+    connect_user(primary, "default").assert_replies(&admin_commands.map(|command| (command, "-NOPERM")));
+    connect_user(primary, "admin").assert_replies(&[("DBSIZE", "2"), ("FLUSHALL", "OK"), ("DBSIZE", "0")]);
+}
