@@ -1,19 +1,71 @@
 //! [`Disk`] on a directory of the local file system.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
 
+/// The alignment that direct I/O needs of addresses, offsets and lengths.
+const DIRECT_ALIGNMENT: usize = 4096;
+const DIRECT_CHUNK_BYTES: usize = 1 << 20;
+
+thread_local! {
+    static DIRECT_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; DIRECT_CHUNK_BYTES + DIRECT_ALIGNMENT]);
+}
+
+struct OpenFile {
+    buffered: File,
+    /// `None` if the file system does not support direct I/O.
+    direct: Option<File>,
+}
+
+impl OpenFile {
+    fn open(path: &Path, should_create: bool) -> io::Result<Self> {
+        let buffered = OpenOptions::new().write(true).create(should_create).truncate(false).open(path)?;
+        Ok(Self {
+            buffered,
+            direct: OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(path).ok(),
+        })
+    }
+
+    /// Aligned writes, which are all writes of the log, bypass the page cache. They cost less CPU time, and
+    /// data that is read only at a restart does not displace the engine's.
+    fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if let Some(direct) = &self.direct
+            && (offset as usize | bytes.len()).is_multiple_of(DIRECT_ALIGNMENT)
+        {
+            match write_direct(direct, bytes, offset) {
+                // The device needs a larger alignment.
+                Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+                result => return result,
+            }
+        }
+        self.buffered.write_all_at(bytes, offset)
+    }
+}
+
+fn write_direct(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    DIRECT_BUFFER.with_borrow_mut(|buffer| {
+        let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
+        for (chunk, offset) in bytes.chunks(DIRECT_CHUNK_BYTES).zip((offset..).step_by(DIRECT_CHUNK_BYTES)) {
+            let aligned = &mut buffer[start..start + chunk.len()];
+            aligned.copy_from_slice(chunk);
+            file.write_all_at(aligned, offset)?;
+        }
+        Ok(())
+    })
+}
+
 /// A flat directory. A file that was written stays open until it is renamed or removed, so that a log write
 /// needs no path lookup and a write-back error is reported to the descriptor that syncs.
 pub struct FileDisk {
     path: PathBuf,
-    open_files: Mutex<HashMap<String, Arc<File>>>,
+    open_files: Mutex<HashMap<String, Arc<OpenFile>>>,
 }
 
 impl FileDisk {
@@ -22,20 +74,16 @@ impl FileDisk {
         Self { path: path.to_owned(), open_files: Mutex::default() }
     }
 
-    fn lock_open_files(&self) -> MutexGuard<'_, HashMap<String, Arc<File>>> {
+    fn lock_open_files(&self) -> MutexGuard<'_, HashMap<String, Arc<OpenFile>>> {
         self.open_files.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn open_file(&self, name: &str, should_create: bool) -> io::Result<Arc<File>> {
+    fn open_file(&self, name: &str, should_create: bool) -> io::Result<Arc<OpenFile>> {
         if let Some(file) = self.lock_open_files().get(name) {
             return Ok(file.clone());
         }
         // The lock is not held here, so one lane's slow file creation does not delay another lane.
-        let file = OpenOptions::new()
-            .write(true)
-            .create(should_create)
-            .truncate(false)
-            .open(self.path.join(name))?;
+        let file = OpenFile::open(&self.path.join(name), should_create)?;
         Ok(self.lock_open_files().entry(name.to_owned()).or_insert(Arc::new(file)).clone())
     }
 
@@ -86,13 +134,13 @@ impl Disk for FileDisk {
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()> {
-        let result = self.open_file(name, true).and_then(|file| file.write_all_at(bytes, offset));
+        let result = self.open_file(name, true).and_then(|file| file.write_bytes(bytes, offset));
         result.map_err(|error| self.convert_error("write", name, error))
     }
 
     fn sync_file(&self, name: &str) -> StorageResult<()> {
         // Even ENOSPC is fatal here: the kernel has marked the pages clean, so a retry would succeed falsely.
-        let result = self.open_file(name, false).and_then(|file| file.sync_data());
+        let result = self.open_file(name, false).and_then(|file| file.buffered.sync_data());
         result.map_err(|error| self.convert_fatal_error("sync", name, error))
     }
 

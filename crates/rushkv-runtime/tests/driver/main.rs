@@ -232,3 +232,18 @@ fn file_disk_does_not_write_through_a_stale_descriptor() {
     assert_eq!(disk.list_files().unwrap(), [("state".to_owned(), 8), ("temporary".to_owned(), 2)]);
     assert!(disk.sync_file("absent").is_err());
 }
+
+#[test]
+fn file_disk_mixes_aligned_and_unaligned_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let (disk, mut random, mut expected) = (FileDisk::new(directory.path()), Random::new(1), Vec::new());
+    for _ in 0..20 {
+        let alignment = if random.draw_chance(1, 2) { 4096 } else { 1 };
+        let [offset, length] =
+            [(); 2].map(|()| random.draw_between(1, 3 << 20).next_multiple_of(alignment) as usize);
+        expected.resize(expected.len().max(offset + length), 0);
+        expected[offset..offset + length].fill_with(|| random.draw_u64() as u8);
+        disk.write_at("file", offset as u64, &expected[offset..offset + length]).unwrap();
+        assert!(disk.read_file("file").unwrap() == expected, "offset {offset}, length {length}");
+    }
+}
