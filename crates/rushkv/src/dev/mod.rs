@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rushkv_client::{ClientConfig, ConnectionPool};
+use rushkv_client::ClientConfig;
 use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_runtime::DataDirectory;
 use serde::Serialize;
@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::children::Children;
 use self::layout::{Layout, NodeEntry};
+use crate::admin::AdminClient;
 use crate::credentials::get_admin_directory;
 use crate::size::parse_size;
 
@@ -130,12 +131,12 @@ async fn wait_for_exit(children: &mut Children, nodes: &[NodeEntry]) -> String {
 
 /// Creates the cluster if it does not exist, and waits until every partition serves.
 async fn start_service(config: ClientConfig, layout: &Layout, directory: &Path) -> anyhow::Result<()> {
-    let mut pool = ConnectionPool::new(config);
+    let client = AdminClient::new(config);
     let mut request =
         AdminRequest::Init { partition_count: layout.partition_count, server_count: layout.server_count };
     let mut progress_time = Instant::now() + PROGRESS_INTERVAL;
     loop {
-        let progress = match send_request(&mut pool, &request).await {
+        let progress = match client.send_request(&request).await {
             Ok(AdminReply::Done { .. }) => {
                 layout.store_layout(directory)?;
                 request = AdminRequest::Status;
@@ -158,13 +159,6 @@ async fn start_service(config: ClientConfig, layout: &Layout, directory: &Path) 
             progress_time += PROGRESS_INTERVAL;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-async fn send_request(pool: &mut ConnectionPool, request: &AdminRequest) -> anyhow::Result<AdminReply> {
-    match pool.execute_on_any(&[&b"RKV.ADMIN"[..], &serde_json::to_vec(request)?]).await? {
-        rushkv_resp::Reply::Bulk(json) => Ok(serde_json::from_slice(&json)?),
-        reply => bail!("{reply:?}"),
     }
 }
 

@@ -100,9 +100,14 @@ fn get_default_host(peers: &Endpoint) -> &str {
 
 /// Runs a server until it is stopped.
 pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
-    ensure!(options.memory >= MIN_MEMORY_BYTES, "memory is {} bytes, expected at least 32MiB", options.memory);
+    ensure!(
+        options.memory >= MIN_MEMORY_BYTES,
+        "memory is {} bytes, expected at least 32MiB",
+        options.memory
+    );
     let clients = Endpoint::resolve(&options.listen, options.advertise.as_deref(), "--advertise")?;
-    let peers = Endpoint::resolve(&options.peer_listen, options.peer_advertise.as_deref(), "--peer-advertise")?;
+    let peers =
+        Endpoint::resolve(&options.peer_listen, options.peer_advertise.as_deref(), "--peer-advertise")?;
     let info = StoreInfo {
         client_address: clients.advertised.clone(),
         peer_address: peers.advertised.clone(),
