@@ -6,7 +6,7 @@
 #[path = "../src/tests/host.rs"]
 mod host;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use host::TestHost;
 use rushkv_check::workload::{Generator, Preloader, Workload};
@@ -29,7 +29,7 @@ struct Benchmark {
     reply: Vec<u8>,
     payload_bytes: Vec<u8>,
     payload_ends: Vec<usize>,
-    longest_turn: Duration,
+    turn_times: Vec<Duration>,
 }
 
 impl Benchmark {
@@ -40,8 +40,8 @@ impl Benchmark {
         store.promote_partition(&mut host, 0, ReplicaId(1), 0, 0, Box::new(|_| {}));
         let output = host.run_job(0, &MemoryEngine::new());
         store.handle_job(&mut host, output);
-        let (reply, payload_bytes, payload_ends, longest_turn) = Default::default();
-        Self { store, version: 0, reply, payload_bytes, payload_ends, longest_turn }
+        let (reply, payload_bytes, payload_ends, turn_times) = Default::default();
+        Self { store, version: 0, reply, payload_bytes, payload_ends, turn_times }
     }
 
     /// Parses, executes and commits RESP requests. Returns the nanoseconds per request.
@@ -50,12 +50,13 @@ impl Benchmark {
         self.payload_ends.clear();
         let mut elapsed = Duration::ZERO;
         for turn in frames.chunks(TURN_REQUESTS) {
-            let (start, previous_version) = (Instant::now(), self.version);
+            let (start, previous_version) = (read_cpu_time(), self.version);
             turn.iter().for_each(|frame| self.run_request(frame));
             self.store.commit_version(0, previous_version);
             self.reply.clear();
-            self.longest_turn = self.longest_turn.max(start.elapsed());
-            elapsed += start.elapsed();
+            let turn_time = read_cpu_time() - start;
+            self.turn_times.push(turn_time);
+            elapsed += turn_time;
         }
         self.store.commit_version(0, self.version);
         elapsed.as_nanos() / frames.len() as u128
@@ -82,15 +83,23 @@ impl Benchmark {
         let starts = std::iter::once(&0).chain(&self.payload_ends);
         let payloads: Vec<_> =
             starts.zip(&self.payload_ends).map(|(&start, &end)| &self.payload_bytes[start..end]).collect();
-        let (start, mut batch) = (Instant::now(), WriteBatch::default());
+        let (start, mut batch) = (read_cpu_time(), WriteBatch::default());
         apply_payloads(&MemoryEngine::new(), ReplicaId(1), &payloads, &mut batch)
             .expect("the payloads are valid");
         let (write_count, operation_count) = (payloads.len(), batch.iter_operations().len());
-        let nanoseconds = start.elapsed().as_nanos() / write_count as u128;
+        let nanoseconds = (read_cpu_time() - start).as_nanos() / write_count as u128;
         println!(
             "  checkpoint: {nanoseconds} ns per write, {write_count} writes, {operation_count} engine operations"
         );
     }
+}
+
+/// Unlike wall time, the CPU time of the thread does not depend on how busy the scheduler is.
+fn read_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is a valid destination.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 fn read_resident_megabytes() -> usize {
@@ -117,7 +126,10 @@ fn measure_workload(workload: &Workload) {
     }
     let used_megabytes = benchmark.store.get_statistics().used_bytes >> 20;
     println!("preload: {used_megabytes} MiB accounted, {} MiB resident", read_resident_megabytes());
-    println!("  longest turn of {TURN_REQUESTS} requests: {:?}", benchmark.longest_turn);
+    benchmark.turn_times.sort();
+    let turn_times =
+        [500, 990, 1000].map(|rank| benchmark.turn_times[(benchmark.turn_times.len() - 1) * rank / 1000]);
+    println!("  turn of {TURN_REQUESTS} requests, p50, p99 and maximum: {turn_times:?}");
     let mut generator = Generator::new(workload, 0, 1.0, None);
     for _ in 0..3 {
         let mut frames = vec![Vec::new(); 1_000_000];

@@ -12,7 +12,7 @@ use crate::elements::{Elements, KeyRange, ScanEnd};
 use crate::pin::Pin;
 
 /// The allocator's rounding and metadata, per object.
-const ALLOCATION_OVERHEAD_BYTES: usize = 24;
+const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
 /// A header without its value.
 type HeaderFields = Header<'static>;
@@ -83,14 +83,10 @@ impl Object {
         &self.bytes[..self.name_length as usize]
     }
 
-    /// Returns the size of the committed state. The queue of pending payloads accounts for the overlay.
+    /// Returns the heap size of the committed state. The queue of pending payloads accounts for the overlay.
     pub fn get_byte_count(&self) -> usize {
         let element_bytes = self.elements.as_ref().map_or(0, |elements| elements.get_byte_count());
-        size_of::<Self>()
-            + ALLOCATION_OVERHEAD_BYTES
-            + self.bytes.len()
-            + self.bytes.len() / 16
-            + element_bytes
+        ALLOCATION_OVERHEAD_BYTES + self.bytes.len() + self.bytes.len() / 16 + element_bytes
     }
 
     pub fn is_absent(&self) -> bool {

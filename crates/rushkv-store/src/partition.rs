@@ -12,7 +12,6 @@ use crate::load::Load;
 use crate::object::Workspace;
 use crate::payload::{PartitionState, Payload};
 use crate::pin::Horizon;
-use crate::scan::SweepCursor;
 use crate::{PayloadSource, Ticket, layout};
 
 /// An estimate of the overlay memory of one mutation, without its keys and values.
@@ -66,7 +65,10 @@ pub(crate) struct Partition {
     pub blocked_tickets: Vec<Ticket>,
     /// The loads in flight, and the requests that wait for each.
     pub loads: BTreeMap<Load, SmallVec<[Ticket; 2]>>,
-    pub sweep_cursor: SweepCursor,
+    /// The position at which the sweep continues, by keyspace.
+    pub sweep_cursors: [u64; 2],
+    /// The number of steps of the sweep. They alternate between the keyspaces, so neither delays the other.
+    pub sweep_step_count: usize,
     /// The keys that the last step of the sweep found.
     pub expired_keys: Vec<(Keyspace, Vec<u8>)>,
 }
@@ -88,7 +90,8 @@ impl Partition {
             waiters: BTreeMap::new(),
             blocked_tickets: Vec::new(),
             loads: BTreeMap::new(),
-            sweep_cursor: SweepCursor { keyspace: Keyspace::User, position: 0 },
+            sweep_cursors: [0; 2],
+            sweep_step_count: 0,
             expired_keys: Vec::new(),
         }
     }

@@ -93,43 +93,27 @@ pub(crate) fn scan_keys(
     Ok(page)
 }
 
-/// Where the sweep of a partition continues.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SweepCursor {
-    pub keyspace: Keyspace,
-    pub position: u64,
-}
-
-impl SweepCursor {
-    /// Returns the beginning of the other keyspace.
-    pub fn switch_keyspace(self) -> Self {
-        let keyspace = if self.keyspace == Keyspace::User { Keyspace::Hidden } else { Keyspace::User };
-        Self { keyspace, position: 0 }
-    }
-}
-
 /// The result of one step of the sweep.
 pub(crate) struct SweepPage {
     pub keyspace: Keyspace,
     /// The keys whose stored headers have expired. The cache may know of later writes to them.
     pub expired_keys: Vec<(Vec<u8>, OwnedHeader)>,
-    pub next_cursor: SweepCursor,
+    /// The position of the next step, which is 0 after the last key.
+    pub next_cursor: u64,
 }
 
 /// Reads about `header_count` headers from `cursor` on, and returns those that have expired at `time`.
 pub(crate) fn find_expired_keys(
     engine: &dyn Engine,
     replica: ReplicaId,
-    cursor: SweepCursor,
+    (keyspace, cursor): (Keyspace, u64),
     header_count: usize,
     time: WallTime,
 ) -> StorageResult<SweepPage> {
-    let (keyspace, mut expired_keys) = (cursor.keyspace, Vec::new());
-    let position =
-        scan_headers(engine, (replica, keyspace), (cursor.position, header_count), |_, name, header| {
+    let mut expired_keys = Vec::new();
+    let next_cursor =
+        scan_headers(engine, (replica, keyspace), (cursor, header_count), |_, name, header| {
             expired_keys.extend(header.is_expired(time).then(|| (name.to_vec(), OwnedHeader::new(header))));
         })?;
-    let next_cursor =
-        position.map_or(cursor.switch_keyspace(), |position| SweepCursor { keyspace, position });
-    Ok(SweepPage { keyspace, expired_keys, next_cursor })
+    Ok(SweepPage { keyspace, expired_keys, next_cursor: next_cursor.unwrap_or(0) })
 }

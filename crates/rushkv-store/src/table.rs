@@ -8,7 +8,8 @@ use hashbrown::HashTable;
 /// The average number of entries per shard at which a shard is split.
 const SHARD_ENTRIES: usize = if cfg!(test) { 8 } else { 2048 };
 
-type Shard<T> = HashTable<(u64, Box<T>)>;
+/// Entries are inline, which saves a cache miss per lookup. The stored hash makes rehashing sequential.
+type Shard<T> = HashTable<(u64, T)>;
 
 /// See the module documentation. The caller supplies the hashes.
 #[derive(Debug)]
@@ -31,7 +32,7 @@ impl<T> Table<T> {
         self.entry_count
     }
 
-    /// Returns the size of the buckets, without the entries that they point to.
+    /// Returns the size of the buckets, which contain the entries.
     pub fn get_bucket_bytes(&self) -> usize {
         self.bucket_bytes
     }
@@ -39,7 +40,7 @@ impl<T> Table<T> {
     #[inline]
     pub fn find_entry(&self, hash: u64, is_match: impl Fn(&T) -> bool) -> Option<&T> {
         let shard = &self.shards[self.get_shard_index(hash)];
-        shard.find(hash, |entry| entry.0 == hash && is_match(&entry.1)).map(|entry| &*entry.1)
+        shard.find(hash, |entry| entry.0 == hash && is_match(&entry.1)).map(|entry| &entry.1)
     }
 
     #[inline]
@@ -47,7 +48,7 @@ impl<T> Table<T> {
         let index = self.get_shard_index(hash);
         self.shards[index]
             .find_mut(hash, |entry| entry.0 == hash && is_match(&entry.1))
-            .map(|entry| &mut *entry.1)
+            .map(|entry| &mut entry.1)
     }
 
     /// Inserts an entry that is not in the table.
@@ -58,16 +59,16 @@ impl<T> Table<T> {
         self.entry_count += 1;
         let index = self.get_shard_index(hash);
         self.resize_shard(index, |shard| shard.reserve(1, |entry| entry.0));
-        &mut self.shards[index].insert_unique(hash, (hash, Box::new(entry)), |entry| entry.0).into_mut().1
+        &mut self.shards[index].insert_unique(hash, (hash, entry), |entry| entry.0).into_mut().1
     }
 
     /// Returns the entry under the clock hand, if that bucket is occupied.
     pub fn get_hand_entry(&mut self) -> Option<&mut T> {
-        self.shards[self.hand.0].get_bucket_mut(self.hand.1).map(|entry| &mut *entry.1)
+        self.shards[self.hand.0].get_bucket_mut(self.hand.1).map(|entry| &mut entry.1)
     }
 
     /// Removes the entry that [`Self::get_hand_entry`] returned.
-    pub fn remove_hand_entry(&mut self) -> Box<T> {
+    pub fn remove_hand_entry(&mut self) -> T {
         let Ok(entry) = self.shards[self.hand.0].get_bucket_entry(self.hand.1) else {
             panic!("the bucket under the clock hand is empty");
         };

@@ -200,7 +200,7 @@ impl Store {
                         partition.expired_keys.push((page.keyspace, name));
                     }
                 }
-                partition.sweep_cursor = page.next_cursor;
+                partition.sweep_cursors[page.keyspace as usize] = page.next_cursor;
                 partition.expired_keys.len()
             });
             let waiter = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket);

@@ -2,6 +2,7 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 
+use rushkv_commands::Keyspace;
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::{Duration, Instant, PartitionId, WallTime};
 
@@ -9,7 +10,7 @@ use super::jobs::{Completion, submit_job};
 use super::{MAX_BUFFER_BYTES, Store, get_partition_mut};
 use crate::{Ticket, scan};
 
-/// The number of buckets that eviction examines in one turn, which takes about 0.2 ms.
+/// The number of buckets that eviction examines in one turn.
 const EVICTION_COST_PER_TURN: usize = 2048;
 /// The pause of eviction after it has found everything pinned.
 const EVICTION_BACKOFF: Duration = Duration::from_millis(50);
@@ -106,12 +107,15 @@ impl Store {
             self.sweep.partition = id;
             let partition = get_partition_mut(&mut self.partitions, id);
             let (promotion, state) = (partition.promotion, partition.cache.state);
-            let cursors = [partition.sweep_cursor, partition.sweep_cursor.switch_keyspace()];
-            let Some(cursor) =
-                cursors.into_iter().find(|cursor| state.get_expiring_count(cursor.keyspace) > 0)
+            let mut keyspaces = [Keyspace::User, Keyspace::Hidden];
+            keyspaces.rotate_left(partition.sweep_step_count % 2);
+            let Some(keyspace) =
+                keyspaces.into_iter().find(|&keyspace| state.get_expiring_count(keyspace) > 0)
             else {
                 continue;
             };
+            partition.sweep_step_count += 1;
+            let cursor = (keyspace, partition.sweep_cursors[keyspace as usize]);
             let ticket = self.begin_wait(id, None, 1);
             self.sweep.ticket = Some(ticket);
             let (header_count, time) = (self.settings.sweep_headers, wall_time.max(state.time));
