@@ -82,6 +82,25 @@ impl Replicator {
         replica.append_as_primary(&mut self.context, payload)
     }
 
+    /// Logs an empty entry in an idle, served partition. If only the local disk fails to sync it, this server
+    /// hands over its partitions. This exposes a stalled disk on which requests wait only for reads.
+    pub fn probe_disk(&mut self, partition: PartitionId) {
+        let context = &mut self.context;
+        if let Some(replica) = self.replicas.get_mut(partition)
+            && replica.has_lease(context, context.clock.now)
+            && replica.log.get_last().version == replica.commit_version
+        {
+            context.count_event("replication_disk_probed");
+            replica.append_as_primary(context, &[]);
+        }
+    }
+
+    /// Starts a checkpoint as soon as possible, if anything has committed since the last one.
+    #[inline]
+    pub fn request_checkpoint(&mut self) {
+        self.context.checkpoint.is_requested |= self.context.checkpoint.has_changes;
+    }
+
     /// Returns the fate of an entry that was uncommitted at [`Notification::Demoted`].
     pub fn get_write_outcome(&self, partition: PartitionId, entry: EntryId) -> WriteOutcome {
         let Some(replica) = self.replicas.get(partition) else { return WriteOutcome::Unknown };

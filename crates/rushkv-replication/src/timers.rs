@@ -1,8 +1,11 @@
 //! The periodic work of a server: health, beacons, suspicion, and the ticks of watched replicas.
 
+use std::collections::BTreeMap;
+
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, PartitionId};
 
+use crate::peers::Peer;
 use crate::{Notification, Replicator};
 
 /// The log bytes per tick that all learners of this server may receive together.
@@ -147,7 +150,13 @@ impl Replicator {
         let peers = context.peers.linked.iter().map(|&index| &context.peers[index]);
         let recent_peers =
             peers.filter(|peer| peer.get_silence(context.clock.run_time) < HOUSEKEEPING_INTERVAL);
-        let offsets = recent_peers.filter_map(|peer| peer.wall_offset).collect();
-        context.clock.update_trusted_offset(offsets);
+        // Servers on one host share a clock, and so do the incarnations of one server.
+        let get_host = |peer: &Peer| &context.map.stores[&peer.member.store].info.host;
+        let samples = recent_peers
+            .filter(|peer| peer.is_current)
+            .filter_map(|peer| Some((get_host(peer), peer.wall_offset?)));
+        let mut offsets: BTreeMap<_, _> = samples.collect();
+        offsets.remove(&context.settings.info.host);
+        context.clock.update_trusted_offset(offsets.into_values().collect());
     }
 }

@@ -277,7 +277,11 @@ impl Server {
     /// Returns the version of the next write to a served partition, or `None` under backpressure.
     #[inline]
     fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
-        if self.store.is_write_throttled() { None } else { self.replicator.get_next_version(partition) }
+        if self.store.is_write_throttled() {
+            self.replicator.request_checkpoint();
+            return None;
+        }
+        self.replicator.get_next_version(partition)
     }
 
     fn count_keys(

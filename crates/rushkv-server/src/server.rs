@@ -289,6 +289,9 @@ impl Server {
             return;
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
+        if let Some(partition) = self.waiting.find_overdue_load(self.now, SWEEP_INTERVAL / 2) {
+            self.replicator.probe_disk(partition);
+        }
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         while let Some((connected_at, id)) = self.clients.get_oldest_unauthenticated()

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hashbrown::hash_map::Entry;
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Instant, PartitionId};
+use rushkv_types::{Duration, Instant, PartitionId};
 
 use crate::request::{Destination, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, create_hash_map};
@@ -92,6 +92,12 @@ impl WaitingRequests {
             sequences: create_hash_map(seed),
             request_count: 0,
         }
+    }
+
+    /// Returns a partition in which a request has waited for a load for longer than `timeout`.
+    pub(crate) fn find_overdue_load(&self, now: Instant, timeout: Duration) -> Option<PartitionId> {
+        let mut headers = self.loading.values().map(|request| &request.header);
+        headers.find(|header| now - header.received_at > timeout).map(|header| header.partition)
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
