@@ -20,7 +20,7 @@ use std::thread;
 use anyhow::{Context, ensure};
 use rushkv_chaos::{Recorder, RecorderSettings};
 use rushkv_check::workload::{Generator, Preloader, Workload};
-use rushkv_client::{ClientConfig, ClientCore, ClientOptions, draw_client_seed};
+use rushkv_client::{ClientConfig, ClientCore, ClientOptions, ClientSettings, draw_client_seed};
 use rushkv_types::{Duration, Instant, WallTime};
 
 use self::load_client::LoadClient;
@@ -57,7 +57,7 @@ pub struct BenchArguments {
     /// Writes every key first. A missing key then counts as a wrong reply.
     #[arg(long)]
     preload: bool,
-    /// Counts a missing key as a wrong reply, because an earlier run preloaded the keys.
+    /// Counts a missing key as a wrong reply, because an earlier run has just preloaded the keys.
     #[arg(long, conflicts_with = "preload")]
     preloaded: bool,
     /// Worker threads [default: one per 150,000 ops/s].
@@ -66,6 +66,10 @@ pub struct BenchArguments {
     /// The least time between two batches of one thread. The delay counts as latency.
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 100)]
     batch_interval: u16,
+    /// The most unfinished requests, at least 2,048 per thread. Further arrivals fail at once, which bounds the
+    /// backlog under overload.
+    #[arg(long, value_name = "N", default_value = "500000")]
+    max_waiting: NonZeroUsize,
     /// Overrides the seed of the workload file.
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -161,7 +165,9 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
         workload,
         rate,
     };
-    let settings = &run.config.settings;
+    let max_call_count =
+        arguments.max_waiting.get().div_ceil(run.thread_count).max(worker::MAX_PRELOAD_CALLS);
+    let settings = ClientSettings { max_call_count, ..run.config.settings.clone() };
     let result = if arguments.stock.stock {
         run.execute_phases(|| StockClient::new(settings.clone(), &arguments.stock, run.thread_count))?
     } else {

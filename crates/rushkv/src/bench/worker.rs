@@ -14,7 +14,8 @@ use super::{Clock, convert_to_wall_time};
 
 /// A thread that is behind its schedule still reads replies after this many arrivals.
 const MAX_ARRIVALS_PER_TURN: usize = 512;
-const MAX_PRELOAD_CALLS: usize = 2048;
+/// The number of concurrent preload commands per thread.
+pub const MAX_PRELOAD_CALLS: usize = 2048;
 const MAX_PRELOAD_BYTES: usize = 16 << 20;
 /// Unmeasured load continues for this long, so that the last measured requests see a loaded cluster. Valkey
 /// otherwise answers the last `WAITAOF` only after up to a second.

@@ -119,21 +119,25 @@ fn pipelined_writes_apply_once_and_in_order_through_failovers() {
     let mut cluster = TestCluster::start(5);
     let proxy = Proxy::start(&cluster, &[]);
     let mut client = proxy.connect();
-    let (key_count, round_count) = (64, 300);
+    let (key_count, increment_count) = (64, 10);
     let pipeline: String =
-        (0..key_count * round_count).map(|index| format!("INCR n{}\r\n", index % key_count)).collect();
-    let mut stream = client.stream.try_clone().unwrap();
-    let writer = std::thread::spawn(move || stream.write_all(pipeline.as_bytes()).unwrap());
-    for round in 1..=round_count {
+        (0..key_count * increment_count).map(|index| format!("INCR n{}\r\n", index % key_count)).collect();
+    for round in 0..6 {
+        // Each fault begins while the pipeline is executing, and lasts until all of its replies are read.
+        client.stream.write_all(pipeline.as_bytes()).unwrap();
         match round {
-            20 => cluster.freeze_node("server-1").unwrap(),
-            100 => cluster.resume_node("server-1").unwrap(),
-            150 => cluster.kill_nodes(&["server-2"]).unwrap(),
+            1 => cluster.freeze_node("server-1").unwrap(),
+            2 => cluster.resume_node("server-1").unwrap(),
+            4 => cluster.kill_nodes(&["server-2"]).unwrap(),
             _ => {}
         }
-        (0..key_count).for_each(|_| assert_eq!(client.read_reply(), Some(round.to_string())));
+        for expected_count in round * increment_count + 1..=(round + 1) * increment_count {
+            (0..key_count).for_each(|_| assert_eq!(client.read_reply(), Some(expected_count.to_string())));
+        }
+        if round == 3 {
+            cluster.wait_until_healthy(TIMEOUT).unwrap();
+        }
     }
-    writer.join().unwrap();
 }
 
 #[test]
@@ -193,6 +197,11 @@ async fn users_keep_their_permissions_over_tls() {
         );
         config.settings.credentials = None;
     }
+    let workload_path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/peak.json");
+    let mut bench = Command::new(BINARY);
+    bench.args(["bench", "--stock", "--rate=500", "--duration=0.3", "--workload", workload_path]);
+    bench.args(["--address", &proxy.address, "--credentials", &format!("{directory}/clients/admin")]);
+    assert!(bench.output().unwrap().status.success());
     let sidecar = Proxy::start(&cluster, &["--sidecar-credentials", &format!("{directory}/clients/inbox")]);
     sidecar.connect().assert_replies(&[("SET inbox:2 x", "OK"), ("GET secret", "-NOPERM")]);
 }
