@@ -121,13 +121,12 @@ pub(crate) fn visit_commands<T>(
         return Ok(visit(&[resolve_command(&first_arguments)?]));
     }
     // One flat list keeps the memory of a transaction of many short commands proportional to its size.
-    let (mut ranges, mut arguments) = (vec![0..first_arguments.len()], first_arguments);
+    let (mut boundaries, mut arguments) = (vec![0, first_arguments.len()], first_arguments);
     while !frames.is_empty() {
-        let start = arguments.len();
         arguments.extend_from_slice(&take_arguments(&mut frames)?);
-        ranges.push(start..arguments.len());
+        boundaries.push(arguments.len());
     }
-    let commands = ranges.into_iter().map(|range| resolve_command(&arguments[range]));
+    let commands = boundaries.windows(2).map(|bounds| resolve_command(&arguments[bounds[0]..bounds[1]]));
     Ok(visit(&commands.collect::<CommandResult<Vec<_>>>()?))
 }
 
