@@ -13,12 +13,15 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 import tomllib
 from pathlib import Path
 
 CRATE_DIRECTORY = Path(__file__).resolve().parent
 WORKSPACE_DIRECTORY = CRATE_DIRECTORY.parent.parent
 COPY_DIRECTORY = WORKSPACE_DIRECTORY / "target" / "planted-bugs"
+# Every planted bug breaks safety, so a missed deadline does not count as catching it.
+LIVENESS_KINDS = {"availability", "convergence"}
 SELECTOR_SOURCE = """
 /// Returns whether `name` is the selected bug.
 pub fn is_bug_planted(name: &str) -> bool {
@@ -29,14 +32,14 @@ pub fn is_bug_planted(name: &str) -> bool {
 """
 
 
-def apply_substitution(name, bug):
-    """Replaces the only occurrence of bug["find"], ignoring differences in whitespace."""
-    path = COPY_DIRECTORY / "crates" / bug["file"]
+def apply_substitution(name, substitution):
+    """Replaces the only occurrence of substitution["find"], ignoring differences in whitespace."""
+    path = COPY_DIRECTORY / "crates" / substitution["file"]
     source = path.read_text()
-    matches = list(re.finditer(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug["find"]))), source))
+    matches = list(re.finditer(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", substitution["find"]))), source))
     if len(matches) != 1:
-        sys.exit(f"{name}: `find` occurs {len(matches)} times in {bug['file']}; expected once")
-    replacement = bug["replace"].replace("PLANTED", f'rushkv_types::is_bug_planted("{name}")')
+        sys.exit(f"{name}: `find` occurs {len(matches)} times in {substitution['file']}; expected once")
+    replacement = substitution["replace"].replace("PLANTED", f'rushkv_types::is_bug_planted("{name}")')
     replacement = replacement.replace("ORIGINAL", matches[0].group())
     path.write_text(source[: matches[0].start()] + replacement + source[matches[0].end() :])
 
@@ -49,19 +52,30 @@ def build_simulator(bugs):
         shutil.copy(WORKSPACE_DIRECTORY / name, COPY_DIRECTORY)
     with open(COPY_DIRECTORY / "crates/rushkv-types/src/lib.rs", "a") as file:
         file.write(SELECTOR_SOURCE)
-    for name, bug in bugs.items():
-        apply_substitution(name, bug)
+    for name, substitutions in bugs.items():
+        for substitution in substitutions:
+            apply_substitution(name, substitution)
     command = ["cargo", "build", "--release", "-p", "rushkv-sim", "--target-dir", "target"]
     subprocess.run(command, cwd=COPY_DIRECTORY, check=True)
     return COPY_DIRECTORY / "target/release/rushkv-sim"
 
 
-def run_swarm(simulator, name, arguments):
-    """Runs seeds with the bug `name` until one fails, and returns the summary."""
-    command = [simulator, "--json", "--max-failures=1", f"--seed={arguments.seed}", f"--seeds={arguments.seeds}"]
-    command += [f"--jobs={arguments.jobs}"]
+def run_swarm(simulator, name, seeds, job_count):
+    """Runs the range `seeds` with the bug `name` until one fails, and returns its violation or None."""
+    command = [simulator, "--json", "--max-failures=1", f"--seed={seeds.start}", f"--seeds={len(seeds)}"]
     environment = os.environ | {"RUSHKV_PLANTED_BUG": name}
-    return json.loads(subprocess.run(command, env=environment, capture_output=True).stdout.splitlines()[-1])
+    output = subprocess.run([*command, f"--jobs={job_count}"], env=environment, capture_output=True).stdout
+    return next(iter(json.loads(output.splitlines()[-1])["violations"]), None)
+
+
+def find_violation(simulator, name, seeds, job_count):
+    """Returns the first safety violation in `seeds` that occurs only with the bug `name`, or None."""
+    while seeds and (violation := run_swarm(simulator, name, seeds, job_count)):
+        seed = violation["seed"]
+        if violation["kind"] not in LIVENESS_KINDS and not run_swarm(simulator, "", range(seed, seed + 1), 1):
+            return violation
+        seeds = range(seed + 1, seeds.stop)
+    return None
 
 
 def main():
@@ -78,17 +92,14 @@ def main():
     missed_names = []
     print("| Planted bug | Seeds | Wall seconds | Violation |\n|---|---|---|---|")
     for name in arguments.names or bugs:
-        summary = run_swarm(simulator, name, arguments)
-        seed_count, kind = summary["seeds"], "MISSED"
-        if summary["violations"]:
-            violation = summary["violations"][0]
-            seed_count, kind = violation["seed"] - arguments.seed + 1, violation["kind"]
-            control = argparse.Namespace(seed=violation["seed"], seeds=1, jobs=1)
-            if run_swarm(simulator, "", control)["violations"]:
-                kind = "MISSED: the seed also fails without the bug"
-        if kind.startswith("MISSED"):
+        start_time = time.monotonic()
+        seeds = range(arguments.seed, arguments.seed + arguments.seeds)
+        if violation := find_violation(simulator, name, seeds, arguments.jobs):
+            seed_count, kind = violation["seed"] - seeds.start + 1, violation["kind"]
+        else:
+            seed_count, kind = len(seeds), "missed"
             missed_names.append(name)
-        print(f"| `{name}` | {seed_count} | {summary['wall_seconds']:.1f} | {kind} |", flush=True)
+        print(f"| `{name}` | {seed_count} | {time.monotonic() - start_time:.1f} | {kind} |", flush=True)
     if missed_names:
         sys.exit(f"the swarm missed: {', '.join(missed_names)}")
 

@@ -12,7 +12,60 @@ use crate::plan::{
     Target, Topology, Trigger, Tuning,
 };
 
-const FAULT_CLASS_COUNT: u64 = 22;
+/// A family of faults that a seed enables or disables as a whole.
+#[derive(Clone, Copy)]
+enum FaultClass {
+    Crash,
+    PowerLoss,
+    InterruptedRecovery,
+    EmptyDisk,
+    OldDisk,
+    BitFlips,
+    Shutdown,
+    Freeze,
+    FreezeInTurn,
+    StalledDisk,
+    SlowDisk,
+    FullDisk,
+    DiskError,
+    Split,
+    HeldLink,
+    SlowLink,
+    UnreliableLink,
+    Reset,
+    ClockRate,
+    WallClockJump,
+    Drain,
+}
+
+/// Splits are listed twice, because they have the most variants.
+const FAULT_CLASSES: [FaultClass; 22] = {
+    use FaultClass::*;
+    [
+        Crash,
+        PowerLoss,
+        InterruptedRecovery,
+        EmptyDisk,
+        OldDisk,
+        BitFlips,
+        Shutdown,
+        Freeze,
+        FreezeInTurn,
+        StalledDisk,
+        SlowDisk,
+        FullDisk,
+        DiskError,
+        Split,
+        Split,
+        HeldLink,
+        SlowLink,
+        UnreliableLink,
+        Reset,
+        ClockRate,
+        WallClockJump,
+        Drain,
+    ]
+};
 
 /// Returns the plan of the `swarm` scenario for `seed`.
 pub fn draw_plan(seed: u64) -> Plan {
@@ -124,34 +177,85 @@ struct FaultGenerator<'a> {
 impl FaultGenerator<'_> {
     fn draw_schedule(&mut self) -> Vec<Fault> {
         let enabled_eighths = choose_value(&mut self.random, &[1, 2, 3, 4, 8]);
-        let mut classes = vec![self.random.draw_below(FAULT_CLASS_COUNT)];
-        classes.extend((0..FAULT_CLASS_COUNT).filter(|_| self.random.draw_chance(enabled_eighths, 8)));
+        let mut classes = vec![choose_value(&mut self.random, &FAULT_CLASSES)];
+        classes.extend(FAULT_CLASSES.into_iter().filter(|_| self.random.draw_chance(enabled_eighths, 8)));
         let manager_percent = choose_value(&mut self.random, &[0, 10, 25, 60]);
         let trigger_percent = choose_value(&mut self.random, &[0, 25, 70]);
+        let group_percent = choose_value(&mut self.random, &[0, 0, 15, 60]);
         let burst_interval_ms = choose_value(&mut self.random, &[300, 700, 1_500]);
         let mut faults = self.draw_background_faults();
         let mut burst_start_ms = self.random.draw_below(500);
         while burst_start_ms < self.plan.fault_phase_ms {
             self.partition = self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32;
-            let mut at_ms = burst_start_ms;
-            for index in 0..choose_value(&mut self.random, &[1, 2, 2, 3, 4, 6]) {
-                let is_triggered = index > 0 && self.random.draw_chance(trigger_percent, 100);
-                let trigger = is_triggered.then(|| self.draw_trigger());
-                if index > 0 && !is_triggered {
-                    at_ms += draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.grace_period_ms) - 1;
-                }
-                let class = choose_value(&mut self.random, &classes);
-                let target = self.draw_target(manager_percent, is_triggered);
-                let kind = self.draw_kind(class);
-                if kind == FaultKind::LoseData(DataLoss::OldDisk) {
-                    let image_ms = at_ms.saturating_sub(draw_magnitude(&mut self.random, 10, 3_000));
-                    faults.push(create_fault(image_ms, Target::Machines, FaultKind::SaveDiskImage, 0));
-                }
-                faults.push(Fault { at_ms, trigger, target, kind, duration_ms: self.draw_duration_ms() });
+            if self.random.draw_chance(group_percent, 100) {
+                faults.extend(self.draw_group_failure(burst_start_ms, manager_percent));
+            } else {
+                faults.extend(self.draw_burst(burst_start_ms, &classes, manager_percent, trigger_percent));
             }
             burst_start_ms += self.random.draw_between(burst_interval_ms / 4, 2 * burst_interval_ms);
         }
+        for index in 0..faults.len() {
+            if faults[index].kind == FaultKind::LoseData(DataLoss::OldDisk) {
+                let image_ms =
+                    faults[index].at_ms.saturating_sub(draw_magnitude(&mut self.random, 10, 3_000));
+                faults.push(create_fault(image_ms, Target::Machines, FaultKind::SaveDiskImage, 0));
+            }
+        }
         faults.sort_by_key(|fault| fault.at_ms);
+        faults
+    }
+
+    /// Draws a few faults of the enabled `classes` in quick succession.
+    fn draw_burst(
+        &mut self,
+        mut at_ms: u64,
+        classes: &[FaultClass],
+        manager_percent: u64,
+        trigger_percent: u64,
+    ) -> Vec<Fault> {
+        let fault_count = choose_value(&mut self.random, &[1, 2, 2, 3, 4, 6]);
+        let draw_fault = |index| {
+            let is_triggered = index > 0 && self.random.draw_chance(trigger_percent, 100);
+            let trigger = is_triggered.then(|| self.draw_trigger());
+            if index > 0 && !is_triggered {
+                at_ms += draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.grace_period_ms) - 1;
+            }
+            let class = choose_value(&mut self.random, classes);
+            let (target, kind) = (self.draw_target(manager_percent, is_triggered), self.draw_kind(class));
+            Fault { at_ms, trigger, target, kind, duration_ms: self.draw_duration_ms() }
+        };
+        (0..fault_count).map(draw_fault).collect()
+    }
+
+    /// Takes out all members of a partition, or all managers, which then return at independent times. One
+    /// of them loses synced data. Independent faults almost never reach the recovery rules in this way.
+    fn draw_group_failure(&mut self, mut at_ms: u64, manager_percent: u64) -> Vec<Fault> {
+        use FaultClass::{BitFlips, Crash, EmptyDisk, Freeze, OldDisk, PowerLoss, Split};
+        let mut faults = Vec::new();
+        let partition = self.partition;
+        let mut group =
+            vec![Target::Primary(partition), Target::Backup(partition, 0), Target::Backup(partition, 1)];
+        let mut max_gap_ms = choose_value(&mut self.random, &[0, 0, 5, 300]);
+        if self.random.draw_chance(manager_percent, 100) {
+            group = (0..self.plan.topology.manager_count).map(Target::Manager).collect();
+            // The managers need changes to commit while some of them are absent.
+            faults.push(create_fault(at_ms, self.draw_server(), FaultKind::Stop(StopKind::Crash), 100));
+            max_gap_ms = choose_value(&mut self.random, &[5, 300, 600]);
+        }
+        let lossy_position = self.random.draw_below(group.len() as u64) as usize;
+        while !group.is_empty() {
+            let target = group.swap_remove(self.random.draw_below(group.len() as u64) as usize);
+            let classes: &[_] = if group.len() == lossy_position {
+                &[EmptyDisk, OldDisk, OldDisk, BitFlips]
+            } else {
+                &[Crash, PowerLoss, PowerLoss, EmptyDisk, Freeze, Split]
+            };
+            let class = choose_value(&mut self.random, classes);
+            let duration_ms = choose_value(&mut self.random, &[20, 300, 1_500, 3_000]);
+            let duration_ms = self.random.draw_between(duration_ms / 2, duration_ms);
+            faults.push(create_fault(at_ms, target, self.draw_kind(class), duration_ms));
+            at_ms += self.random.draw_below(max_gap_ms + 1);
+        }
         faults
     }
 
@@ -261,44 +365,48 @@ impl FaultGenerator<'_> {
         }
     }
 
-    fn draw_kind(&mut self, class: u64) -> FaultKind {
+    fn draw_kind(&mut self, class: FaultClass) -> FaultKind {
         let percent = self.random.draw_between(10, 70);
         let delay_ms = draw_magnitude(&mut self.random, 5, 400);
         match class {
-            0 => FaultKind::Stop(StopKind::Crash),
-            1 => FaultKind::Stop(StopKind::PowerLoss),
-            2 => FaultKind::StopDuringRecovery(self.draw_stop_kind(), self.random.draw_below(8)),
-            3 => FaultKind::LoseData(DataLoss::EmptyDisk),
-            4 => FaultKind::LoseData(DataLoss::OldDisk),
-            5 => FaultKind::LoseData(DataLoss::BitFlips(choose_value(&mut self.random, &[1, 1, 8, 512]))),
-            6 => FaultKind::Shutdown,
-            7 => FaultKind::Freeze,
-            8 => FaultKind::FreezeAtClockRead {
+            FaultClass::Crash => FaultKind::Stop(StopKind::Crash),
+            FaultClass::PowerLoss => FaultKind::Stop(StopKind::PowerLoss),
+            FaultClass::InterruptedRecovery => {
+                FaultKind::StopDuringRecovery(self.draw_stop_kind(), self.random.draw_below(8))
+            }
+            FaultClass::EmptyDisk => FaultKind::LoseData(DataLoss::EmptyDisk),
+            FaultClass::OldDisk => FaultKind::LoseData(DataLoss::OldDisk),
+            FaultClass::BitFlips => {
+                FaultKind::LoseData(DataLoss::BitFlips(choose_value(&mut self.random, &[1, 1, 8, 512])))
+            }
+            FaultClass::Shutdown => FaultKind::Shutdown,
+            FaultClass::Freeze => FaultKind::Freeze,
+            FaultClass::FreezeInTurn => FaultKind::FreezeAtClockRead {
                 skip_count: self.random.draw_below(6),
                 requires_client_data: self.random.draw_chance(1, 2),
                 is_after_reading: self.random.draw_chance(2, 3),
             },
-            9 => FaultKind::StallDisk,
-            10 => FaultKind::SlowDiskMs(delay_ms),
-            11 => FaultKind::FillDisk,
-            12 => choose_value(
+            FaultClass::StalledDisk => FaultKind::StallDisk,
+            FaultClass::SlowDisk => FaultKind::SlowDiskMs(delay_ms),
+            FaultClass::FullDisk => FaultKind::FillDisk,
+            FaultClass::DiskError => choose_value(
                 &mut self.random,
                 &[FaultKind::FailSync, FaultKind::FailSync, FaultKind::FailRead],
             ),
-            13 | 14 => self.draw_link_fault(&[LinkEffect::Drop]),
-            15 => self.draw_link_fault(&[LinkEffect::Hold]),
-            16 => self.draw_link_fault(&[LinkEffect::DelayMs(delay_ms)]),
-            17 => self.draw_link_fault(
+            FaultClass::Split => self.draw_link_fault(&[LinkEffect::Drop]),
+            FaultClass::HeldLink => self.draw_link_fault(&[LinkEffect::Hold]),
+            FaultClass::SlowLink => self.draw_link_fault(&[LinkEffect::DelayMs(delay_ms)]),
+            FaultClass::UnreliableLink => self.draw_link_fault(
                 &[LinkEffect::LosePercent, LinkEffect::DuplicatePercent, LinkEffect::ReorderPercent]
                     .map(|effect| effect(percent)),
             ),
-            18 => FaultKind::ResetConnections,
-            19 => FaultKind::SetClockRate(choose_value(&mut self.random, &[900, 1_100])),
-            20 => {
+            FaultClass::Reset => FaultKind::ResetConnections,
+            FaultClass::ClockRate => FaultKind::SetClockRate(choose_value(&mut self.random, &[900, 1_100])),
+            FaultClass::WallClockJump => {
                 let shifts_ms = [-3_600_000, -2_000, -200, 200, 2_000, 3_600_000];
                 FaultKind::ShiftWallClockMs(choose_value(&mut self.random, &shifts_ms))
             }
-            _ => FaultKind::Drain,
+            FaultClass::Drain => FaultKind::Drain,
         }
     }
 

@@ -18,6 +18,7 @@ struct TurnHost<'a> {
     /// The time that the turn has reached.
     cursor: Time,
     has_client_data: bool,
+    was_frozen: bool,
     stop_result: Option<Result<(), String>>,
 }
 
@@ -27,7 +28,14 @@ impl World {
     pub fn run_turn(&mut self, index: Endpoint, node: &mut dyn Node) -> Option<Result<(), String>> {
         let cursor = self.now;
         self.trace.enter_endpoint(cursor, index);
-        let mut host = TurnHost { world: self, index, cursor, has_client_data: false, stop_result: None };
+        let mut host = TurnHost {
+            world: self,
+            index,
+            cursor,
+            has_client_data: false,
+            was_frozen: false,
+            stop_result: None,
+        };
         // A backlog is split at random points, so that timers also run before frames that are already waiting.
         let input_count = match host.get_process().inbox.len() {
             waiting_count @ 0..=2 => waiting_count as u64,
@@ -36,9 +44,14 @@ impl World {
         for _ in 0..input_count {
             let Some(input) = host.get_process().inbox.pop_front() else { break };
             host.deliver_input(node, input);
+            if host.was_frozen {
+                break;
+            }
         }
         host.charge_cpu(0);
-        let deadline = node.finish_turn(&mut host);
+        // After a freeze, the runtime reads sockets that have filled in the meantime before it finishes the
+        // turn. The next call continues this turn in the same way.
+        let deadline = if host.was_frozen { Instant::ZERO } else { node.finish_turn(&mut host) };
         let end_time = host.cursor;
         let process = host.get_process();
         process.spin_count =
@@ -137,6 +150,7 @@ impl TurnHost<'_> {
         }
         let freeze = pending.take().expect("the freeze was just inspected");
         self.count_event("sim_frozen_inside_turn");
+        self.was_frozen = true;
         self.cursor = self.cursor.max(freeze.end_limit.min(self.cursor + freeze.duration));
         self.world.trace.enter_endpoint(self.cursor, self.index);
         freeze.is_after_reading
