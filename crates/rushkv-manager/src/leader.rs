@@ -161,6 +161,14 @@ impl Leader {
         }
     }
 
+    /// Writes an entry if the supervisor's job is late. An idle leader would not notice a stalled disk
+    /// otherwise, and would neither repair partitions nor step down.
+    pub fn run_timers(&mut self, host: &mut dyn Host, consensus: &mut Consensus, now: Instant) {
+        if self.supervisor.poll_overdue_run(now) {
+            consensus.propose_command(host, &Command::ProbeDisk);
+        }
+    }
+
     /// Acts on the commands applied in this turn, and returns the time of the next required turn.
     pub fn finish_turn(
         &mut self,

@@ -148,6 +148,9 @@ impl Node for Manager {
         let now = host.read_clock();
         let mut effects = Effects::default();
         self.consensus.run_timers(host, now);
+        if let Some(leader) = &mut self.leader {
+            leader.run_timers(host, &mut self.consensus, now);
+        }
         if let Err(error) = self.consensus.process_output(host, now, &mut effects) {
             self.stop_manager(host, Err(error));
             return Instant::NEVER;

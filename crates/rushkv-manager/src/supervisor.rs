@@ -15,6 +15,9 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Lengthens both intervals in a large cluster, so that the job uses a small share of one core.
 const INTERVAL_PER_PARTITION: Duration = Duration::from_micros(10);
 
+/// A run that takes longer may be waiting behind a stalled disk.
+const RUN_TIMEOUT: Duration = Duration::from_millis(250);
+
 /// The result of one run.
 #[derive(Default)]
 pub struct Findings {
@@ -28,7 +31,8 @@ pub struct Findings {
 /// Schedules the job, and turns its findings into commands.
 #[derive(Default)]
 pub struct Supervisor {
-    is_running: bool,
+    /// The time at which the current run counts as overdue. Absent between runs.
+    overdue_at: Option<Instant>,
     finished_at: Instant,
     is_busy: bool,
     partition_count: u32,
@@ -48,17 +52,22 @@ impl Supervisor {
     pub fn try_start_run(&mut self, applied_index: u64, now: Instant) -> bool {
         let interval = if self.is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL };
         let is_due = now - self.finished_at >= interval + INTERVAL_PER_PARTITION * self.partition_count;
-        if self.is_running || !is_due || applied_index < self.awaited_index {
+        if self.overdue_at.is_some() || !is_due || applied_index < self.awaited_index {
             return false;
         }
-        self.is_running = true;
+        self.overdue_at = Some(now + RUN_TIMEOUT);
         self.is_busy = false;
         true
     }
 
+    /// Returns true once per timeout while a run has not finished.
+    pub fn poll_overdue_run(&mut self, now: Instant) -> bool {
+        self.overdue_at.as_mut().filter(|time| now >= **time).map(|time| *time = now + RUN_TIMEOUT).is_some()
+    }
+
     /// Ends a run, and returns the commands to propose.
     pub fn finish_run(&mut self, findings: Findings, now: Instant) -> Vec<Command> {
-        self.is_running = false;
+        self.overdue_at = None;
         self.finished_at = now;
         self.is_busy |= findings.is_busy;
         self.partition_count = findings.partition_count;

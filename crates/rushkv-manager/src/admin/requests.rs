@@ -162,12 +162,9 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
         AdminRequest::RecoverManagers => {
             return Err("the managers have a leader; nothing was changed".to_owned());
         }
-        AdminRequest::Activate { server } => match find_server(&view.state, &server)? {
-            record if record.state == StoreState::Replaced => {
-                return Err(format!("server {server} was replaced; it becomes active when it starts again"));
-            }
-            record => set_state(record, StoreState::Active),
-        },
+        AdminRequest::Activate { server } => {
+            set_state(find_server(&view.state, &server)?, StoreState::Active)
+        }
         AdminRequest::Drain { server } => {
             let record = find_server(&view.state, &server)?;
             check_drain(view, record)?;
@@ -217,9 +214,6 @@ fn decide_init(view: &ClusterView, partition_count: u32, server_count: u32) -> R
 
 fn check_drain(view: &ClusterView, record: &StoreRecord) -> Result<(), String> {
     let address = &record.info.client_address;
-    if !view.state.map.is_current(record.member) {
-        return Err(format!("server {address} has been removed or replaced"));
-    }
     let others = view.state.map.stores.values().filter(|other| other.member != record.member);
     let remaining_count = others
         .filter(|other| {

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, Counters, encode_reply};
 use events::EventLog;
+use stores::is_transition_permitted;
 
 /// The number of administrative replies kept for retransmitted requests.
 const MAX_ADMIN_REPLY_COUNT: usize = 64;
@@ -105,6 +106,8 @@ pub enum Command {
         action: AdminAction,
     },
     ChangeManagers(ManagerChange),
+    /// Changes nothing. Writing it reveals whether the leader's disk is stalled.
+    ProbeDisk,
 }
 
 /// What the leader must do after commands were applied.
@@ -210,6 +213,7 @@ impl ClusterState {
                 }
             }
             Command::ChangeManagers(change) => self.change_managers(change, effects),
+            Command::ProbeDisk => {}
         }
     }
 
@@ -259,6 +263,13 @@ impl ClusterState {
 
     fn apply_admin_action(&mut self, action: AdminAction, effects: &mut Effects) -> AdminReply {
         let message = match action {
+            // The store may have been replaced since the request was checked.
+            AdminAction::SetStoreState(store, state)
+                if !is_transition_permitted(self.map.stores[&store].state, state) =>
+            {
+                let message = format!("server {} has been replaced or removed", self.get_address(store));
+                return AdminReply::Error { message };
+            }
             AdminAction::SetStoreState(store, state) => self.set_store_state(store, state, effects),
             AdminAction::SetBalancePaused(is_paused) => {
                 self.is_balance_paused = is_paused;

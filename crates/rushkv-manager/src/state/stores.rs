@@ -4,6 +4,15 @@ use rushkv_types::{Member, StoreId, StoreInfo, StoreRecord, StoreState};
 
 use super::{ClusterState, Effects};
 
+/// Returns whether an operator may change a store's state. A replaced store returns only by registering.
+pub fn is_transition_permitted(current: StoreState, next: StoreState) -> bool {
+    match current {
+        StoreState::Active | StoreState::Draining => true,
+        StoreState::Replaced => next == StoreState::Removed,
+        StoreState::Removed => next != StoreState::Draining,
+    }
+}
+
 impl ClusterState {
     /// Returns whether a registration with these parameters would take effect.
     pub fn is_registration_applicable(
@@ -63,7 +72,13 @@ impl ClusterState {
         state: StoreState,
         effects: &mut Effects,
     ) -> String {
-        let record = StoreRecord { state, ..self.map.stores[&store].clone() };
+        let mut record = self.map.stores[&store].clone();
+        // Recoveries have ignored the store while it was removed, so its old run must stay unverified.
+        if record.state == StoreState::Removed && state != StoreState::Removed {
+            record.member.incarnation += 1;
+            record.boot_id = 0;
+        }
+        record.state = state;
         let outcome = match state {
             StoreState::Active => "is active",
             StoreState::Draining => "is draining",

@@ -70,6 +70,14 @@ fn leader_with_a_stalled_disk_steps_down() {
     cluster.managers[leader].is_disk_stalled = true;
     advance_epoch(&mut cluster);
     assert_ne!(cluster.find_leader(), Some(leader));
+
+    cluster.managers[leader].is_disk_stalled = false;
+    cluster.run_for(1_000);
+    let idle_leader = cluster.find_leader().unwrap();
+    cluster.managers[idle_leader].is_disk_stalled = true;
+    cluster.wait_until(1_500, "the idle leader steps down", |cluster| {
+        cluster.find_leader() != Some(idle_leader)
+    });
 }
 
 #[test]
