@@ -49,7 +49,7 @@ fn refuses_a_directory_of_another_cluster() {
         cluster.kill_nodes(&[name]).unwrap();
         other_cluster.kill_nodes(&[name]).unwrap();
         let output = run_until_refusal(&cluster, name, &other_cluster.get_node(name).data_dir);
-        let error = output.lines().rfind(|line| line.starts_with("error")).unwrap_or_default();
+        let error = output.lines().last().unwrap_or_default();
         assert!(error.contains("cluster") || error.contains("--managers"), "{output}");
         assert_recovery(&mut cluster, name);
         assert_recovery(&mut other_cluster, name);
