@@ -59,7 +59,7 @@ impl Replica {
             reason,
         };
         self.proposal = Some(Box::new(context.manager.open_proposal(proposal, context.clock.run_time)));
-        self.request_tick(context);
+        self.request_review(context);
     }
 
     /// Finds the member, or the local disk, that alone delays the commit point for too long.

@@ -273,8 +273,8 @@ impl Replica {
         let is_required = follower.is_required();
         self.send_entries(context, index);
         self.advance_commit(context);
-        if !is_required {
-            self.review_membership(context);
+        if !is_required && self.review_membership(context) {
+            self.request_review(context);
         }
         self.release_waiter(context);
     }
@@ -348,12 +348,27 @@ impl Replica {
 
     /// Runs the primary's timers, and returns whether it needs another tick.
     pub fn run_primary_tick(&mut self, context: &mut Context) -> bool {
-        let mut has_work = self.log.get_last().version > self.commit_version;
-        for index in 0..self.role.expect_primary().followers.len() {
+        let is_idle = self.log.get_last().version == self.commit_version;
+        let primary = self.role.expect_primary();
+        // The usual case under load: the writes that caused this tick have committed.
+        if is_idle
+            && !self.needs_review
+            && primary.comparison.is_none()
+            && primary.followers.iter().all(Progress::is_required)
+        {
+            primary.lag = None;
+            return false;
+        }
+        let mut has_work = !is_idle;
+        for index in 0..primary.followers.len() {
             has_work |= self.drive_follower(context, index);
         }
         self.detect_lag(context);
-        has_work |= self.review_membership(context);
+        if self.needs_review {
+            // The review repeats until no change is expected and the followers are up to date.
+            self.needs_review = self.review_membership(context) || (is_idle && has_work);
+            has_work |= self.needs_review;
+        }
         has_work |= self.drive_comparison(context);
         self.role.expect_primary().recent_commit_version = self.commit_version;
         has_work
@@ -395,7 +410,7 @@ impl Replica {
         {
             Some(context.settings.get_tick_interval() * 2)
         } else {
-            (known.commit_version < commit_version).then(|| context.settings.beacon_interval * 4)
+            (known.commit_version < commit_version).then_some(context.settings.beacon_interval)
         }
     }
 }

@@ -52,6 +52,7 @@ pub(crate) struct Replica {
     pub unresolved_entry: Option<EntryId>,
     has_waiter: bool,
     pub is_watched: bool,
+    pub needs_review: bool,
 }
 
 impl Replica {
@@ -138,6 +139,12 @@ impl Replica {
     pub fn send_message(&self, context: &mut Context, peer: PeerIndex, message: Message<'_>) {
         let envelope = Envelope { partition: self.partition, primary_epoch: self.primary_epoch, message };
         context.peers.queue_message(peer, &envelope);
+    }
+
+    /// Makes the next tick reconsider the replica's membership.
+    pub fn request_review(&mut self, context: &mut Context) {
+        self.needs_review = true;
+        self.request_tick(context);
     }
 
     /// Makes the next tick visit this replica.

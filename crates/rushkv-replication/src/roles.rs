@@ -90,7 +90,7 @@ impl Replica {
         } else if is_follower {
             self.apply_as_follower(context, configuration, has_new_epoch);
         }
-        self.request_tick(context);
+        self.request_review(context);
     }
 
     fn leave_role(&mut self, context: &mut Context) {

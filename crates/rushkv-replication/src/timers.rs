@@ -55,7 +55,7 @@ impl Replicator {
     }
 
     fn watch_all_replicas(&mut self) {
-        self.replicas.visit_all(|replica| replica.request_tick(&mut self.context));
+        self.replicas.visit_all(|replica| replica.request_review(&mut self.context));
     }
 
     fn tick_replicas(&mut self) {
