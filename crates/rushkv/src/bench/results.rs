@@ -16,7 +16,7 @@ use super::parse_seconds;
 
 const FORMAT_VERSION: u32 = 1;
 /// Further distinct error texts are counted, but not listed.
-const MAX_ERROR_TEXT_COUNT: usize = 10;
+const MAX_ERROR_TEXT_COUNT: usize = 6;
 
 /// The forms in which a result is reported.
 #[derive(clap::Args)]
@@ -111,11 +111,15 @@ impl RunResult {
     pub fn record_error(&mut self, error: &ReplyError) {
         let is_wrong = matches!(error, ReplyError::Wrong(_));
         self.wrong_count += u64::from(is_wrong);
-        let text = error.to_string();
-        let is_listed = self.errors.len() < MAX_ERROR_TEXT_COUNT
-            || self.errors.contains_key(&text)
-            || (is_wrong && self.wrong_count == 1);
-        *self.errors.entry(if is_listed { text } else { "other errors".to_owned() }).or_default() += 1;
+        self.count_error_text(error.to_string(), 1);
+    }
+
+    /// Lists a few texts of failures and, separately so that failures cannot hide them, of wrong replies.
+    fn count_error_text(&mut self, text: String, count: u64) {
+        let is_wrong = |text: &str| text.starts_with("wrong reply");
+        let listed_count = self.errors.keys().filter(|listed| is_wrong(listed) == is_wrong(&text)).count();
+        let is_listed = listed_count < MAX_ERROR_TEXT_COUNT || self.errors.contains_key(&text);
+        *self.errors.entry(if is_listed { text } else { "other errors".to_owned() }).or_default() += count;
     }
 
     /// Combines the results of concurrent threads or machines.
@@ -131,7 +135,7 @@ impl RunResult {
             merged.retry_count += result.retry_count;
             merged.wrong_count += result.wrong_count;
             for (text, count) in result.errors {
-                *merged.errors.entry(text).or_default() += count;
+                merged.count_error_text(text, count);
             }
             if let Some(operations) = result.history {
                 merged.history.get_or_insert_default().extend(operations);

@@ -8,6 +8,7 @@ mod backends;
 mod batch;
 mod keyspace;
 mod local;
+mod pipeline;
 mod session;
 mod socket;
 

@@ -1,24 +1,19 @@
-//! The commands of one connection: their order, and transactions.
+//! The commands of one connection: dispatch and transactions.
 //!
-//! Replies are in request order. Commands on one slot take effect in order, also across failovers, because
-//! each is sent only after the previous one has its reply. Pipelined commands on different slots run
-//! concurrently, as they do in Redis Cluster. Every other command waits for all earlier ones.
+//! Commands within one slot go through the [`Pipeline`]. Every other command waits for all earlier ones.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
-use rushkv_client::{Client, PendingCall, Request};
+use rushkv_client::{Client, Request};
 use rushkv_commands::{Command, CommandError, execute_keyless_command, resolve_command};
 use rushkv_resp::{Protocol, ReplyWriter, encode_request, split_arguments};
-use rushkv_types::{Slot, WallTime};
+use rushkv_types::WallTime;
 
+use super::CommandResult;
 use super::backends::Backends;
 use super::batch::Batch;
 use super::keyspace::Keyspace;
-use super::{CommandResult, convert_call_error};
-
-/// The largest number of concurrent calls of one connection.
-const MAX_PENDING_CALLS: usize = 128;
+use super::pipeline::Pipeline;
 
 /// The state of one client connection.
 pub struct Session {
@@ -33,7 +28,7 @@ pub struct Session {
     /// `None` until the connection is authenticated.
     pub(super) client: Option<Client>,
     allows_non_atomic: bool,
-    pending_calls: VecDeque<(Slot, PendingCall)>,
+    pipeline: Pipeline,
     /// The watched keys and the queued commands.
     transaction: Batch,
     is_queueing: bool,
@@ -51,7 +46,7 @@ impl Session {
             client: backends.get_default_client(),
             backends,
             allows_non_atomic,
-            pending_calls: VecDeque::new(),
+            pipeline: Pipeline::default(),
             transaction: Batch::default(),
             is_queueing: false,
             is_aborted: false,
@@ -87,33 +82,21 @@ impl Session {
 
     /// Waits for all started requests, and appends their replies to `output`.
     pub async fn collect_replies(&mut self) {
-        self.collect_first_replies(self.pending_calls.len()).await;
-    }
-
-    async fn collect_first_replies(&mut self, count: usize) {
-        let mut writer = ReplyWriter::new(&mut self.output, self.protocol);
-        for (_, call) in self.pending_calls.drain(..count) {
-            match call.await {
-                Ok(response) => writer.write_raw(&response.bytes),
-                Err(error) => writer.write_error(convert_call_error(error)),
-            }
-        }
+        while self.pipeline.collect_reply(&mut ReplyWriter::new(&mut self.output, self.protocol)).await {}
     }
 
     async fn execute_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
         if command.spec.is_executable()
             && !self.is_queueing
-            && self.is_authenticated()
+            && let Some(client) = &self.client
             && let Ok(Some(slot)) = command.compute_slot()
         {
-            let conflict_index =
-                self.pending_calls.iter().position(|(pending_slot, _)| *pending_slot == slot);
-            let excess_count = usize::from(self.pending_calls.len() == MAX_PENDING_CALLS);
-            self.collect_first_replies(conflict_index.map_or(excess_count, |index| index + 1)).await;
+            if self.pipeline.is_full() {
+                self.pipeline.collect_reply(&mut ReplyWriter::new(&mut self.output, self.protocol)).await;
+            }
             let (is_write, is_resp3) = (command.is_write(), self.protocol == Protocol::Resp3);
             let request = Request { slot, is_write, is_resp3, commands: frame, ..Request::default() };
-            self.pending_calls
-                .extend(self.client.as_ref().map(|client| (slot, client.submit_request(request))));
+            self.pipeline.add_request(client, request);
             return Ok(());
         }
         self.collect_replies().await;
