@@ -53,6 +53,10 @@ pub struct ChaosArguments {
     #[arg(long, value_delimiter = ',', value_name = "FAULT,...", help_heading = LOCAL_HEADING)]
     #[arg(conflicts_with_all = ["address", "check"])]
     faults: Vec<Fault>,
+    /// An option for every server, such as `memory=64MiB`. May be repeated.
+    #[arg(long = "server-option", value_name = "NAME=VALUE", help_heading = LOCAL_HEADING)]
+    #[arg(conflicts_with_all = ["address", "check"])]
+    server_options: Vec<String>,
     /// A new directory for data and logs [default: a temporary one, kept only after a failure].
     #[arg(long, value_name = "DIR", help_heading = LOCAL_HEADING, conflicts_with_all = ["address", "check"])]
     data_dir: Option<PathBuf>,
@@ -124,7 +128,11 @@ fn run_local_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
         server_count: arguments.servers,
         manager_count: arguments.managers,
         partition_count: arguments.partitions.unwrap_or(64),
-        ..ClusterSettings::default()
+        extra_arguments: arguments
+            .server_options
+            .iter()
+            .map(|option| format!("--server-option={option}"))
+            .collect(),
     };
     let settings = ChaosSettings {
         seed: arguments.seed,
