@@ -3,15 +3,24 @@
 //! Replies accumulate during a turn, and [`Clients::flush_connections`] writes each connection once. A
 //! connection that reaches a limit stops executing, its input accumulates, and the driver then stops reading
 //! from it, so TCP flow control slows the client down.
+//!
+//! Large requests and large replies of reads are admitted only while less than half of the total memory is
+//! in use, so many concurrent large transfers queue up. Closing a connection is the last resort.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use rushkv_types::Instant;
 use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, Instant};
 
-use crate::connection::{Barrier, Connection, ConnectionLimits, Identity, MAX_UNAUTHENTICATED_BYTES};
+use crate::connection::{
+    Admission, Barrier, Connection, ConnectionLimits, Identity, MAX_UNAUTHENTICATED_BYTES,
+};
 use crate::{HashMap, ServerSettings, create_hash_map};
 
+/// The size from which a request, or the reply of a read, needs spare memory.
+pub(crate) const LARGE_TRANSFER_BYTES: usize = 256 << 10;
+/// How long large transfers wait without any spare memory before the largest connection is closed.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of unexecuted input at which the driver stops reading from a connection.
 const PAUSE_INPUT_BYTES: usize = 16 << 10;
 /// The same size for a client that is not reading, while less than half of the total memory is in use.
@@ -36,6 +45,12 @@ pub(crate) struct Clients {
     pub subscribers: BTreeSet<ConnectionId>,
     /// The unauthenticated connections, ordered by the time at which they connected.
     unauthenticated: BTreeSet<(Instant, ConnectionId)>,
+    /// The connections in [`Admission::Waiting`], oldest first.
+    admission_queue: VecDeque<ConnectionId>,
+    /// When to close the largest connection, if large transfers are waiting for memory.
+    pub admission_deadline: Instant,
+    max_memory_bytes: usize,
+    max_output_bytes: usize,
     buffer_pool: Vec<Vec<u8>>,
     pub limits: ConnectionLimits,
     /// The sum of `charged_bytes` over all connections.
@@ -54,6 +69,10 @@ impl Clients {
             scheduled: VecDeque::new(),
             subscribers: BTreeSet::new(),
             unauthenticated: BTreeSet::new(),
+            admission_queue: VecDeque::new(),
+            admission_deadline: Instant::NEVER,
+            max_memory_bytes: settings.client_buffer_bytes,
+            max_output_bytes: settings.connection_output_bytes,
             buffer_pool: Vec::new(),
             limits: ConnectionLimits {
                 output_bytes: settings.connection_output_bytes,
@@ -177,30 +196,92 @@ impl Clients {
     pub(crate) fn flush_connections(
         &mut self,
         host: &mut dyn Host,
-        settings: &ServerSettings,
         mut wake_output_waiters: impl FnMut(ConnectionId),
     ) {
         let mut dirty = std::mem::take(&mut self.dirty);
         for id in dirty.drain(..) {
-            if self.flush_connection(host, id, self.memory_bytes < settings.client_buffer_bytes / 2) {
+            if self.flush_connection(host, id) {
                 wake_output_waiters(id);
             }
             self.schedule_connection(id);
         }
         self.dirty = dirty;
-        while self.memory_bytes > settings.client_buffer_bytes {
-            self.close_largest_connection(host, settings.client_buffer_bytes);
+        while self.memory_bytes > self.max_memory_bytes {
+            self.close_largest_connection(host);
         }
         // A connection that exceeds only the lowered limit has unsent replies, so it is flushed and
         // scheduled again when they drain. Raising the limit therefore needs no scan.
-        self.limits.output_bytes = match self.memory_bytes > settings.client_buffer_bytes / 4 * 3 {
-            true => settings.connection_output_bytes.min(LOW_MEMORY_OUTPUT_BYTES),
-            false => settings.connection_output_bytes,
+        self.limits.output_bytes = match self.memory_bytes > self.max_memory_bytes / 4 * 3 {
+            true => self.max_output_bytes.min(LOW_MEMORY_OUTPUT_BYTES),
+            false => self.max_output_bytes,
         };
     }
 
+    /// Returns whether less than half of the total memory is in use.
+    #[inline]
+    pub(crate) fn has_spare_memory(&self) -> bool {
+        self.memory_bytes < self.max_memory_bytes / 2
+    }
+
+    /// Resumes the connections that wait with a large request, while there is spare memory. If transfers
+    /// have waited for [`ADMISSION_TIMEOUT`] without any, closes the connection that holds the most.
+    pub(crate) fn admit_large_requests(
+        &mut self,
+        host: &mut dyn Host,
+        now: Instant,
+        has_waiting_replies: bool,
+    ) {
+        if self.has_spare_memory() || (self.admission_queue.is_empty() && !has_waiting_replies) {
+            self.admission_deadline = Instant::NEVER;
+        } else if now >= self.admission_deadline {
+            self.close_largest_connection(host);
+        }
+        while self.has_spare_memory()
+            && let Some(id) = self.admission_queue.pop_front()
+        {
+            if let Some(connection) = self.connections.get_mut(&id)
+                && connection.admission == Admission::Waiting
+            {
+                connection.admission = Admission::Granted;
+                self.apply_input_limits(host, id);
+            }
+        }
+        if !self.has_spare_memory() && (has_waiting_replies || !self.admission_queue.is_empty()) {
+            self.admission_deadline = self.admission_deadline.min(now + ADMISSION_TIMEOUT);
+        }
+    }
+
+    /// Pauses or resumes the open connection `id` according to its input, and updates its charge.
+    fn apply_input_limits(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        let has_spare_memory = self.has_spare_memory();
+        let connection = self.connections.get_mut(&id).expect("the connection is open");
+        let input_bytes = connection.input.len() - connection.input_offset;
+        connection.admission = match connection.admission {
+            _ if input_bytes < LARGE_TRANSFER_BYTES => Admission::Unneeded,
+            Admission::Unneeded if !connection.has_backlog => {
+                self.admission_queue.push_back(id);
+                Admission::Waiting
+            }
+            admission => admission,
+        };
+        let max_backlog_bytes = if connection.is_write_blocked && has_spare_memory {
+            PIPELINE_INPUT_BYTES
+        } else {
+            PAUSE_INPUT_BYTES
+        };
+        let should_pause = connection.admission == Admission::Waiting
+            || (connection.has_backlog && input_bytes >= max_backlog_bytes);
+        if should_pause != connection.is_paused {
+            connection.is_paused = should_pause;
+            host.set_client_paused(id, should_pause);
+        }
+        let memory_bytes = connection.get_memory_bytes();
+        self.memory_bytes = self.memory_bytes - connection.charged_bytes + memory_bytes;
+        connection.charged_bytes = memory_bytes;
+    }
+
     /// Returns whether the connection's output waiters should run again.
-    fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId, has_spare_memory: bool) -> bool {
+    fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId) -> bool {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
         let mut written_bytes = 0;
@@ -228,34 +309,21 @@ impl Clients {
                 connection.output.shrink_reservations(RETAINED_RESERVATION_BYTES);
             }
         }
-        let pause_bytes = if connection.is_write_blocked && has_spare_memory {
-            PIPELINE_INPUT_BYTES
-        } else {
-            PAUSE_INPUT_BYTES
-        };
-        let should_pause =
-            connection.has_backlog && connection.input.len() - connection.input_offset >= pause_bytes;
-        if should_pause != connection.is_paused {
-            connection.is_paused = should_pause;
-            host.set_client_paused(id, should_pause);
-        }
-        let memory_bytes = connection.get_memory_bytes();
-        self.memory_bytes = self.memory_bytes - connection.charged_bytes + memory_bytes;
-        connection.charged_bytes = memory_bytes;
-        written_bytes > 0
-            && unsent_bytes < self.limits.output_bytes
-            && std::mem::take(&mut connection.has_output_waiters)
+        let has_room = written_bytes > 0 && unsent_bytes < self.limits.output_bytes;
+        let should_wake = has_room && std::mem::take(&mut connection.has_output_waiters);
+        self.apply_input_limits(host, id);
+        should_wake
     }
 
     #[cold]
-    fn close_largest_connection(&mut self, host: &mut dyn Host, limit_bytes: usize) {
+    fn close_largest_connection(&mut self, host: &mut dyn Host) {
         let largest = self.iter_connections().max_by_key(|(id, connection)| (connection.charged_bytes, *id));
         let (id, connection) = largest.expect("memory is charged to a connection");
         tracing::warn!(
             client = connection.description.address,
             connection_bytes = connection.charged_bytes,
-            limit_bytes,
-            "client buffers exceed their limit; closing the largest connection"
+            limit_bytes = self.max_memory_bytes,
+            "client buffers are exhausted; closing the largest connection"
         );
         host.count_event("server_connection_evicted");
         self.close_connection(host, id);

@@ -1,5 +1,6 @@
 //! The state of one client connection, and its limits.
 
+use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_resp::{Protocol, RequestParser};
 use rushkv_types::Instant;
 
@@ -45,6 +46,18 @@ pub(crate) enum Barrier {
     Closing,
 }
 
+/// Whether a connection may receive the rest of a large request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// No large request is arriving.
+    #[default]
+    Unneeded,
+    /// The connection is paused until there is spare memory.
+    Waiting,
+    /// The connection is charged for a value of the maximum size, and receives to the end of the request.
+    Granted,
+}
+
 /// What CLIENT LIST shows.
 #[derive(Debug, Default)]
 pub(crate) struct ClientDescription {
@@ -66,6 +79,7 @@ pub(crate) struct Connection {
     pub input_offset: usize,
     /// Whether `input` may hold complete requests, as opposed to a part of one.
     pub has_backlog: bool,
+    pub admission: Admission,
     pub output: ReplyQueue,
     pub protocol: Protocol,
     /// Whether the connection carries frames of the native protocol.
@@ -125,9 +139,10 @@ impl Connection {
         self.output.get_sendable().len() + self.output.get_delayed_bytes() + self.uncommitted_reply_bytes
     }
 
-    /// Returns the heap memory that the connection holds.
+    /// Returns the memory that the connection holds or has been granted.
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.input.capacity()
+        // Capacity that has never been written is not resident, so the input counts by its length.
+        self.input.len().max(if self.admission == Admission::Granted { MAX_VALUE_BYTES } else { 0 })
             + self.output.get_memory_bytes()
             + self.parked_bytes
             + self.uncommitted_reply_bytes

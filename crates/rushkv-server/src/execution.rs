@@ -10,6 +10,7 @@ use rushkv_types::driver::Host;
 use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition, get_slot_range};
 
 use crate::Server;
+use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::commits::Dependency;
 use crate::connection::Identity;
 use crate::local::CommandResult;
@@ -241,6 +242,10 @@ impl Server {
         };
         if !self.confirm_read(host, partition) {
             return Some(Wait::Route(partition));
+        }
+        if reply.len() >= LARGE_TRANSFER_BYTES && !self.clients.has_spare_memory() {
+            host.count_event("server_large_reply_deferred");
+            return Some(Wait::Memory);
         }
         let reported_version = self.store.get_reply_version();
         match commit_dependency {

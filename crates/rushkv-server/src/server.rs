@@ -15,7 +15,7 @@ use crate::local::CommandResult;
 use crate::request::Origin;
 use crate::slow_log::SlowLog;
 use crate::topology::Topology;
-use crate::waiting::WaitingRequests;
+use crate::waiting::{Wait, WaitingRequests};
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -302,6 +302,15 @@ impl Server {
         }
     }
 
+    /// Writes the replies of this turn, and passes the memory that this frees to whatever waits for it.
+    fn flush_clients(&mut self, host: &mut dyn Host) {
+        self.clients.flush_connections(host, |id| self.waiting.wake_output_waiters(id));
+        self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
+        if self.clients.has_spare_memory() {
+            self.waiting.wake_queue(Wait::Memory);
+        }
+    }
+
     fn get_sweep_deadline(&self) -> Instant {
         if self.waiting.get_request_count() > 0 || self.uncommitted.get_reply_count() > 0 {
             return self.next_sweep;
@@ -348,13 +357,14 @@ impl Node for Server {
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
-        self.clients.flush_connections(host, &self.settings, |id| self.waiting.wake_output_waiters(id));
+        self.flush_clients(host);
 
         self.turn = TurnUsage::default();
         if has_late_notifications || self.clients.has_scheduled() || self.waiting.has_woken() {
             return self.now;
         }
-        replication_deadline.min(store_deadline).min(phase_deadline).min(self.get_sweep_deadline())
+        let client_deadline = self.get_sweep_deadline().min(self.clients.admission_deadline);
+        replication_deadline.min(store_deadline).min(phase_deadline).min(client_deadline)
     }
 }
 

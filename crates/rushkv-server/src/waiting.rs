@@ -29,6 +29,8 @@ pub(crate) enum Wait {
     Load(Ticket),
     /// The connection has too many unsent replies.
     Output(ConnectionId),
+    /// The reply is large, and the client buffers have no spare memory.
+    Memory,
     /// An earlier request of the same connection and partition is parked.
     Predecessor,
 }
@@ -42,6 +44,7 @@ impl Wait {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
             Self::Load(_) => "is waiting for the disk",
+            Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Output(_) | Self::Predecessor => "was not reached before the timeout",
         }
     }
@@ -64,7 +67,7 @@ struct WaitQueue {
 
 /// All parked requests.
 pub(crate) struct WaitingRequests {
-    /// The non-empty queues for [`Wait::Route`], [`Wait::WriteCapacity`] and [`Wait::Output`].
+    /// The non-empty queues for all reasons but [`Wait::Load`] and [`Wait::Predecessor`].
     queues: BTreeMap<Wait, WaitQueue>,
     /// The queues whose first request should be tried again.
     woken: VecDeque<Wait>,
@@ -142,7 +145,13 @@ impl WaitingRequests {
         self.runnable.extend(self.queues.remove(&Wait::Output(connection)).unwrap_or_default().requests);
     }
 
-    fn wake_queue(&mut self, wait: Wait) {
+    #[inline]
+    pub(crate) fn has_queue(&self, wait: Wait) -> bool {
+        self.queues.contains_key(&wait)
+    }
+
+    /// Retries the requests that wait for `wait`, until one of them has to wait for it again.
+    pub(crate) fn wake_queue(&mut self, wait: Wait) {
         if let Some(queue) = self.queues.get_mut(&wait)
             && !std::mem::replace(&mut queue.is_woken, true)
         {

@@ -97,6 +97,51 @@ fn pipeline_larger_than_the_socket_buffers_completes_without_concurrent_reading(
 }
 
 #[test]
+fn concurrent_large_transfers_queue_instead_of_exhausting_memory() {
+    let cluster = start_single_partition_cluster(&[]);
+    let (primary, value) = (&find_primary(&cluster), &vec![b'x'; 8 << 20]);
+    // Together the clients send, and then request, twice the 128 MiB that client buffers may hold.
+    let clients: Vec<_> = (0..32).map(|_| PlainClient::connect(primary)).collect();
+    std::thread::scope(|scope| {
+        for mut client in clients {
+            scope.spawn(move || {
+                assert_eq!(execute_binary_command(&mut client, &[b"ECHO", value]).len(), value.len())
+            });
+        }
+    });
+    assert_eq!(execute_binary_command(&mut PlainClient::connect(primary), &[b"SET", b"k", value]), "OK");
+    let mut clients: Vec<_> = (0..32).map(|_| PlainClient::connect(primary)).collect();
+    clients.iter_mut().for_each(|client| client.stream.write_all(b"GET k\r\n").unwrap());
+    std::thread::scope(|scope| {
+        for mut client in clients {
+            scope.spawn(move || assert!(client.read_reply().unwrap().as_bytes() == value));
+        }
+    });
+}
+
+#[test]
+fn stalled_large_requests_are_closed_when_another_one_waits() {
+    let cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let mut client = PlainClient::connect(&primary);
+    let value = "x".repeat(300_000);
+    let mut stalled_clients: Vec<_> = (0..8).map(|_| PlainClient::connect(&primary)).collect();
+    for stalled_client in &mut stalled_clients {
+        write!(stalled_client.stream, "*2\r\n$4\r\nECHO\r\n$8000000\r\n{value}").unwrap();
+    }
+    wait_until(TIMEOUT, || {
+        ensure!(
+            fetch_info_field(&mut client, "client_buffer_bytes") >= 64 << 20,
+            "the requests are not admitted"
+        );
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(execute_binary_command(&mut client, &[b"SET", b"k", &[b'x'; 1 << 20]]), "OK");
+    assert!(fetch_info_field(&mut client, "client_buffer_bytes") < 64 << 20);
+}
+
+#[test]
 fn connections_beyond_the_limit_are_refused() {
     let cluster = start_single_partition_cluster(&["--server-option=max-clients=20"]);
     let address = cluster.list_addresses().remove(0);
