@@ -5,8 +5,9 @@
 
 ## Threads
 
-A bare loopback round trip between sleeping threads took 0.17 ms at p50 on this machine, so the extra network hop alone
-uses most of the budget, and a hand-over between threads does not fit. Each proxy thread runs its own native clients.
+A bare loopback round trip between sleeping threads took 0.17 ms at p50 on this machine when it was nearly idle, so the
+extra network hop alone uses most of the budget, and a hand-over between threads does not fit. Each proxy thread runs
+its own native clients.
 
 Read p50 at 5,000 ops/s, unpipelined, in five alternating pairs of runs:
 
