@@ -59,6 +59,7 @@ pub struct Leader {
     proposed_registrations: BTreeMap<StoreId, u64>,
     absence_timeout: Duration,
     last_turn_at: Instant,
+    next_transfer_at: Instant,
 }
 
 impl Leader {
@@ -93,6 +94,7 @@ impl Leader {
             proposed_registrations: BTreeMap::new(),
             absence_timeout: settings.absence_timeout,
             last_turn_at: now,
+            next_transfer_at: now,
         }
     }
 
@@ -161,9 +163,17 @@ impl Leader {
         }
     }
 
-    /// Writes an entry if the supervisor's job is late. An idle leader would not notice a stalled disk
-    /// otherwise, and would neither repair partitions nor step down.
+    /// Checks that this manager is fit to lead.
     pub fn run_timers(&mut self, host: &mut dyn Host, consensus: &mut Consensus, now: Instant) {
+        self.detect_freeze(now);
+        // Raft refuses proposals during a transfer, so one that fails is not repeated at once.
+        if now >= self.next_transfer_at
+            && self.liveness.get_listening_duration(now) >= self.absence_timeout
+            && consensus.transfer_to_reachable_manager(host, now)
+        {
+            self.next_transfer_at = now + self.absence_timeout;
+        }
+        // An idle leader writes nothing, so it would not notice the stalled disk that blocks its jobs.
         if self.supervisor.poll_overdue_run(now) {
             consensus.propose_command(host, &Command::ProbeDisk);
         }
@@ -177,7 +187,6 @@ impl Leader {
         effects: &Effects,
         now: Instant,
     ) -> Instant {
-        self.detect_freeze(now);
         let state = consensus.get_state();
         effects.involved_stores.iter().for_each(|store| self.publisher.prioritize_store(*store));
         let deadline = self.publisher.send_deltas(host, state, &self.address, now);
@@ -189,11 +198,12 @@ impl Leader {
             self.supervisor.request_run();
         }
         if self.supervisor.try_start_run(consensus.get_applied_index(), now) {
+            let settled_hash = self.supervisor.settled_hash;
             let can_place = state.map.partitions.is_empty()
                 && self.liveness.get_listening_duration(now) >= HEARTBEAT_WINDOW
                 && !self.publisher.has_unregistered_server(state, now);
             self.submit_job(host, consensus, now, move |view| {
-                JobResult::Findings(inspect_cluster(view, can_place))
+                JobResult::Findings(inspect_cluster(view, can_place, settled_hash))
             });
         }
         deadline

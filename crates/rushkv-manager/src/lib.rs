@@ -9,7 +9,7 @@
 //! | `consensus` | Raft, its files, and the rules for managers that return with an old or empty disk |
 //! | `leader` | Server messages, handled by the leader of one term |
 //! | `publisher` | Map deltas to servers |
-//! | `liveness`, `load` | Soft state from heartbeats |
+//! | `liveness`, `load`, `reach` | Soft state from heartbeats |
 //! | `supervisor`, `recovery` | The background job that places, recovers and plans partitions |
 //! | [`admin`] | Administrative requests |
 //!
@@ -22,6 +22,7 @@ mod liveness;
 mod load;
 mod manager;
 mod publisher;
+mod reach;
 mod recovery;
 mod settings;
 mod state;

@@ -10,6 +10,7 @@ use crate::ManagerSettings;
 use crate::admin::LeaderlessHandler;
 use crate::consensus::Consensus;
 use crate::leader::{Leader, LeaderOutput};
+use crate::reach::ReachCounter;
 use crate::state::Effects;
 
 /// One manager.
@@ -20,6 +21,7 @@ pub struct Manager {
     /// The number of times that `leader` has been created. Identifies the owner of a job.
     leadership_count: u64,
     leaderless: LeaderlessHandler,
+    reach: ReachCounter,
     /// The time by which a requested shutdown happens, even if the leadership has not passed on.
     shutdown_deadline: Option<Instant>,
     is_stopped: bool,
@@ -34,6 +36,7 @@ impl Manager {
             leader: None,
             leadership_count: 0,
             leaderless: LeaderlessHandler::default(),
+            reach: ReachCounter::default(),
             shutdown_deadline: None,
             is_stopped: false,
         })
@@ -74,6 +77,7 @@ impl Manager {
     fn handle_server_message(&mut self, host: &mut dyn Host, mut body: &[u8]) -> Result<(), FrameError> {
         let message: ToManager = take_value(&mut body)?;
         let now = host.read_clock();
+        self.reach.record_store(message.sender.store);
         self.leaderless.observe_message(&self.consensus, &message, now);
         self.update_leadership(host, now);
         if let Some(leader) = &mut self.leader {
@@ -130,7 +134,7 @@ impl Node for Manager {
             }
             Event::JobFinished(output) => self.handle_job(host, output),
             Event::ClientConnected(connection, _) => host.close_client(connection),
-            Event::ShutdownRequested if self.consensus.transfer_leadership() => {
+            Event::ShutdownRequested if self.consensus.transfer_leadership(host.read_clock()) => {
                 self.shutdown_deadline.get_or_insert(host.read_clock() + self.settings.election_timeout);
             }
             Event::ShutdownRequested => self.stop_manager(host, Ok(())),
@@ -147,7 +151,7 @@ impl Node for Manager {
         }
         let now = host.read_clock();
         let mut effects = Effects::default();
-        self.consensus.run_timers(host, now);
+        self.consensus.run_timers(host, self.reach.count_servers(now), now);
         if let Some(leader) = &mut self.leader {
             leader.run_timers(host, &mut self.consensus, now);
         }

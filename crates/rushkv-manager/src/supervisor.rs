@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_placement::{Move, place_partitions};
+use rushkv_placement::{Move, Plan, place_partitions};
 use rushkv_types::{Duration, Instant, PartitionId, StoreId, StoreState};
 
 use crate::recovery::{Assessment, assess_partition};
@@ -24,6 +24,7 @@ pub struct Findings {
     placement: Option<Vec<Vec<StoreId>>>,
     recoveries: Vec<(Recovery, Duration)>,
     moves: Vec<Move>,
+    settled_hash: Option<u64>,
     is_busy: bool,
     partition_count: u32,
 }
@@ -38,6 +39,8 @@ pub struct Supervisor {
     partition_count: u32,
     /// The Raft index of the last command. The next run must see its effect.
     pub awaited_index: u64,
+    /// The hash of the last planner input, if it needed no move. Equal input is not planned again.
+    pub settled_hash: Option<u64>,
     /// When each partition that waits for another witness became recoverable.
     recoverable_since: BTreeMap<PartitionId, Instant>,
 }
@@ -69,6 +72,7 @@ impl Supervisor {
     pub fn finish_run(&mut self, findings: Findings, now: Instant) -> Vec<Command> {
         self.overdue_at = None;
         self.finished_at = now;
+        self.settled_hash = findings.settled_hash;
         self.is_busy |= findings.is_busy;
         self.partition_count = findings.partition_count;
         let earlier_times = std::mem::take(&mut self.recoverable_since);
@@ -91,7 +95,7 @@ impl Supervisor {
 }
 
 /// The body of the job. `can_place` says that every running server has registered.
-pub fn inspect_cluster(view: &ClusterView, can_place: bool) -> Findings {
+pub fn inspect_cluster(view: &ClusterView, can_place: bool, settled_hash: Option<u64>) -> Findings {
     let state = &view.state;
     if state.map.partitions.is_empty() {
         let records = state.map.stores.values();
@@ -110,10 +114,14 @@ pub fn inspect_cluster(view: &ClusterView, can_place: bool) -> Findings {
             _ => None,
         })
         .collect();
-    let plan = if view.is_complete { view.compute_plan(state.is_balance_paused) } else { Default::default() };
+    let hash = view.is_complete.then(|| view.hash_plan_input());
+    let needs_plan = view.is_complete && hash != settled_hash;
+    let plan = if needs_plan { view.compute_plan(state.is_balance_paused) } else { Plan::default() };
+    let is_settled = plan.ready.is_empty() && plan.deferred.is_empty();
     Findings {
         placement: None,
-        is_busy: !(recoveries.is_empty() && plan.ready.is_empty() && plan.deferred.is_empty()),
+        settled_hash: hash.filter(|_| is_settled),
+        is_busy: !recoveries.is_empty() || !is_settled,
         recoveries,
         moves: plan.ready,
         partition_count: state.map.partitions.len() as u32,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
 use rushkv_types::control::PrimaryReport;
-use rushkv_types::{Member, PartitionId, StoreId};
+use rushkv_types::{Member, PartitionId, Random, StoreId};
 
 use crate::liveness::StoreView;
 use crate::state::ClusterState;
@@ -43,6 +43,18 @@ impl ClusterView {
     /// Iterates over all partitions.
     pub fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         0..self.state.map.partitions.len() as PartitionId
+    }
+
+    /// Returns a hash of the planner's input, in which sizes are rounded to 64 MiB.
+    pub fn hash_plan_input(&self) -> u64 {
+        let header = [self.state.map.revision, u64::from(self.state.is_balance_paused)];
+        let stores = self.stores.values().map(|store| store.availability as u64);
+        let loads = self.loads.iter().flat_map(|load| [load.operation_rate, load.size_bytes >> 26]);
+        header
+            .into_iter()
+            .chain(stores)
+            .chain(loads)
+            .fold(0, |hash, value| Random::new(hash ^ value).draw_u64())
     }
 
     /// Runs the planner.

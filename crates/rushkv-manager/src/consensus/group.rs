@@ -10,6 +10,7 @@ use raft::StateRole;
 use rushkv_types::driver::Host;
 use rushkv_types::{Address, ClusterId, Duration, Instant};
 
+use super::peers::Announcement;
 use super::storage::{Image, LogPoint, decode_command};
 use super::verification::{Answer, Verification};
 use super::wire::{Body, Hello};
@@ -135,17 +136,34 @@ impl Consensus {
     }
 
     /// Starts to pass the leadership on, and returns whether there is a successor.
-    pub fn transfer_leadership(&mut self) -> bool {
-        let successor = self.choose_successor().filter(|_| self.node.raft.state == StateRole::Leader);
+    pub fn transfer_leadership(&mut self, now: Instant) -> bool {
+        let successor = self.choose_successor(now).filter(|_| self.node.raft.state == StateRole::Leader);
         successor.inspect(|id| self.node.transfer_leader(*id)).is_some()
     }
 
-    /// Returns the other voter with the longest known log.
-    pub(super) fn choose_successor(&self) -> Option<ManagerId> {
-        let raft = &self.node.raft;
-        let voters =
-            self.get_state().managers.iter().filter(|(id, record)| record.is_voter && **id != raft.id);
-        voters.map(|(id, _)| *id).max_by_key(|id| raft.prs().get(*id).map(|progress| progress.matched))
+    /// Passes the leadership to a manager that hears more than twice as many servers, if there is one.
+    pub fn transfer_to_reachable_manager(&mut self, host: &mut dyn Host, now: Instant) -> bool {
+        let successors =
+            self.iter_successors(now).filter(|peer| peer.hello.server_count > 2 * self.server_count);
+        let Some(id) = successors.max_by_key(|peer| peer.hello.server_count).map(|peer| peer.id) else {
+            return false;
+        };
+        host.count_event("manager_leader_cut_off_from_servers");
+        self.node.transfer_leader(id);
+        true
+    }
+
+    /// Returns the running voter with the longest known log.
+    pub(super) fn choose_successor(&self, now: Instant) -> Option<ManagerId> {
+        let get_matched_index = |id| self.node.raft.prs().get(id).map(|progress| progress.matched);
+        let best = self.iter_successors(now).max_by_key(|peer| (get_matched_index(peer.id), peer.not_before));
+        best.map(|peer| peer.id)
+    }
+
+    fn iter_successors(&self, now: Instant) -> impl Iterator<Item = &Announcement> {
+        let is_voter = |id| self.get_state().managers.get(id).is_some_and(|record| record.is_voter);
+        let peers = self.peers.iter_announcements(now).map(|(_, peer)| peer);
+        peers.filter(move |peer| peer.hello.is_verified && is_voter(&peer.id))
     }
 
     pub(super) fn send_hellos(&mut self, host: &mut dyn Host, now: Instant) {
@@ -164,6 +182,7 @@ impl Consensus {
                 Verification::Pending { fence_term, .. } => fence_term,
                 Verification::Verified { .. } => 0,
             },
+            server_count: self.server_count,
             applied_index: self.get_applied_index(),
             members: self.get_state().managers.keys().copied().collect(),
         };

@@ -73,6 +73,8 @@ pub struct Consensus {
     next_hello_at: Instant,
     /// The last time at which a leader was known.
     leader_seen_at: Instant,
+    /// The number of servers that this manager has heard from recently.
+    server_count: u32,
 }
 
 impl Consensus {
@@ -99,6 +101,7 @@ impl Consensus {
             next_tick_at: Instant::ZERO,
             next_hello_at: Instant::ZERO,
             leader_seen_at: Instant::ZERO,
+            server_count: 0,
         })
     }
 
@@ -184,8 +187,9 @@ impl Consensus {
         self.log.handle_job(host, output)
     }
 
-    /// Runs the timers that are due.
-    pub fn run_timers(&mut self, host: &mut dyn Host, now: Instant) {
+    /// Runs the timers that are due. This manager has recently heard from `server_count` servers.
+    pub fn run_timers(&mut self, host: &mut dyn Host, server_count: u32, now: Instant) {
+        self.server_count = server_count;
         self.run_ticks(host, now);
         if self.node.raft.leader_id != raft::INVALID_ID {
             self.leader_seen_at = now;
@@ -282,11 +286,23 @@ impl Consensus {
         }
         // The library draws this timeout from the operating system, which would break replay.
         if raft.election_elapsed == 0 {
-            let (low, high) = (ELECTION_TICKS as u64 + 1, MAX_ELECTION_TICKS as u64 - 1);
-            self.election_ticks = self.random.draw_between(low, high) as usize;
+            self.election_ticks = self.choose_election_ticks();
         }
-        raft.set_randomized_election_timeout(self.election_ticks);
-        raft.tick();
+        self.node.raft.set_randomized_election_timeout(self.election_ticks);
+        self.node.raft.tick();
+    }
+
+    /// The followers of a leader take distinct timeouts in the order of their ids, so the first election
+    /// has one candidate. Later attempts are random.
+    fn choose_election_ticks(&mut self) -> usize {
+        let raft = &self.node.raft;
+        let (low, high) = (ELECTION_TICKS + 1, MAX_ELECTION_TICKS - 1);
+        if raft.leader_id == raft::INVALID_ID {
+            return self.random.draw_between(low as u64, high as u64) as usize;
+        }
+        let predecessors = self.get_state().managers.range(..raft.id);
+        let rank = predecessors.filter(|(id, record)| record.is_voter && **id != raft.leader_id).count();
+        high.min(low + 2 * rank)
     }
 
     /// Passes the leadership on when a write has been waiting for an election timeout.
@@ -296,7 +312,7 @@ impl Consensus {
         if stall < self.settings.election_timeout || self.log.is_synced(oldest.batch) {
             return;
         }
-        let Some(successor) = self.choose_successor() else { return };
+        let Some(successor) = self.choose_successor(now) else { return };
         if stall < 2 * self.settings.election_timeout {
             self.node.transfer_leader(successor);
         } else {

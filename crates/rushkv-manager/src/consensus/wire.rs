@@ -60,6 +60,8 @@ pub struct Hello {
     pub is_verified: bool,
     /// Asks managers without a leader to advance to this term.
     pub fence_term: u64,
+    /// The number of servers that the sender has heard from recently.
+    pub server_count: u32,
     pub applied_index: u64,
     /// The group's members as of `applied_index`.
     pub members: Vec<ManagerId>,

@@ -81,6 +81,15 @@ fn leader_with_a_stalled_disk_steps_down() {
 }
 
 #[test]
+fn leader_that_servers_cannot_reach_steps_down() {
+    let mut cluster = Cluster::create(9, 3, 3, 8);
+    let leader = cluster.find_leader().unwrap();
+    cluster.managers[leader].is_cut_off_from_servers = true;
+    advance_epoch(&mut cluster);
+    assert_ne!(cluster.find_leader(), Some(leader));
+}
+
+#[test]
 fn old_disk_does_not_form_a_majority_with_a_lagging_manager() {
     let mut cluster = Cluster::create(4, 3, 3, 8);
     let leader = cluster.find_leader().unwrap();

@@ -60,8 +60,12 @@ pub struct ManagerNode {
     pub manager: Option<Manager>,
     pub disk: MemoryDisk,
     pub is_isolated: bool,
+    pub is_cut_off_from_servers: bool,
     pub is_frozen: bool,
     pub is_disk_stalled: bool,
+    /// The real time of each turn, and of each job.
+    pub turn_durations: Vec<Duration>,
+    pub job_durations: Vec<Duration>,
     host: TestHost,
     inbox: Vec<Vec<u8>>,
     deadline: Instant,
@@ -88,6 +92,8 @@ pub struct Cluster {
     /// The share of frames that are lost, and the share that are delayed, in percent.
     pub fault_percent: u64,
     initial_manager_count: usize,
+    /// Makes checkpoints and snapshots frequent, in a cluster small enough for that.
+    has_small_limits: bool,
     network: BTreeMap<(Instant, u64), (String, Vec<u8>)>,
     admin_replies: BTreeMap<u64, AdminReply>,
     /// Every configuration that any server has received. One epoch must never name two.
@@ -104,6 +110,7 @@ impl Cluster {
             servers: (0..server_count).map(|_| ServerNode::default()).collect(),
             fault_percent: 0,
             initial_manager_count: manager_count,
+            has_small_limits: server_count < 100,
             network: BTreeMap::new(),
             admin_replies: BTreeMap::new(),
             history: BTreeMap::new(),
@@ -118,7 +125,7 @@ impl Cluster {
         let mut cluster = Self::start_nodes(seed, manager_count, server_count);
         let request = AdminRequest::Init { partition_count, server_count: server_count as u32 };
         while !matches!(cluster.run_admin(&request), AdminReply::Done { .. }) {
-            assert!(cluster.now < Instant::ZERO + Duration::from_secs(4), "the cluster was not created");
+            assert!(cluster.now < Instant::ZERO + Duration::from_secs(5), "the cluster was not created");
             cluster.run_for(50);
         }
         cluster.run_for(300);
@@ -128,17 +135,17 @@ impl Cluster {
     /// Starts, or restarts, a manager on its current disk.
     pub fn start_manager(&mut self, index: usize) {
         let addresses = (0..self.initial_manager_count).map(|index| format!("manager-{index}")).collect();
-        let settings = ManagerSettings {
-            checkpoint_bytes: 4096,
-            retained_entry_count: 4,
-            log: LogSettings {
+        let mut settings = ManagerSettings::new(format!("manager-{index}"), addresses);
+        if self.has_small_limits {
+            settings.checkpoint_bytes = 4096;
+            settings.retained_entry_count = 4;
+            settings.log = LogSettings {
                 segment_bytes: 16 << 10,
                 initial_segment_bytes: 8 << 10,
                 max_spare_segments: 2,
-            },
-            replacement_timeout: Duration::from_secs(10),
-            ..ManagerSettings::new(format!("manager-{index}"), addresses)
-        };
+            };
+            settings.replacement_timeout = Duration::from_secs(10);
+        }
         let disk = std::mem::take(&mut self.managers[index].disk);
         let storage = Storage { disk: &disk, engine: &MemoryEngine::default() };
         let manager = Some(Manager::open(settings, storage, self.random.draw_u64()).unwrap());
@@ -275,6 +282,9 @@ impl Cluster {
         let reply_address = format!("server-{index}");
         let message = ToManager { cluster, sender, reply_address, map_revision: map.revision, request };
         for manager in 0..self.initial_manager_count {
+            if self.managers[manager].is_cut_off_from_servers {
+                continue;
+            }
             self.send_frame(format!("manager-{manager}"), encode_frame(FrameKind::ToManager, &message));
         }
     }
@@ -303,12 +313,16 @@ impl Cluster {
             return;
         }
         node.host.now = self.now;
-        for job in jobs {
-            let output = job(Storage { disk: &node.disk, engine: &MemoryEngine::default() });
-            manager.handle_event(&mut node.host, Event::JobFinished(output));
-        }
-        node.inbox.drain(..).for_each(|frame| manager.handle_event(&mut node.host, Event::Frame(&frame)));
-        node.deadline = manager.finish_turn(&mut node.host);
+        let storage = Storage { disk: &node.disk, engine: &MemoryEngine::default() };
+        let outputs: Vec<_> =
+            jobs.into_iter().map(|job| measure_duration(&mut node.job_durations, || job(storage))).collect();
+        node.deadline = measure_duration(&mut node.turn_durations, || {
+            outputs
+                .into_iter()
+                .for_each(|output| manager.handle_event(&mut node.host, Event::JobFinished(output)));
+            node.inbox.drain(..).for_each(|frame| manager.handle_event(&mut node.host, Event::Frame(&frame)));
+            manager.finish_turn(&mut node.host)
+        });
         let frames = std::mem::take(&mut node.host.frames);
         if !node.is_isolated {
             frames.into_iter().for_each(|(address, frame)| self.send_frame(address, frame));
@@ -345,7 +359,7 @@ impl Cluster {
         if server.is_stopped || self.now < server.next_heartbeat_at {
             return;
         }
-        server.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL;
+        server.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL + STEP * self.random.draw_below(40) as u32;
         let positions = server.map.partitions.iter().zip(0..).filter_map(|(configuration, partition)| {
             let (last_entry, is_damaged) = server.position?;
             Some(ReplicaPosition { partition, epoch: configuration.epoch, last_entry, is_damaged })
@@ -364,4 +378,12 @@ impl Cluster {
         self.send_request(index, ManagerRequest::Heartbeat(heartbeat));
         registration.into_iter().for_each(|request| self.send_request(index, request));
     }
+}
+
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the measurement steers nothing")]
+fn measure_duration<T>(durations: &mut Vec<Duration>, run: impl FnOnce() -> T) -> T {
+    let started_at = std::time::Instant::now();
+    let result = run();
+    durations.push(started_at.elapsed());
+    result
 }

@@ -3,4 +3,5 @@
 mod disk;
 mod group;
 mod harness;
+mod measurements;
 mod partitions;

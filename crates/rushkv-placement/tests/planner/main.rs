@@ -225,3 +225,30 @@ fn planner_settles_after_any_sequence_of_events() {
         }
     }
 }
+
+#[test]
+#[ignore = "prints a measurement"]
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the measurement steers nothing")]
+fn measure_plan_time() {
+    for (store_count, partition_count) in [(300, 2048), (1000, 16_384)] {
+        let mut fleet = Fleet::new(1, store_count, partition_count, 3, 1);
+        let measure_plan = |name: &str, fleet: &Fleet| {
+            let started_at = std::time::Instant::now();
+            let plan = fleet.compute_plan();
+            let (elapsed, move_count) = (started_at.elapsed(), plan.ready.len() + plan.deferred.len());
+            assert_eq!(move_count == 0, name == "settled");
+            println!("{store_count} stores, {name}: {elapsed:.2?} for {move_count} moves");
+        };
+        measure_plan("settled", &fleet);
+        let mut skewed = fleet.clone();
+        assign_zipf_load(&mut skewed, 3_000.0 * store_count as f64, 0.3);
+        measure_plan("skewed", &skewed);
+        let mut damaged = fleet.clone();
+        damaged
+            .availability
+            .extend(fleet.stores.iter().step_by(10).map(|store| (*store, Availability::Lost)));
+        measure_plan("10% lost", &damaged);
+        fleet.add_stores(store_count / 10);
+        measure_plan("10% added", &fleet);
+    }
+}
