@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant};
 
@@ -243,6 +244,8 @@ impl Clients {
                 && connection.admission == Admission::Waiting
             {
                 connection.admission = Admission::Granted;
+                // Growing by doubling would copy a large value, and fault in its pages, twice.
+                connection.input.reserve(MAX_VALUE_BYTES);
                 self.apply_input_limits(host, id);
             }
         }

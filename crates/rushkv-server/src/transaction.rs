@@ -71,6 +71,7 @@ impl Server {
             frames.extend_from_slice(frame);
         }
         self.send_reply(host, Origin::new_ordered(id), 0, b"+QUEUED\r\n");
+        self.now = host.read_clock();
         Ok(())
     }
 

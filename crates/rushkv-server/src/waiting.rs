@@ -235,6 +235,8 @@ impl Server {
         self.waiting.request_count += 1;
         self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
         self.waiting.enqueue_request(wait, parked);
+        // The failed attempt and the copy count against the turn's budget.
+        self.now = host.read_clock();
     }
 
     /// Retries woken requests while the turn has budget.
@@ -292,6 +294,9 @@ impl Server {
                 self.waiting.get_predecessors(origin, request.header.partition).is_any_uncommitted;
             request.visit_request(|request| self.attempt_request(host, request, sees_pending))
         };
+        if wait.is_some() {
+            self.now = host.read_clock();
+        }
         self.charge_turn(start);
         request.header.ticket = None;
         match wait {
