@@ -155,7 +155,8 @@ impl Node for Manager {
         if let Some(leader) = &mut self.leader {
             leader.run_timers(host, &mut self.consensus, now);
         }
-        if let Err(error) = self.consensus.process_output(host, now, &mut effects) {
+        let result = self.consensus.check_cluster(now);
+        if let Err(error) = result.and_then(|()| self.consensus.process_output(host, now, &mut effects)) {
             self.stop_manager(host, Err(error));
             return Instant::NEVER;
         }

@@ -64,6 +64,7 @@ impl DurableLog {
             tracing::error!("the manager's log is damaged; continuing from the last intact record");
             image.is_damaged = true;
         }
+        check_identity(&image, settings)?;
         let (log, position) = Log::create(disk, settings.log, random.draw_u64(), old_position)?;
         write_state_file(disk, position, &image)?;
         let durable_log = Self {
@@ -148,6 +149,20 @@ impl DurableLog {
             Err(error) => return Err(error),
         }
         Ok(None)
+    }
+}
+
+/// Refuses the data directory of a manager at another address, which may be part of another cluster.
+fn check_identity(image: &Image, settings: &ManagerSettings) -> StorageResult<()> {
+    match (image.state.group, image.state.managers.get(&image.id)) {
+        (Some(group), Some(record)) if record.address != settings.address => {
+            Err(StorageError::Corrupt(format!(
+                "the data directory belongs to manager {} of cluster {}, not to {}; a manager at a new address \
+             starts with an empty directory",
+                record.address, group.cluster, settings.address
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

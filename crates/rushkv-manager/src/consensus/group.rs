@@ -106,6 +106,24 @@ impl Consensus {
         Ok(())
     }
 
+    /// Fails if a majority of the configured managers belongs to another cluster than this manager's disk.
+    pub fn check_cluster(&self, now: Instant) -> Result<(), String> {
+        let Some(GroupId { cluster, .. }) = self.get_state().group else { return Ok(()) };
+        let peers = self
+            .peers
+            .iter_announcements(now)
+            .filter(|(address, _)| self.settings.managers.contains(address));
+        let mut foreign_groups =
+            peers.filter_map(|(_, peer)| peer.group).filter(|group| group.cluster != cluster);
+        match foreign_groups.nth(self.settings.managers.len() / 2) {
+            Some(group) => Err(format!(
+                "the data directory belongs to cluster {cluster}, but most of --managers serve cluster {}",
+                group.cluster
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Describes each member of the group.
     pub fn describe_managers(&self, now: Instant) -> Vec<ManagerStatus> {
         let members = self.get_state().managers.iter();

@@ -165,6 +165,15 @@ fn sole_manager_with_an_old_disk_does_not_act_until_overridden() {
 }
 
 #[test]
+#[should_panic(expected = "most of --managers serve cluster")]
+fn disk_of_another_cluster_at_the_same_address_is_refused() {
+    let foreign_disk = Cluster::create(10, 3, 3, 8).managers.remove(0).disk;
+    let mut cluster = Cluster::create(11, 3, 3, 8);
+    cluster.start_manager_with_disk(0, foreign_disk);
+    cluster.run_for(500);
+}
+
+#[test]
 fn malformed_frames_are_dropped() {
     let mut cluster = Cluster::create(8, 3, 3, 8);
     for length in 0..2_000 {
