@@ -324,9 +324,9 @@ impl Consensus {
     fn step_message(&mut self, mut message: Message) {
         let last_entry = LogPoint { term: message.log_term, index: message.index };
         let is_permitted = match message.msg_type {
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-                self.verification.permits_vote(message.term, last_entry)
-            }
+            MessageType::MsgRequestVote => self.verification.permits_vote(message.term, last_entry),
+            // A pre-vote promises nothing, and its rejection is how a candidate learns of a higher term.
+            MessageType::MsgRequestPreVote => self.verification.permits_vote(u64::MAX, last_entry),
             MessageType::MsgTimeoutNow => self.can_campaign(),
             _ => self.verification.is_verified(),
         };

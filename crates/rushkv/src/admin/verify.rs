@@ -13,9 +13,9 @@ use super::operations::Progress;
 use super::{AdminClient, write_output};
 
 /// A digest scans a whole replica, so few run on one primary at a time.
-const CONCURRENCY_PER_SERVER: usize = 32;
+const CONCURRENCY_PER_SERVER: usize = 128;
 const CONCURRENT_BYTES_PER_SERVER: u64 = 512 << 20;
-const MAX_CONCURRENCY: usize = 256;
+const MAX_CONCURRENCY: usize = 512;
 
 /// How long a partition that is reconfiguring is retried.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
