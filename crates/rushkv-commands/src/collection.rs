@@ -80,6 +80,12 @@ impl Member<'_> {
     }
 }
 
+#[inline]
+pub(crate) fn decode_member_element<'a>(element: &'a [u8], value: &'a [u8]) -> Option<Member<'a>> {
+    let (&[_, hash @ ..], name) = element.split_first_chunk::<5>()?;
+    Some(Member { hash: u32::from_be_bytes(hash), name, value })
+}
+
 /// Returns the score in the `value` of a member element. The members of a set have the score 1.
 #[inline]
 fn decode_member_score(value: &[u8]) -> f64 {
@@ -161,8 +167,7 @@ impl<'a> Collection<'a> {
         let scan =
             ElementScan { start, end: SCORES_START, is_reverse: false, limit: limit.min(self.member_count) };
         self.scan_elements(scan, |element, value| {
-            let (&[_, hash @ ..], name) = element.split_first_chunk::<5>().ok_or(CORRUPT_DATA)?;
-            visit(Member { hash: u32::from_be_bytes(hash), name, value })
+visit(decode_member_element(element, value).ok_or(CORRUPT_DATA)?)
         })
     }
 

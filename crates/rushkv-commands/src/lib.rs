@@ -15,6 +15,7 @@ mod context;
 mod decimal;
 mod error;
 mod execute;
+mod export;
 mod glob;
 mod handlers;
 mod mutation;
@@ -29,6 +30,7 @@ pub use command::{Command, resolve_command};
 pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
 pub use error::CommandError;
 pub use execute::{Outcome, Request, RequestBody, Watch, execute_keyless_command, execute_request};
+pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
 pub use glob::match_glob;
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,

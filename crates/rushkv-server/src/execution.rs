@@ -185,6 +185,11 @@ impl Server {
             Operation::CountKeys => self.count_keys(host, header, &mut reply),
             Operation::Clear => self.clear_partition(header),
             Operation::ScanKeys(cursor) => Some(self.start_key_scan(host, request, cursor)),
+            Operation::GetCommitVersion => self.send_commit_version(host, header),
+            Operation::OpenExport(min_version) => {
+                self.open_export(host, header, min_version);
+                None
+            }
             Operation::Verify => {
                 let origin = self.defer_reply(header.origin);
                 self.verifications.entry(*partition).or_default().push(origin);

@@ -23,6 +23,7 @@ mod clients;
 mod commits;
 mod connection;
 mod execution;
+mod exports;
 mod hot_keys;
 mod input;
 mod local;

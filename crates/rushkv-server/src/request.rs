@@ -53,6 +53,9 @@ pub(crate) enum Operation {
     /// One step from this cursor. The request's command is a SCAN, whose own cursor is ignored.
     ScanKeys(u64),
     Verify,
+    GetCommitVersion,
+    /// The snapshot must hold at least this version.
+    OpenExport(Version),
 }
 
 /// The part of a request that borrows nothing.

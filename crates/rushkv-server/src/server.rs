@@ -10,6 +10,7 @@ use rushkv_types::{Duration, Instant, PartitionId, Random};
 
 use crate::clients::Clients;
 use crate::commits::UncommittedReplies;
+use crate::exports::{ExportCompletion, Exports};
 use crate::hot_keys::HotKeySampler;
 use crate::local::CommandResult;
 use crate::request::Origin;
@@ -54,6 +55,7 @@ pub struct Server {
     pub(crate) promoted_partitions: BTreeSet<PartitionId>,
     pub(crate) admin_requests: HashMap<u64, Origin>,
     pub(crate) verifications: BTreeMap<PartitionId, Vec<Origin>>,
+    pub(crate) exports: Exports,
     pub(crate) hot_keys: HotKeySampler,
     pub(crate) slow_log: SlowLog,
     pub(crate) counters: ServerCounters,
@@ -88,6 +90,7 @@ impl Server {
             promoted_partitions: BTreeSet::new(),
             admin_requests: create_hash_map(random.draw_u64()),
             verifications: BTreeMap::new(),
+            exports: Exports::default(),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             slow_log: SlowLog::default(),
             counters: ServerCounters::default(),
@@ -240,7 +243,10 @@ impl Server {
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
         let foreign_output = self.replicator.handle_job(host, output);
         let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
-        assert!(foreign_output.is_none(), "a job output belongs to neither the replicator nor the store");
+        if let Some(output) = foreign_output {
+            let completion = output.downcast::<ExportCompletion>().expect("every job output has an owner");
+            self.handle_export_completion(host, *completion);
+        }
     }
 
     fn begin_shutdown(&mut self) {
@@ -350,6 +356,7 @@ impl Node for Server {
         self.process_notifications(host);
         self.resolve_orphaned_replies(host);
         self.sweep_timeouts(host);
+        let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
         self.run_scheduled_connections(host);
 
@@ -364,7 +371,7 @@ impl Node for Server {
             return self.now;
         }
         let client_deadline = self.get_sweep_deadline().min(self.clients.admission_deadline);
-        replication_deadline.min(store_deadline).min(phase_deadline).min(client_deadline)
+        replication_deadline.min(store_deadline).min(phase_deadline).min(export_deadline).min(client_deadline)
     }
 }
 

@@ -24,6 +24,7 @@ mod apply;
 mod cache;
 mod chunk;
 mod elements;
+mod export;
 mod layout;
 mod load;
 mod memory_engine;
@@ -42,5 +43,6 @@ pub use api::{
     Call, KeyPage, KeyScan, Outcome, PayloadSource, StoreEvent, StoreSettings, StoreStatistics, Ticket,
 };
 pub use apply::apply_payloads;
+pub use export::ExportCursor;
 pub use memory_engine::MemoryEngine;
 pub use store::Store;

@@ -15,7 +15,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use crate::connection::Connection;
 use crate::input::Caller;
 use crate::request::Origin;
-use crate::{Server, tasks, transaction};
+use crate::{Server, exports, tasks, transaction};
 
 /// The result of a command. The error is the reply.
 pub(crate) type CommandResult<T = ()> = Result<T, CommandError>;
@@ -54,6 +54,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "waitaof" => cluster::run_waitaof,
         "rkv.admin" => cluster::run_admin,
         "rkv.verify" => cluster::run_verify,
+        "rkv.export" => exports::run_export,
         "rkv.partition" => cluster::run_partition_command,
         "config" => information::run_config,
         "info" => information::run_info,
@@ -115,12 +116,12 @@ impl Server {
 
 impl Invocation<'_> {
     /// Returns the first argument in lower case.
-    fn get_subcommand(&self) -> String {
+    pub(crate) fn get_subcommand(&self) -> String {
         format_argument(self.arguments[1]).to_ascii_lowercase()
     }
 
     /// Returns the error for a subcommand that matched no pattern. `known_names` are those that exist.
-    fn create_subcommand_error(&self, known_names: &[&str]) -> CommandError {
+    pub(crate) fn create_subcommand_error(&self, known_names: &[&str]) -> CommandError {
         let (command, subcommand) = (format_argument(self.arguments[0]), self.get_subcommand());
         if known_names.contains(&&*subcommand) {
             return CommandError::from_arity(&format!("{}|{subcommand}", command.to_ascii_lowercase()));

@@ -18,6 +18,11 @@ impl AdminClient {
         Self { pool: ConnectionPool::new(config.clone()), config }
     }
 
+    /// Returns the addresses and credentials.
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.config
+    }
+
     /// Returns the connections, for commands that servers answer themselves.
     pub fn get_pool(&self) -> &ConnectionPool {
         &self.pool

@@ -1,5 +1,6 @@
 //! `rushkv admin`: creates, inspects and changes a cluster through any of its servers.
 
+mod backup;
 mod client;
 mod operations;
 mod status;
@@ -85,6 +86,16 @@ enum AdminCommand {
         #[arg(long, requires = "accept_data_loss", conflicts_with = "partitions")]
         managers: bool,
     },
+    /// Writes a backup of the running cluster, consistent per partition, to a new or empty directory.
+    Backup(backup::BackupOptions),
+    /// Checks a backup, then writes it to an empty cluster of any size.
+    Restore {
+        #[command(flatten)]
+        options: backup::BackupOptions,
+        /// Only checks the backup. No cluster is needed.
+        #[arg(long)]
+        check: bool,
+    },
 }
 
 #[derive(Subcommand)]
@@ -101,6 +112,9 @@ enum BalanceAction {
 
 /// Runs `rushkv admin`.
 pub fn run_admin(arguments: AdminArguments) -> anyhow::Result<()> {
+    if let AdminCommand::Restore { options, check: true } = &arguments.command {
+        return backup::check_backup(options, arguments.json);
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let client = AdminClient::new(arguments.client.load_config()?);
     runtime.block_on(run_subcommand(&client, arguments.command, arguments.json))
@@ -115,6 +129,8 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
         AdminCommand::Verify { partitions } => {
             return verify::verify_partitions(client, partitions, is_json).await;
         }
+        AdminCommand::Backup(options) => return backup::create_backup(client, &options, is_json).await,
+        AdminCommand::Restore { options, .. } => return backup::restore_backup(client, &options, is_json).await,
         AdminCommand::Drain { server, cancel: true, .. } => AdminRequest::Activate { server },
         AdminCommand::Drain { server, no_wait: true, .. } => AdminRequest::Drain { server },
         AdminCommand::Drain { server, .. } => return operations::drain_server(client, server, is_json).await,

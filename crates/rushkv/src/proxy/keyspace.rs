@@ -43,12 +43,7 @@ impl<'a> Keyspace<'a> {
                 write_keys(&keys, writer);
             }
             ("keys", arguments) => write_keys(&self.list_keys(arguments[1]).await?, writer),
-            ("dbsize", _) => {
-                let replies =
-                    self.call_all_partitions(b"DBSIZE").await.into_iter().collect::<Result<Vec<_>, _>>()?;
-                writer
-                    .write_integer(replies.iter().filter_map(Reply::as_integer).fold(0, i64::saturating_add));
-            }
+            ("dbsize", _) => writer.write_integer(self.count_keys().await?),
             (_, [_, mode]) if !mode.eq_ignore_ascii_case(b"sync") && !mode.eq_ignore_ascii_case(b"async") => {
                 return Err("ERR syntax error".into());
             }
@@ -59,6 +54,12 @@ impl<'a> Keyspace<'a> {
             _ => return Err("ERR syntax error".into()),
         }
         Ok(())
+    }
+
+    /// Returns the number of keys in all partitions.
+    pub async fn count_keys(&self) -> CommandResult<i64> {
+        let replies = self.call_all_partitions(b"DBSIZE").await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        Ok(replies.iter().filter_map(Reply::as_integer).fold(0, i64::saturating_add))
     }
 
     fn call_partition(

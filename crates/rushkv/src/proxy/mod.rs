@@ -31,6 +31,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_rustls::TlsAcceptor;
 
 use self::backends::Backends;
+pub use self::keyspace::Keyspace;
 use self::session::Session;
 
 const ACCEPT_QUEUE_LENGTH: usize = 256;

@@ -1,0 +1,55 @@
+//! Turns stored objects into the standard commands that recreate them.
+//!
+//! | Object | Commands |
+//! |---|---|
+//! | string | `SET`, with `PXAT` if it expires |
+//! | collection | any number of `HSET`, `SADD` or `ZADD`, then `PEXPIREAT` if it expires |
+//!
+//! The expiry of a collection comes last, so that it cannot remove only the first members during a replay.
+
+use rushkv_resp::encode_request;
+
+use crate::collection::{MEMBERS_START, SCORES_START, decode_member_element};
+use crate::{DecodeError, Header, ObjectType};
+
+/// The names of all commands that an export contains.
+pub const EXPORT_COMMAND_NAMES: [&str; 5] = ["set", "hset", "sadd", "zadd", "pexpireat"];
+
+/// The range of the elements that hold each member of a collection once.
+pub const MEMBER_ELEMENTS: std::ops::Range<&[u8]> = MEMBERS_START..SCORES_START;
+
+/// Appends the command that adds `elements`, which are (name, value) pairs in [`MEMBER_ELEMENTS`], to `key`.
+pub fn export_members(
+    output: &mut Vec<u8>,
+    key: &[u8],
+    object_type: ObjectType,
+    elements: &[(Vec<u8>, Vec<u8>)],
+) -> Result<(), DecodeError> {
+    let members = elements.iter().map(|(element, value)| decode_member_element(element, value));
+    let members = members.collect::<Option<Vec<_>>>().ok_or(DecodeError)?;
+    let scores: Vec<String>;
+    let (name, operands): (&[u8], Vec<&[u8]>) = match object_type {
+        ObjectType::String => return Err(DecodeError),
+        ObjectType::Hash => (b"HSET", members.iter().flat_map(|field| [field.name, field.value]).collect()),
+        ObjectType::Set => (b"SADD", members.iter().map(|member| member.name).collect()),
+        ObjectType::SortedSet => {
+            // `Debug` writes the shortest text that parses to the same double.
+            scores = members.iter().map(|member| format!("{:?}", member.get_score())).collect();
+            let pairs = scores.iter().zip(&members);
+            (b"ZADD", pairs.flat_map(|(score, member)| [score.as_bytes(), member.name]).collect())
+        }
+    };
+    encode_request(output, &[&[name, key], &operands[..]].concat());
+    Ok(())
+}
+
+/// Appends the command that recreates what `header` holds, if anything. It follows the members of `key`.
+pub fn export_header(output: &mut Vec<u8>, key: &[u8], header: &Header<'_>) {
+    let expires_at = header.expires_at.map(|expires_at| expires_at.to_string());
+    match (header.object_type, expires_at.as_ref().map(String::as_bytes)) {
+        (ObjectType::String, None) => encode_request(output, &[b"SET", key, header.value]),
+        (ObjectType::String, Some(time)) => encode_request(output, &[b"SET", key, header.value, b"PXAT", time]),
+        (_, Some(time)) => encode_request(output, &[b"PEXPIREAT", key, time]),
+        (_, None) => {}
+    }
+}

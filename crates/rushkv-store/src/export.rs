@@ -1,0 +1,121 @@
+//! Reads the user keys of a replica from an engine snapshot as commands, for backups. It runs in jobs.
+
+use std::collections::VecDeque;
+
+use rushkv_commands::{Key, Keyspace, MEMBER_ELEMENTS, export_header, export_members};
+use rushkv_types::ReplicaId;
+use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
+
+use crate::layout::{self, Area};
+
+/// One engine scan ends after this many entries or bytes. They also bound the size of one command.
+const PAGE_ENTRIES: usize = 256;
+const PAGE_BYTES: usize = 64 << 10;
+
+type Entry = (Vec<u8>, Vec<u8>);
+
+/// The position of an export. Its memory does not depend on the size of a collection.
+pub struct ExportCursor {
+    replica: ReplicaId,
+    snapshot: SnapshotId,
+    /// The engine entries of the headers that have been read and not yet exported.
+    headers: VecDeque<Entry>,
+    /// The engine key at which the next page of headers starts, or `None` after the last page.
+    next_header_key: Option<Vec<u8>>,
+    /// The next element of the first of `headers`, and the number of its members that have been exported.
+    next_element: Vec<u8>,
+    member_count: u64,
+    key_count: u64,
+}
+
+impl ExportCursor {
+    /// Returns a cursor at the first key of `replica`. The caller keeps `snapshot` open, and closes it.
+    pub fn new(replica: ReplicaId, snapshot: SnapshotId) -> Self {
+        Self {
+            replica,
+            snapshot,
+            headers: VecDeque::new(),
+            next_header_key: Some(layout::build_area_range(replica, Area::Headers, Keyspace::User, 0).start),
+            next_element: MEMBER_ELEMENTS.start.to_vec(),
+            member_count: 0,
+            key_count: 0,
+        }
+    }
+
+    /// Returns whether every key has been exported.
+    pub fn is_finished(&self) -> bool {
+        self.headers.is_empty() && self.next_header_key.is_none()
+    }
+
+    /// Returns the number of keys that have been exported completely.
+    pub fn get_key_count(&self) -> u64 {
+        self.key_count
+    }
+
+    /// Returns the next whole commands. Unless the export is finished, they have at least `chunk_bytes`.
+    pub fn read_chunk(&mut self, engine: &dyn Engine, chunk_bytes: usize) -> StorageResult<Vec<u8>> {
+        let mut output = Vec::new();
+        while output.len() < chunk_bytes {
+            if let Some(entry) = self.headers.pop_front() {
+                match self.advance_key(engine, &entry, &mut output)? {
+                    true => self.key_count += 1,
+                    false => self.headers.push_front(entry),
+                }
+            } else if let Some(start) = self.next_header_key.take() {
+                let end = layout::build_area_range(self.replica, Area::Headers, Keyspace::User, 0).end;
+                let (headers, next_key) = self.read_page(engine, &start, &end, 0)?;
+                (self.headers, self.next_header_key) = (headers.into(), next_key);
+            } else {
+                break;
+            }
+        }
+        Ok(output)
+    }
+
+    /// Exports the next part of the key whose header is `entry`, and returns whether it was the last part.
+    fn advance_key(&mut self, engine: &dyn Engine, entry: &Entry, output: &mut Vec<u8>) -> StorageResult<bool> {
+        let ((position, name), header) = (layout::decode_header_key(&entry.0)?, layout::decode_header(&entry.1)?);
+        if header.member_count > 0 {
+            let mut prefix = Vec::new();
+            layout::write_object_key(&mut prefix, self.replica, Area::Elements, Key::from_user(name), position);
+            let [start, end] = [&self.next_element, MEMBER_ELEMENTS.end].map(|bound| [&prefix, bound].concat());
+            let (elements, next_element) = self.read_page(engine, &start, &end, prefix.len())?;
+            export_members(output, name, header.object_type, &elements)
+                .map_err(|_| layout::build_corruption("an element"))?;
+            self.member_count += elements.len() as u64;
+            if let Some(next_element) = next_element {
+                self.next_element = next_element;
+                return Ok(false);
+            }
+            self.next_element = MEMBER_ELEMENTS.start.to_vec();
+            if std::mem::take(&mut self.member_count) != header.member_count {
+                return Err(layout::build_corruption("the member count of a collection"));
+            }
+        }
+        export_header(output, name, &header);
+        Ok(true)
+    }
+
+    /// Returns the first entries of `start..end` and the key after them, without `prefix_bytes` of each key.
+    fn read_page(
+        &self,
+        engine: &dyn Engine,
+        start: &[u8],
+        end: &[u8],
+        prefix_bytes: usize,
+    ) -> StorageResult<(Vec<Entry>, Option<Vec<u8>>)> {
+        let (mut entries, mut byte_count, mut next_key) = (Vec::new(), 0, None);
+        let scan = Scan { start, end, is_reverse: false, snapshot: Some(self.snapshot) };
+        engine.scan_range(scan, &mut |key, value| {
+            let key = key[prefix_bytes..].to_vec();
+            if entries.len() >= PAGE_ENTRIES || byte_count >= PAGE_BYTES {
+                next_key = Some(key);
+                return false;
+            }
+            byte_count += key.len() + value.len();
+            entries.push((key, value.to_vec()));
+            true
+        })?;
+        Ok((entries, next_key))
+    }
+}
