@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Proves that the swarm can fail: plants each bug of planted_bugs.toml and reports the seeds needed to catch it.
+"""Plants each bug of planted_bugs.toml, and reports the seeds that the swarm needs to catch it.
 
 The bugs never enter the product's source. This script copies the workspace, applies all substitutions to the
 copy and builds it once. Each substitution is guarded by a check of an environment variable, which selects one
@@ -16,6 +16,10 @@ import sys
 import time
 import tomllib
 from pathlib import Path
+from typing import Any
+
+Substitution = dict[str, str]
+Violation = dict[str, Any]
 
 CRATE_DIRECTORY = Path(__file__).resolve().parent
 WORKSPACE_DIRECTORY = CRATE_DIRECTORY.parent.parent
@@ -32,11 +36,13 @@ pub fn is_bug_planted(name: &str) -> bool {
 """
 
 
-def apply_substitution(name, substitution):
+def apply_substitution(name: str, substitution: Substitution) -> None:
     """Replaces the only occurrence of substitution["find"], ignoring differences in whitespace."""
     path = COPY_DIRECTORY / "crates" / substitution["file"]
     source = path.read_text()
-    matches = list(re.finditer(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", substitution["find"]))), source))
+    matches = list(
+        re.finditer(r"\s*".join(map(re.escape, re.findall(r"\w+|\S", substitution["find"]))), source)
+    )
     if len(matches) != 1:
         sys.exit(f"{name}: `find` occurs {len(matches)} times in {substitution['file']}; expected once")
     replacement = substitution["replace"].replace("PLANTED", f'rushkv_types::is_bug_planted("{name}")')
@@ -44,7 +50,7 @@ def apply_substitution(name, substitution):
     path.write_text(source[: matches[0].start()] + replacement + source[matches[0].end() :])
 
 
-def build_simulator(bugs):
+def build_simulator(bugs: dict[str, list[Substitution]]) -> Path:
     """Returns the path of a simulator that contains all of `bugs`."""
     shutil.rmtree(COPY_DIRECTORY / "crates", ignore_errors=True)
     shutil.copytree(WORKSPACE_DIRECTORY / "crates", COPY_DIRECTORY / "crates", copy_function=shutil.copy)
@@ -60,15 +66,16 @@ def build_simulator(bugs):
     return COPY_DIRECTORY / "target/release/rushkv-sim"
 
 
-def run_swarm(simulator, name, seeds, job_count):
+def run_swarm(simulator: Path, name: str, seeds: range, job_count: int) -> Violation | None:
     """Runs the range `seeds` with the bug `name` until one fails, and returns its violation or None."""
-    command = [simulator, "--json", "--max-failures=1", f"--seed={seeds.start}", f"--seeds={len(seeds)}"]
+    command = [str(simulator), "--json", "--max-failures=1", f"--seed={seeds.start}", f"--seeds={len(seeds)}"]
     environment = os.environ | {"RUSHKV_PLANTED_BUG": name}
-    output = subprocess.run([*command, f"--jobs={job_count}"], env=environment, capture_output=True).stdout
+    command.append(f"--jobs={job_count}")
+    output = subprocess.run(command, env=environment, capture_output=True, check=False).stdout
     return next(iter(json.loads(output.splitlines()[-1])["violations"]), None)
 
 
-def find_violation(simulator, name, seeds, job_count):
+def find_violation(simulator: Path, name: str, seeds: range, job_count: int) -> Violation | None:
     """Returns the first safety violation in `seeds` that occurs only with the bug `name`, or None."""
     while seeds and (violation := run_swarm(simulator, name, seeds, job_count)):
         seed = violation["seed"]
@@ -78,7 +85,7 @@ def find_violation(simulator, name, seeds, job_count):
     return None
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant (default: all)")
     parser.add_argument("--seed", type=int, default=1, help="the first seed")

@@ -13,6 +13,7 @@
 //! [`driver`] models the hardware and knows no protocol. Only the `runner` module, which implements the
 //! command line, touches the real operating system.
 
+pub mod benchmark;
 pub mod clients;
 pub mod cluster;
 pub mod driver;
@@ -22,6 +23,7 @@ mod phases;
 pub mod plan;
 pub mod report;
 mod runner;
+pub mod scenarios;
 mod simulation;
 pub mod swarm;
 pub mod trace;
@@ -42,7 +44,12 @@ pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder)
     let _guard =
         (recording == Recording::Timeline).then(|| tracing::subscriber::set_default(recorder.clone()));
     let mut simulation = Simulation::new(plan, recording, recorder);
-    let result = simulation.run_phases(plan);
+    let result = match &plan.benchmark {
+        None => simulation.run_phases(plan).map(|()| None),
+        Some(benchmark) => simulation.run_benchmark(plan, benchmark).map(Some),
+    };
+    let violation = result.as_ref().err().cloned();
+    let benchmark = result.ok().flatten();
     let world = &simulation.world;
     let set_time = |violation: Violation| Violation {
         time: if violation.time == 0 { world.now } else { violation.time },
@@ -51,10 +58,12 @@ pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder)
     RunReport {
         trace_hash: world.trace.hash,
         event_count: world.trace.event_count,
-        operation_count: simulation.clients.completed_count,
+        operation_count: simulation.clients.completed_count
+            + benchmark.as_ref().map_or(0, |report| report.operation_count),
         end_time: world.now,
         probe_counts: world.probe_counts.iter().map(|(&name, &count)| (name.to_owned(), count)).collect(),
-        violation: result.err().map(set_time),
+        violation: violation.map(set_time),
+        benchmark,
         lines: recorder.take_lines(),
     }
 }

@@ -1,7 +1,7 @@
 //! The phases of a run: creation, faults, outages, convergence and the final audit.
 
 use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
-use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_types::{Duration, PartitionId, StoreState, compute_slot, get_partition};
 
 use crate::clients::MAX_TTL;
@@ -51,7 +51,7 @@ impl ServiceProbe {
 impl Simulation {
     /// Runs all phases of `plan`.
     pub fn run_phases(&mut self, plan: &Plan) -> Result<(), Violation> {
-        self.create_cluster(plan)?;
+        self.create_cluster(plan, self.world.machines.len())?;
         let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
         self.clients.set_load_enabled(&mut self.world, true);
         self.injector.begin_fault_phase(&mut self.world, end_time);
@@ -74,14 +74,11 @@ impl Simulation {
         self.check_client_history(plan)
     }
 
-    /// Starts all nodes and repeats `admin init` until it succeeds.
-    pub fn create_cluster(&mut self, plan: &Plan) -> Result<(), Violation> {
-        for machine in 0..self.world.machines.len() {
-            let (injector, mut scope) = self.get_injector();
-            injector.start_node(&mut scope, machine)?;
-        }
+    /// Starts the first `machine_count` nodes, and repeats `admin init` until it succeeds.
+    pub fn create_cluster(&mut self, plan: &Plan, machine_count: usize) -> Result<(), Violation> {
+        self.start_nodes(machine_count)?;
         let (partition_count, server_count) =
-            (plan.topology.partition_count, plan.topology.server_count as u32);
+            (plan.topology.partition_count, (machine_count - plan.topology.manager_count) as u32);
         loop {
             match self.execute_admin_request(&AdminRequest::Init { partition_count, server_count })? {
                 Ok(AdminReply::Done { .. }) => return Ok(()),
@@ -117,7 +114,7 @@ impl Simulation {
     }
 
     /// Waits until the manager reports a healthy and settled cluster, and every manager votes.
-    pub fn wait_for_health(&mut self) -> Result<(), Violation> {
+    pub fn wait_for_health(&mut self) -> Result<Box<ClusterStatus>, Violation> {
         let deadline = self.world.now + CONVERGENCE_DEADLINE;
         loop {
             // A drain request can overtake the request that ends it.
@@ -134,7 +131,7 @@ impl Simulation {
                 Ok(AdminReply::Status(status))
                     if status.healthy && status.pending_moves == 0 && are_managers_voting =>
                 {
-                    return Ok(());
+                    return Ok(status);
                 }
                 _ if self.world.now < deadline => {
                     self.run_until(self.world.now + ADMIN_RETRY_INTERVAL)?;

@@ -27,6 +27,9 @@ pub struct Plan {
     pub tuning: Tuning,
     /// The clients.
     pub load: Load,
+    /// Adds open-loop load, and measures it during the fault phase.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub benchmark: Option<Benchmark>,
     /// The length of the fault phase. Every fault in `faults` ends by then.
     pub fault_phase_ms: u64,
     /// The fault schedule.
@@ -95,12 +98,24 @@ pub struct Load {
     pub burst_interval_us: u64,
     /// The largest number of requests in a burst.
     pub max_burst_size: u64,
-    /// The largest number of unfinished requests of one client.
+    /// The number of unfinished requests at which a client sends only reads.
     pub max_pending_count: usize,
     /// The time after which a client abandons a request.
     pub call_timeout_ms: u64,
     /// The number of hash keys that requests use.
     pub hash_key_count: u32,
+}
+
+/// The open-loop load of a fleet scenario.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Benchmark {
+    /// The total arrival rate.
+    pub rate_ops_per_s: u64,
+    /// The number of native clients that share it.
+    pub client_count: usize,
+    /// The number of servers that start only when the measurement does.
+    pub joining_server_count: usize,
 }
 
 /// One scheduled fault.

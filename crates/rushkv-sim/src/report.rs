@@ -6,6 +6,7 @@ use std::fmt;
 use rushkv_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
+use crate::benchmark::BenchmarkReport;
 use crate::driver::{SECOND, Time};
 use crate::trace::TraceLine;
 
@@ -93,6 +94,8 @@ pub struct RunReport {
     pub probe_counts: BTreeMap<String, u64>,
     /// The violation that ended the run.
     pub violation: Option<Violation>,
+    /// The figures of a fleet scenario.
+    pub benchmark: Option<BenchmarkReport>,
     /// The recorded lines.
     pub lines: Vec<TraceLine>,
 }

@@ -1,14 +1,16 @@
 //! One simulated cluster with its clients, faults and oracles, and the loop that advances it.
 
+use std::ops::Range;
+
 use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_types::Random;
 
-use crate::clients::{Clients, Operator};
+use crate::clients::{Clients, OpenLoopLoad, Operator};
 use crate::cluster::Cluster;
 use crate::driver::{Endpoint, MILLISECOND, SECOND, Step, Time, World};
 use crate::faults::{Injector, Scope};
 use crate::oracles::Oracles;
-use crate::plan::Plan;
+use crate::plan::{Benchmark, Plan};
 use crate::report::{Violation, ViolationKind};
 use crate::trace::{Recorder, Recording, Trace};
 
@@ -29,6 +31,8 @@ pub struct Simulation {
     pub clients: Clients,
     /// The faults and the process supervisor.
     pub injector: Injector,
+    /// The load of a fleet scenario. Its endpoints follow the operator's.
+    pub open_loop: Option<OpenLoopLoad>,
     operator: Operator,
     oracles: Oracles,
     random: Random,
@@ -47,13 +51,22 @@ impl Simulation {
             .cloned()
             .chain(client_names)
             .chain(["auditor", "operator"].map(String::from));
+        let open_loop_count = plan.benchmark.as_ref().map_or(0, |benchmark| benchmark.client_count);
+        let names = names.chain((0..open_loop_count).map(|index| format!("bench-{index}")));
         let trace = Trace::new(recording, recorder.clone(), names.collect());
-        let world = World::new(machine_names, client_count + 1, plan.hardware.clone(), trace, &mut random);
+        let world = World::new(
+            machine_names,
+            client_count + 1 + open_loop_count,
+            plan.hardware.clone(),
+            trace,
+            &mut random,
+        );
         Self {
             clients: Clients::new(plan, &world, &mut random),
             injector: Injector::new(plan, random.fork_stream()),
             operator: Operator::new(machine_count + client_count),
-            oracles: Oracles::new(plan.topology.partition_count, machine_count),
+            open_loop: None,
+            oracles: Oracles::new(plan.topology.partition_count, machine_count, plan.benchmark.is_none()),
             world,
             cluster,
             random,
@@ -68,6 +81,25 @@ impl Simulation {
         )
     }
 
+    /// Starts the nodes of the first `machine_count` machines that are not running.
+    pub fn start_nodes(&mut self, machine_count: usize) -> Result<(), Violation> {
+        let (injector, mut scope) = self.get_injector();
+        (0..machine_count).try_for_each(|machine| injector.start_node(&mut scope, machine))
+    }
+
+    /// Starts the load of `benchmark`, which lasts until the end of `measured_period`.
+    pub fn start_open_loop_load(&mut self, plan: &Plan, benchmark: &Benchmark, measured_period: Range<Time>) {
+        let (world, first_endpoint) = (&mut self.world, self.operator.endpoint + 1);
+        let load = OpenLoopLoad::start_load(
+            world,
+            (plan, benchmark),
+            first_endpoint,
+            measured_period,
+            &mut self.random,
+        );
+        self.open_loop = Some(load);
+    }
+
     /// Processes all events up to `end_time`, or up to the first violation.
     pub fn run_until(&mut self, end_time: Time) -> Result<(), Violation> {
         while let Some(step) = self.world.advance_time(end_time) {
@@ -75,6 +107,16 @@ impl Simulation {
                 Step::Turn(machine) => self.run_turn(machine)?,
                 Step::Stream(endpoint, connection, event) if endpoint == self.operator.endpoint => {
                     self.operator.handle_stream(&mut self.world, connection, event)?;
+                }
+                Step::Stream(endpoint, connection, event) if endpoint > self.operator.endpoint => {
+                    if let Some(load) = &mut self.open_loop {
+                        load.handle_stream(&mut self.world, endpoint, connection, event)?;
+                    }
+                }
+                Step::ClientTimer(endpoint) if endpoint > self.operator.endpoint => {
+                    if let Some(load) = &mut self.open_loop {
+                        load.handle_timer(&mut self.world, endpoint)?;
+                    }
                 }
                 Step::Stream(endpoint, connection, event) => {
                     self.clients.handle_stream(&mut self.world, endpoint, connection, event)?;
@@ -122,14 +164,17 @@ impl Simulation {
         Ok(true)
     }
 
-    /// Sends `request` through a random server and runs until it finishes. The inner error says why there
+    /// Sends `request` through a random running server and runs until it finishes. The inner error says why there
     /// is no reply.
     pub fn execute_admin_request(
         &mut self,
         request: &AdminRequest,
     ) -> Result<Result<AdminReply, String>, Violation> {
         let servers = self.cluster.get_servers();
-        let gateway = servers.start + self.random.draw_below(servers.len() as u64) as usize;
+        let running: Vec<_> = servers.filter(|&server| self.world.machines[server].is_running()).collect();
+        let Some(&gateway) = running.get(self.random.draw_below(running.len() as u64) as usize) else {
+            return Ok(Err("no server is running".to_owned()));
+        };
         let ticket = self.operator.send_request(&mut self.world, gateway, request);
         self.wait_until(self.world.now + ADMIN_TIMEOUT, |simulation| {
             simulation.operator.is_finished(ticket)

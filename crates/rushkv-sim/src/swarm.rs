@@ -84,6 +84,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         load: draw_load(&mut random, topology.partition_count),
         topology,
         fault_phase_ms: choose_value(&mut random, &[2_000, 4_000, 6_000, 10_000]),
+        benchmark: None,
         faults: Vec::new(),
         outages: Vec::new(),
     };

@@ -4,12 +4,14 @@
 //! client, the auditor, sends the requests of the availability and final checks, and no fault targets it.
 
 mod native;
+mod open_loop;
 mod operator;
 mod stock;
 
 use std::collections::BTreeMap;
 
 use native::NativeClient;
+pub use open_loop::OpenLoopLoad;
 pub use operator::Operator;
 use rushkv_check::history::{GeneratorSettings, History, Outcome, Request, RequestGenerator};
 use rushkv_types::driver::ConnectionId;
@@ -25,6 +27,8 @@ pub const MAX_TTL: Duration = Duration::from_millis(1_500);
 /// The most writes of one slot that may be unfinished or uncertain. The cost of the history check is
 /// exponential in their number, so further writes go to other hash keys.
 const MAX_UNRESOLVED_WRITE_COUNT: u32 = 8;
+/// The most unfinished requests of one client.
+const MAX_PENDING_COUNT: usize = 48;
 const ROTATION_PERIOD: Duration = Duration::from_secs(1);
 const AUDITOR_TIMEOUT_MS: u64 = 15_000;
 
@@ -181,12 +185,13 @@ impl Clients {
             let interval = client.random.draw_between(1, 2 * self.load.burst_interval_us * MICROSECOND);
             client.next_burst_time = world.now + interval;
             let burst_size = client.random.draw_between(1, self.load.max_burst_size) as usize;
-            for position in
-                0..burst_size.min(self.load.max_pending_count.saturating_sub(client.pending_count))
-            {
+            for position in 0..burst_size.min(MAX_PENDING_COUNT.saturating_sub(client.pending_count)) {
                 let request = self.clients[index].generator.generate_request(world.now);
                 let unresolved_count = self.unresolved_write_counts.get(&request.compute_slot());
-                if unresolved_count >= Some(&MAX_UNRESOLVED_WRITE_COUNT) && request.is_write() {
+                // Reads continue, so that a frozen primary wakes to reads that are newer than its successor's writes.
+                let is_saturated = self.clients[index].pending_count >= self.load.max_pending_count
+                    || unresolved_count >= Some(&MAX_UNRESOLVED_WRITE_COUNT);
+                if is_saturated && request.is_write() {
                     continue;
                 }
                 let operation = self.submit_request(world, index, request);

@@ -1,7 +1,7 @@
 //! Drives the product's native client on simulated connections.
 
-use std::collections::BTreeMap;
-
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use rushkv_check::history::{Outcome, Request};
 use rushkv_client::{CallError, CallResult, ClientCore, ClientSettings, Transport};
 use rushkv_resp::native::Watches;
@@ -12,32 +12,72 @@ use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
 use crate::report::Violation;
 
-/// One connection of the core.
-struct Link {
-    /// The id that the core chose.
-    core_id: ConnectionId,
-    is_established: bool,
+/// Translates between the connection ids that the core chooses and those of the [`World`].
+#[derive(Default)]
+struct Links {
+    /// The world's id of each connection of the core, and whether it is established.
+    world_ids: HashMap<ConnectionId, (ConnectionId, bool), FixedState>,
+    core_ids: HashMap<ConnectionId, ConnectionId, FixedState>,
 }
 
-pub(super) struct NativeClient {
+pub(super) struct NativeClient<Token> {
     endpoint: Endpoint,
-    core: ClientCore<usize>,
-    /// Keyed by the id in the [`World`].
-    links: BTreeMap<ConnectionId, Link>,
-    buffer: Vec<u8>,
+    core: ClientCore<Token>,
+    links: Links,
 }
 
-impl NativeClient {
+impl<Token> NativeClient<Token> {
     pub fn new(endpoint: Endpoint, addresses: Vec<Address>, timeout_ms: u64, seed: u64) -> Self {
-        let settings = ClientSettings {
-            call_timeout: Duration::from_millis(timeout_ms),
-            ..ClientSettings::new(addresses)
-        };
-        Self { endpoint, core: ClientCore::new(settings, seed), links: BTreeMap::new(), buffer: Vec::new() }
+        let call_timeout = Duration::from_millis(timeout_ms);
+        let settings = ClientSettings { call_timeout, ..ClientSettings::new(addresses) };
+        Self { endpoint, core: ClientCore::new(settings, seed), links: Links::default() }
     }
 
     fn read_clock(&self, world: &World) -> Instant {
         world.clocks[self.endpoint].read_monotonic(world.now)
+    }
+
+    pub fn submit_call(
+        &mut self,
+        world: &World,
+        request: rushkv_client::Request<'_>,
+        token: Token,
+    ) -> Result<(), (Token, CallError)> {
+        self.core.submit_call(self.read_clock(world), request, token)
+    }
+
+    pub fn handle_event(
+        &mut self,
+        world: &World,
+        connection: ConnectionId,
+        event: StreamEvent,
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) {
+        let (now, core_id) = (self.read_clock(world), self.links.core_ids[&connection]);
+        match event {
+            StreamEvent::Opened => {
+                self.links.world_ids.insert(core_id, (connection, true));
+                self.core.handle_writable(now, core_id);
+            }
+            StreamEvent::Data(bytes) => self.core.handle_data(now, core_id, &bytes, complete),
+            StreamEvent::Closed => {
+                self.core.handle_closed(now, core_id, "connection reset");
+                self.links.core_ids.remove(&connection);
+                self.links.world_ids.remove(&core_id);
+            }
+        }
+    }
+
+    /// Finishes the core's turn, and returns the time of the next one.
+    pub fn flush_output(
+        &mut self,
+        world: &mut World,
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) -> Time {
+        let now = self.read_clock(world);
+        let mut transport = SimulatedTransport { world, endpoint: self.endpoint, links: &mut self.links };
+        let deadline = self.core.finish_turn(now, &mut transport, complete);
+        world.clocks[self.endpoint].convert_to_time(deadline)
     }
 }
 
@@ -49,24 +89,22 @@ fn convert_result(result: CallResult<'_>) -> Outcome {
     }
 }
 
-impl Session for NativeClient {
+impl Session for NativeClient<usize> {
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request) {
-        self.buffer.clear();
-        request.encode_commands(&mut self.buffer);
-        let mut watches = Vec::new();
+        let (mut commands, mut watches) = (Vec::new(), Vec::new());
+        request.encode_commands(&mut commands);
         if let Some((key, version)) = request.get_watch() {
             Watches::append_watch(&mut watches, key.as_bytes(), version);
         }
         let call = rushkv_client::Request {
-            watches: Watches::parse_watches(&watches).expect("the watches were just encoded"),
             slot: request.compute_slot(),
             is_write: request.is_write(),
             is_transaction: request.is_transaction(),
-            commands: &self.buffer,
-            ..rushkv_client::Request::default()
+            is_resp3: false,
+            watches: Watches::parse_watches(&watches).expect("the watches were just encoded"),
+            commands: &commands,
         };
-        let now = self.read_clock(world);
-        self.core.submit_call(now, call, operation).expect("the load stays within the client's limits");
+        self.submit_call(world, call, operation).expect("the load stays within the client's limits");
     }
 
     fn handle_stream(
@@ -76,48 +114,23 @@ impl Session for NativeClient {
         event: StreamEvent,
         completions: &mut Vec<Completion>,
     ) -> Result<(), Violation> {
-        let now = self.read_clock(world);
-        let link = self.links.get_mut(&connection).expect("a closed connection has no events");
-        match event {
-            StreamEvent::Opened => {
-                link.is_established = true;
-                self.core.handle_writable(now, link.core_id);
-            }
-            StreamEvent::Data(bytes) => {
-                self.core.handle_data(now, link.core_id, &bytes, &mut |operation, result| {
-                    completions.push((operation, convert_result(result)));
-                })
-            }
-            StreamEvent::Closed => {
-                self.core.handle_closed(now, link.core_id, "connection reset");
-                self.links.remove(&connection);
-            }
-        }
+        self.handle_event(world, connection, event, &mut |operation, result| {
+            completions.push((operation, convert_result(result)));
+        });
         Ok(())
     }
 
     fn finish_turn(&mut self, world: &mut World, completions: &mut Vec<Completion>) -> Time {
-        let now = self.read_clock(world);
-        let mut transport = SimulatedTransport { world, endpoint: self.endpoint, links: &mut self.links };
-        let deadline = self.core.finish_turn(now, &mut transport, &mut |operation, result| {
-            completions.push((operation, convert_result(result)));
-        });
-        world.clocks[self.endpoint].convert_to_time(deadline)
+        self.flush_output(world, &mut |operation, result| {
+            completions.push((operation, convert_result(result)))
+        })
     }
 }
 
 struct SimulatedTransport<'a> {
     world: &'a mut World,
     endpoint: Endpoint,
-    links: &'a mut BTreeMap<ConnectionId, Link>,
-}
-
-impl SimulatedTransport<'_> {
-    fn find_link(&self, core_id: ConnectionId) -> (ConnectionId, bool) {
-        let found = self.links.iter().find(|(_, link)| link.core_id == core_id);
-        let (&id, link) = found.unwrap_or_else(|| panic!("the client uses the closed connection {core_id}"));
-        (id, link.is_established)
-    }
+    links: &'a mut Links,
 }
 
 impl Transport for SimulatedTransport<'_> {
@@ -125,21 +138,20 @@ impl Transport for SimulatedTransport<'_> {
         let server = self.world.resolve_address(address);
         let server =
             server.unwrap_or_else(|| panic!("the client connects to the unknown address {address:?}"));
-        self.links.insert(
-            self.world.open_connection(self.endpoint, server),
-            Link { core_id, is_established: false },
-        );
+        let id = self.world.open_connection(self.endpoint, server);
+        self.links.core_ids.insert(id, core_id);
+        self.links.world_ids.insert(core_id, (id, false));
     }
 
     fn write_connection(&mut self, core_id: ConnectionId, bytes: &[u8]) -> usize {
-        let (id, true) = self.find_link(core_id) else { return 0 };
+        let (id, true) = self.links.world_ids[&core_id] else { return 0 };
         self.world.write_to_server(id, bytes);
         bytes.len()
     }
 
     fn close_connection(&mut self, core_id: ConnectionId) {
-        let (id, _) = self.find_link(core_id);
-        self.links.remove(&id);
+        let (id, _) = self.links.world_ids.remove(&core_id).expect("the client closes a connection once");
+        self.links.core_ids.remove(&id);
         self.world.close_client_end(id);
     }
 }

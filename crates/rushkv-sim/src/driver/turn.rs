@@ -36,11 +36,7 @@ impl World {
             was_frozen: false,
             stop_result: None,
         };
-        // A backlog is split at random points, so that timers also run before frames that are already waiting.
-        let input_count = match host.get_process().inbox.len() {
-            waiting_count @ 0..=2 => waiting_count as u64,
-            _ => host.world.machines[index].random.draw_between(1, MAX_TURN_INPUT_COUNT),
-        };
+        let input_count = host.select_inputs();
         for _ in 0..input_count {
             let Some(input) = host.get_process().inbox.pop_front() else { break };
             host.deliver_input(node, input);
@@ -67,6 +63,26 @@ impl World {
 impl TurnHost<'_> {
     fn get_process(&mut self) -> &mut Process {
         self.world.machines[self.index].process.as_mut().expect("only a running process takes turns")
+    }
+
+    /// Orders the inbox and returns the number of inputs that this turn delivers.
+    ///
+    /// Sockets become readable in no particular order, so client requests may overtake older frames. A
+    /// backlog is split at a random point, so timers may run before frames that are already waiting.
+    fn select_inputs(&mut self) -> u64 {
+        let waiting_count = self.get_process().inbox.len() as u64;
+        if waiting_count <= 2 {
+            return waiting_count;
+        }
+        let random = &mut self.world.machines[self.index].random;
+        let (input_count, are_clients_first) =
+            (random.draw_between(1, MAX_TURN_INPUT_COUNT), random.draw_chance(1, 2));
+        if are_clients_first {
+            let is_request =
+                |input: &Input| matches!(input, Input::ClientConnected(_) | Input::ClientReadable(_));
+            self.get_process().inbox.make_contiguous().sort_by_key(|input| !is_request(input));
+        }
+        input_count
     }
 
     fn charge_cpu(&mut self, byte_count: usize) {

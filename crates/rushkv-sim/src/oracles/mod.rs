@@ -31,8 +31,7 @@ struct Observation {
 /// What the oracles remember about one partition.
 struct PartitionRecord {
     reference: ReferenceLog,
-    /// Indexed by machine.
-    observations: Vec<Observation>,
+    observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
 }
@@ -40,6 +39,8 @@ struct PartitionRecord {
 /// The state of all invariant checks.
 pub struct Oracles {
     partitions: Vec<PartitionRecord>,
+    /// Inspecting every replica after every turn would take a third of the time of a fleet scenario.
+    checks_replicas: bool,
     /// The hash of the map at each revision that a manager has applied.
     map_hashes: BTreeMap<u64, u64>,
     /// The latest checked revision of each manager.
@@ -48,14 +49,15 @@ pub struct Oracles {
 
 impl Oracles {
     /// Creates the checks for a cluster that does not exist yet.
-    pub fn new(partition_count: u32, machine_count: usize) -> Self {
+    pub fn new(partition_count: u32, machine_count: usize, checks_replicas: bool) -> Self {
         let create_record = |_| PartitionRecord {
             reference: ReferenceLog::default(),
-            observations: vec![Observation::default(); machine_count],
+            observations: BTreeMap::new(),
             past_primaries: Vec::new(),
         };
         Self {
             partitions: (0..partition_count).map(create_record).collect(),
+            checks_replicas,
             map_hashes: BTreeMap::new(),
             manager_revisions: vec![0; machine_count],
         }
@@ -72,6 +74,9 @@ impl Oracles {
         let Some(replicator) = cluster.get_replicator(machine) else {
             return self.check_manager(world, cluster, machine);
         };
+        if !self.checks_replicas {
+            return Ok(());
+        }
         for partition in replicator.iter_partitions() {
             let status = replicator.inspect_replica(partition).expect("a listed partition has a replica");
             let record = &mut self.partitions[partition as usize];
@@ -184,7 +189,7 @@ impl PartitionRecord {
     #[inline]
     fn check_commits(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
         let InspectedReplica { world, cluster, partition, status, .. } = *replica;
-        let observation = &mut self.observations[replica.machine];
+        let observation = self.observations.entry(replica.machine).or_default();
         if observation.replica != status.replica {
             *observation = Observation { replica: status.replica, ..Observation::default() };
         }
@@ -221,7 +226,7 @@ impl PartitionRecord {
     #[inline]
     fn check_checkpoint(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
         let ReplicaStatus { replica: id, applied_version, .. } = replica.status;
-        let observation = &mut self.observations[replica.machine];
+        let observation = self.observations.entry(replica.machine).or_default();
         if std::mem::replace(&mut observation.applied_version, applied_version) == applied_version {
             return Ok(());
         }

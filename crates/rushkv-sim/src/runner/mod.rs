@@ -8,26 +8,22 @@ mod shrink;
 mod summary;
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, bail};
+use clap::ValueEnum;
 use pool::{Task, run_plans, run_task};
+use rushkv_check::report::{Marker, render_html};
 use summary::Summary;
 
-use crate::plan::Plan;
+use crate::plan::{Fault, Plan};
 use crate::report::{RunReport, Violation, ViolationKind};
+use crate::scenarios::Scenario;
 use crate::trace::{Recording, TraceLine};
 
 /// The number of lines of the timeline that is printed without `--timeline`.
 const TIMELINE_TAIL_LENGTH: usize = 60;
-
-/// A generator of plans.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum Scenario {
-    /// A small cluster with faults, settings and clients drawn from the seed.
-    Swarm,
-}
 
 /// The arguments of `rushkv sim`.
 #[derive(Debug, clap::Args)]
@@ -59,6 +55,12 @@ pub struct SimArguments {
     /// Prints the coverage of the probes, and fails if a required one was never hit.
     #[arg(long)]
     check_probes: bool,
+    /// Replaces the arrival rate of a fleet scenario, in operations per second.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    rate: Option<u64>,
+    /// Writes the latency over time and the load per server of the first run of a fleet scenario.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     /// Starts no further seed after this many have failed.
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
     max_failures: usize,
@@ -79,10 +81,15 @@ impl SimArguments {
     }
 
     fn format_replay_command(&self, index: usize) -> String {
-        match &self.plan {
-            Some(path) => format!("rushkv sim --plan {} --seeds {} --timeline", path.display(), index + 1),
-            None => format!("rushkv sim --seed {} --timeline", self.seed.wrapping_add(index as u64)),
-        }
+        let scenario = self.scenario.to_possible_value().expect("no scenario is hidden");
+        let selection = match &self.plan {
+            Some(path) => format!("--plan {} --seeds {}", path.display(), index + 1),
+            None => {
+                format!("--scenario {} --seed {}", scenario.get_name(), self.seed.wrapping_add(index as u64))
+            }
+        };
+        let rate = self.rate.map(|rate| format!(" --rate {rate}")).unwrap_or_default();
+        format!("rushkv sim {selection}{rate} --timeline")
     }
 }
 
@@ -97,14 +104,23 @@ pub fn run_command(arguments: &SimArguments) -> anyhow::Result<()> {
         plan.with_context(|| format!("cannot load the plan {}", path.display()))
     });
     let saved_plan = saved_plan.transpose()?;
-    let create_plan = |index: u64| match (&saved_plan, arguments.scenario) {
-        (Some(plan), _) => Plan { seed: plan.seed.wrapping_add(index), ..plan.clone() },
-        (None, Scenario::Swarm) => crate::swarm::draw_plan(arguments.seed.wrapping_add(index)),
+    let create_plan = |index: u64| {
+        let mut plan = match &saved_plan {
+            Some(plan) => Plan { seed: plan.seed.wrapping_add(index), ..plan.clone() },
+            None => arguments.scenario.create_plan(arguments.seed.wrapping_add(index)),
+        };
+        if let (Some(benchmark), Some(rate)) = (&mut plan.benchmark, arguments.rate) {
+            benchmark.rate_ops_per_s = rate;
+        }
+        plan
     };
     let summary = run_seeds(arguments, create_plan(0).seed, (0..arguments.seeds).map(create_plan))?;
     let first_failure = summary.failures.first_key_value();
     let plan = create_plan(first_failure.map_or(0, |(&index, _)| index as u64));
     explain_plan(arguments, plan, first_failure.map(|(_, failure)| &failure.violation))?;
+    if let Some(path) = &arguments.html {
+        write_html_report(path, &create_plan(0), &summary)?;
+    }
     let missing_probes = if arguments.check_probes { summary.coverage.print_table() } else { Vec::new() };
     summary.print_totals(arguments.json);
     if !summary.failures.is_empty() {
@@ -114,6 +130,17 @@ pub fn run_command(arguments: &SimArguments) -> anyhow::Result<()> {
         bail!("required probes were never hit: {}", missing_probes.join(", "));
     }
     Ok(())
+}
+
+fn write_html_report(path: &Path, plan: &Plan, summary: &Summary) -> anyhow::Result<()> {
+    let (_, report) =
+        summary.benchmarks.get(&0).context("--html needs a fleet scenario whose first run passes")?;
+    let create_marker =
+        |fault: &Fault| Marker { time_s: fault.at_ms as f64 / 1e3, label: format!("{:?}", fault.kind) };
+    let markers: Vec<_> = plan.faults.iter().map(create_marker).collect();
+    let notes = [format!("Simulated, seed {}: {:?}", plan.seed, plan.topology)];
+    let html = render_html("rushkv sim", &notes, &report.measurement, &markers);
+    std::fs::write(path, html).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn run_seeds(
@@ -185,7 +212,9 @@ fn explain_plan(
         std::fs::write(path, plan.format_json())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    if !arguments.timeline && (violation.is_none() || (arguments.seeds > 1 && !arguments.shrink)) {
+    if !arguments.timeline
+        && (violation.is_none() || ((arguments.seeds > 1 || plan.benchmark.is_some()) && !arguments.shrink))
+    {
         return Ok(());
     }
     let mut report = run_task(&Task { plan, recording: Recording::Timeline })?;

@@ -20,6 +20,7 @@ use crate::trace::{Recorder, Recording};
 
 /// The wall time after which a run counts as hung.
 const RUN_TIMEOUT: Duration = Duration::from_secs(120);
+const BENCHMARK_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 /// One run for a worker.
 #[derive(Serialize, Deserialize)]
@@ -63,20 +64,21 @@ pub fn serve_tasks() -> anyhow::Result<()> {
     }));
     let (progress_sender, progress_receiver) = mpsc::sync_channel(2);
     std::thread::spawn(move || {
-        while progress_receiver.recv().is_ok() {
-            if progress_receiver.recv_timeout(RUN_TIMEOUT) == Err(RecvTimeoutError::Timeout) {
+        while let Ok(timeout) = progress_receiver.recv() {
+            if progress_receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout) {
                 exit_worker(
                     &watchdog_recorder,
-                    format!("timeout: the run exceeded {RUN_TIMEOUT:?} of wall time"),
+                    format!("timeout: the run exceeded {timeout:?} of wall time"),
                 );
             }
         }
     });
     for line in io::stdin().lines() {
         let task: Task = serde_json::from_str(&line?).context("invalid task")?;
-        progress_sender.send(())?;
+        let timeout = if task.plan.benchmark.is_some() { BENCHMARK_TIMEOUT } else { RUN_TIMEOUT };
+        progress_sender.send(timeout)?;
         let report = crate::run_recorded_plan(&task.plan, task.recording, &recorder);
-        progress_sender.send(())?;
+        progress_sender.send(timeout)?;
         write_json_line(io::stdout(), &report)?;
     }
     Ok(())

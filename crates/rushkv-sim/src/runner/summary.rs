@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::coverage::Coverage;
+use crate::benchmark::BenchmarkReport;
 use crate::driver::SECOND;
 use crate::report::{RunReport, Violation};
 
@@ -29,6 +30,8 @@ pub struct Summary {
     pub wall_seconds: f64,
     /// Keyed by the index of the run.
     pub failures: BTreeMap<usize, Failure>,
+    /// The seed and the figures of each run of a fleet scenario, keyed by the index of the run.
+    pub benchmarks: BTreeMap<usize, (u64, BenchmarkReport)>,
     pub coverage: Coverage,
 }
 
@@ -50,6 +53,7 @@ impl Summary {
         self.operation_count += report.operation_count;
         self.simulated_time += report.end_time;
         self.coverage.add_run(report.probe_counts);
+        self.benchmarks.extend(report.benchmark.map(|benchmark| (index, (seed, benchmark))));
         if let Some(violation) = report.violation {
             self.failures.insert(index, Failure { seed, violation, replay_command: get_command() });
         }
@@ -59,6 +63,7 @@ impl Summary {
         for Failure { seed, violation, replay_command } in self.failures.values() {
             println!("seed {seed}: {violation}\n  replay: {replay_command}");
         }
+        self.benchmarks.values().for_each(|(seed, report)| println!("seed {seed}, simulated:\n{report}"));
         let simulated_seconds = self.simulated_time as f64 / SECOND as f64;
         let trace_hash = format!("{:016x}", self.trace_hash);
         if !is_json {
@@ -73,6 +78,16 @@ impl Summary {
             );
             return;
         }
+        let describe_benchmark = |(seed, report): &(u64, BenchmarkReport)| {
+            serde_json::json!({
+                "seed": seed,
+                "summary": report.measurement.compute_summary(),
+                "counters": report.counters,
+                "settle_ms": report.settle_ms,
+                "primary_count_range": report.primary_count_range,
+                "replica_count_range": report.replica_count_range,
+            })
+        };
         let totals = serde_json::json!({
             "seed": self.first_seed,
             "seeds": self.run_count,
@@ -83,6 +98,7 @@ impl Summary {
             "simulated_seconds": simulated_seconds,
             "wall_seconds": self.wall_seconds,
             "probes": self.coverage,
+            "benchmarks": self.benchmarks.values().map(describe_benchmark).collect::<Vec<_>>(),
         });
         println!("{totals}");
     }
