@@ -1,0 +1,67 @@
+"""Prints one JSON line per second with this machine's CPU use and the events of its nodes.
+
+Usage: sample.py PID_DIRECTORY [NAME=METRICS_PORT ...]
+
+CPU use is in cores, and events are increments since the previous line, summed over the nodes.
+"""
+
+import json
+import os
+import re
+import sys
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+COUNTER_PATTERN = re.compile(r'^rushkv_(?:events_total\{event="(\w+)"\}|(reads|writes)_total) (\d+)', re.M)
+
+
+def read_machine_counters() -> dict[str, int]:
+    """Returns the busy clock ticks of all cores, and the number of TCP segments sent."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    names, values = (line.split() for line in Path("/proc/net/snmp").open() if line.startswith("Tcp:"))
+    counters = dict(zip(names[1:], map(int, values[1:]), strict=True))
+    return {
+        "machine_ticks": sum(ticks) - ticks[3] - ticks[4],
+        "segments": counters["OutSegs"],
+        "retransmissions": counters["RetransSegs"],
+    }
+
+
+def read_node_counters(pid: int, role: str, port: str) -> dict[str, int]:
+    """Returns the clock ticks, requests and events of the process `pid` since its start."""
+    fields = Path(f"/proc/{pid}/stat").read_text().split()
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=2) as response:
+        text = response.read().decode()
+    counters = {event or name: int(value) for event, name, value in COUNTER_PATTERN.findall(text)}
+    return counters | {f"{role}_ticks": int(fields[13]) + int(fields[14])}
+
+
+def print_samples(pid_directory: Path, ports: dict[str, str]) -> None:
+    """Samples the machine, and each node of `ports` that runs, until the process is killed."""
+    previous = {0: read_machine_counters()}
+    while True:
+        time.sleep(1 - time.time() % 1)
+        sample_time = int(time.time())
+        current = {0: read_machine_counters()}
+        for name, port in ports.items():
+            try:
+                pid = int((pid_directory / f"{name}.pid").read_text())
+                current[pid] = read_node_counters(pid, name.split("-")[0], port)
+            except (OSError, ValueError):
+                continue
+        increments: Counter[str] = Counter()
+        for pid, counters in current.items():
+            increments += Counter(counters) - Counter(previous.get(pid, {}))
+        previous |= current
+        sample = {
+            name.replace("_ticks", "_cores"): count / TICKS_PER_SECOND if name.endswith("_ticks") else count
+            for name, count in increments.items()
+        }
+        print(json.dumps({"time": sample_time} | sample, separators=(",", ":")), flush=True)
+
+
+if __name__ == "__main__":
+    print_samples(Path(sys.argv[1]), dict(argument.split("=") for argument in sys.argv[2:]))
