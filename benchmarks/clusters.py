@@ -1,0 +1,131 @@
+"""Starts temporary RushKV and Valkey clusters on this machine, and runs `rushkv bench` against them."""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+STARTUP_TIMEOUT_S = 120
+
+
+@dataclass
+class Cluster:
+    """A running cluster. Each of `nodes` has at least the `pid` and the `address` of one process."""
+
+    address: str
+    directory: Path
+    nodes: list[dict[str, Any]]
+
+    def read_cpu_seconds(self) -> float:
+        """Returns the CPU time that all processes have used."""
+        fields = [
+            Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")")[-1].split() for node in self.nodes
+        ]
+        return sum(int(field[11]) + int(field[12]) for field in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the options that the functions of this module read."""
+    parser.add_argument("--binary", default=str(REPOSITORY / "target/release/rushkv"))
+    parser.add_argument("--bench-binary", help="the executable that generates the load [default: --binary]")
+    parser.add_argument("--base-port", type=int, default=9000)
+    parser.add_argument("--server-cpus", default="0-8", help="the cores of all servers and managers")
+    parser.add_argument("--load-cpus", default="9-15", help="the cores of the load generator")
+
+
+def wait_until(condition: Callable[[], bool], description: str) -> None:
+    deadline = time.monotonic() + STARTUP_TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no {description} after {STARTUP_TIMEOUT_S} s")
+        time.sleep(0.05)
+
+
+@contextmanager
+def run_process(command: Sequence[object], cpus: str) -> Iterator[subprocess.Popen[bytes]]:
+    with subprocess.Popen(["taskset", "-c", cpus, *map(str, command)], stdout=subprocess.DEVNULL) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def start_rushkv(arguments: argparse.Namespace, options: Sequence[object]) -> Iterator[Cluster]:
+    """Runs `rushkv dev` with `options` in a temporary directory."""
+    with tempfile.TemporaryDirectory() as directory:
+        description = Path(directory, "cluster.json")
+        command = [arguments.binary, "dev", "--data-dir", directory, "--base-port", arguments.base_port]
+        with run_process([*command, *options], arguments.server_cpus):
+            wait_until(description.exists, "cluster.json")
+            nodes = json.loads(description.read_text())["nodes"]
+            yield Cluster(f"127.0.0.1:{arguments.base_port}", Path(directory), nodes)
+
+
+def call_valkey(port: int, *command: str) -> str:
+    return subprocess.run(["valkey-cli", "-p", str(port), *command], capture_output=True, text=True).stdout
+
+
+@contextmanager
+def start_valkey(arguments: argparse.Namespace, primary_count: int, is_durable: bool) -> Iterator[Cluster]:
+    """Runs a Valkey cluster in which each of `primary_count` primaries has two replicas."""
+    ports = range(arguments.base_port, arguments.base_port + 3 * primary_count)
+    options = [
+        "--cluster-enabled",
+        "yes",
+        "--bind",
+        "127.0.0.1",
+        "--save",
+        "",
+        "--repl-diskless-sync-delay",
+        "0",
+    ]
+    options += ["--client-output-buffer-limit", "replica 0 0 0"]
+    if is_durable:
+        options += ["--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-percentage", "0"]
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
+        nodes: list[dict[str, Any]] = []
+        for port in ports:
+            node_directory = Path(directory, str(port))
+            node_directory.mkdir()
+            command = ["valkey-server", "--port", port, "--cluster-port", port + 500, "--dir", node_directory]
+            process = stack.enter_context(run_process([*command, *options], arguments.server_cpus))
+            nodes.append({"pid": process.pid, "address": f"127.0.0.1:{port}"})
+        wait_until(lambda: all("PONG" in call_valkey(port, "PING") for port in ports), "answer from Valkey")
+        addresses = [node["address"] for node in nodes]
+        call_valkey(ports[0], "--cluster", "create", *addresses, "--cluster-replicas", "2", "--cluster-yes")
+
+        def is_ready() -> bool:
+            replication = "".join(call_valkey(port, "INFO", "replication") for port in ports)
+            is_up = all("cluster_state:ok" in call_valkey(port, "CLUSTER", "INFO") for port in ports)
+            return is_up and replication.count("state=online") == 2 * primary_count
+
+        wait_until(is_ready, "Valkey cluster with all replicas")
+        yield Cluster(addresses[0], Path(directory), nodes)
+
+
+def run_bench(arguments: argparse.Namespace, cluster: Cluster, options: Sequence[object]) -> dict[str, Any]:
+    """Runs `rushkv bench` with `options` and returns its JSON result."""
+    command = [arguments.bench_binary or arguments.binary, "bench", "--address", cluster.address, "--json"]
+    process = subprocess.run(
+        ["taskset", "-c", arguments.load_cpus, *command, *map(str, options)], capture_output=True, text=True
+    )
+    if process.returncode != 0:
+        raise RuntimeError(f"rushkv bench failed: {process.stdout[-1000:]}{process.stderr[-1000:]}")
+    result: dict[str, Any] = json.loads(process.stdout.splitlines()[-1])
+    return result
+
+
+def fetch_status(arguments: argparse.Namespace, cluster: Cluster) -> dict[str, Any]:
+    """Returns the result of `rushkv admin status`."""
+    command = [arguments.binary, "admin", "--address", cluster.address, "status", "--json"]
+    status: dict[str, Any] = json.loads(subprocess.check_output(command).splitlines()[-1])
+    return status

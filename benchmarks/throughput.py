@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Runs a workload at each of several rates on RushKV or Valkey, and prints one line per rate.
+
+Valkey needs `valkey-server` and `valkey-cli` on PATH. `valkey-durable` syncs each write on three disks.
+"""
+
+import argparse
+import time
+from contextlib import AbstractContextManager
+
+from clusters import (
+    REPOSITORY,
+    Cluster,
+    add_cluster_arguments,
+    fetch_status,
+    run_bench,
+    start_rushkv,
+    start_valkey,
+)
+
+PROTOCOL_OPTIONS = {"rushkv": [], "valkey-volatile": ["--stock"], "valkey-durable": ["--stock", "--waitaof"]}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_arguments(parser)
+    parser.add_argument("--system", choices=PROTOCOL_OPTIONS, default="rushkv")
+    parser.add_argument("--servers", type=int, default=6, help="RushKV servers, or Valkey primaries")
+    parser.add_argument("--memory", default="4GiB", help="the memory of each RushKV server")
+    parser.add_argument("--workload", default=str(REPOSITORY / "workloads/peak.json"))
+    parser.add_argument("--rates", type=int, nargs="+", default=[850_000], help="operations per second")
+    parser.add_argument("--duration", type=int, default=60, help="measured seconds per rate")
+    parser.add_argument("--warmup", type=int, default=5, help="unmeasured seconds per rate")
+    parser.add_argument("--dev-options", default="", help="more options for `rushkv dev`")
+    parser.add_argument("--bench-options", default="", help="more options for `rushkv bench`")
+    return parser.parse_args()
+
+
+def start_cluster(arguments: argparse.Namespace) -> AbstractContextManager[Cluster]:
+    if arguments.system != "rushkv":
+        return start_valkey(arguments, arguments.servers, is_durable=arguments.system == "valkey-durable")
+    options = ["--servers", arguments.servers, "--memory", arguments.memory, *arguments.dev_options.split()]
+    return start_rushkv(arguments, options)
+
+
+def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int) -> str:
+    options = ["--workload", arguments.workload, "--preloaded", "--rate", rate, "--seed", rate]
+    options += ["--warmup", arguments.warmup, "--duration", arguments.duration]
+    options += [*PROTOCOL_OPTIONS[arguments.system], *arguments.bench_options.split()]
+    start_time, start_cpu_seconds = time.monotonic(), cluster.read_cpu_seconds()
+    result = run_bench(arguments, cluster, options)
+    core_count = (cluster.read_cpu_seconds() - start_cpu_seconds) / (time.monotonic() - start_time)
+    line = f"{arguments.system} {result['achieved_ops_per_s']:.0f}/{rate} ops/s, {core_count:.1f} cores"
+    for kind in ("reads", "writes"):
+        line += ", {kind} {p50_ms:.2f}/{p99_ms:.2f}/{p999_ms:.1f}".format(kind=kind, **result[kind])
+    line += f", lag p99 {result['scheduling_lag']['p99_ms']:.2f}"
+    if arguments.system == "rushkv":
+        counters = fetch_status(arguments, cluster)["counters"]
+        line += ", {evictions} evictions, {failovers} failovers, {role_swaps} swaps".format(**counters)
+    return line
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with start_cluster(arguments) as cluster:
+        options = ["--workload", arguments.workload, "--preload", "--rate", 1000, "--duration", 1]
+        run_bench(arguments, cluster, options + PROTOCOL_OPTIONS[arguments.system][:1])
+        print("Latencies are p50/p99/p99.9 in milliseconds.")
+        for rate in arguments.rates:
+            print(measure_rate(arguments, cluster, rate), flush=True)
+
+
+if __name__ == "__main__":
+    main()
