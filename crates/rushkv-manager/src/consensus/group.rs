@@ -202,7 +202,7 @@ impl Consensus {
             },
             server_count: self.server_count,
             applied_index: self.get_applied_index(),
-            members: self.get_state().managers.keys().copied().collect(),
+            members: self.get_state().managers.clone(),
         };
         let mut addresses = self.list_configured_addresses();
         addresses.extend(self.get_state().managers.values().map(|record| record.address.clone()));
@@ -225,7 +225,7 @@ impl Consensus {
             return;
         }
         let is_removed =
-            hello.applied_index > self.get_applied_index() && !hello.members.contains(&self.node.raft.id);
+            hello.applied_index > self.get_applied_index() && !hello.members.contains_key(&self.node.raft.id);
         // A rebuilt group counts once it has a leader, because it is durable then.
         let is_obsolete = if group == own_group { is_removed } else { hello.is_leader };
         if is_obsolete {
@@ -249,18 +249,22 @@ impl Consensus {
             return;
         }
         let state = self.node.store().state.as_ref();
+        // An old disk has an old member list, so the most recent list that any manager has applied counts.
+        let peers = self.peers.iter_announcements(now).filter(|(_, peer)| peer.group == state.group);
+        let lists = peers.map(|(_, peer)| (peer.hello.applied_index, &peer.hello.members));
+        let own_list = (self.get_applied_index(), &state.managers);
+        let (_, members) = lists.fold(own_list, |best, list| if list.0 > best.0 { list } else { best });
         // An image from the time of creation does not list the managers that joined afterwards.
         let mut addresses = if state.is_formed { BTreeSet::new() } else { self.list_configured_addresses() };
-        let others = state.managers.iter().filter(|(id, _)| **id != self.node.raft.id);
-        addresses.extend(others.map(|(_, record)| record.address.clone()));
+        addresses.extend(members.values().map(|record| record.address.clone()));
+        addresses.remove(&self.settings.address);
         let get_answer = |address: &Address| match self.peers.find_announcement(address, now) {
             Some(peer) if peer.not_before < quarantine_end => Answer::Silent,
-            Some(peer) if peer.group.is_none() => Answer::Gone(None),
-            Some(peer) if peer.group != state.group => Answer::Silent,
-            Some(peer) if state.is_formed && !state.managers.contains_key(&peer.id) => {
-                Answer::Gone(Some(&peer.hello))
+            Some(peer) if peer.group.is_some() && peer.group != state.group => Answer::Silent,
+            Some(peer) if members.get(&peer.id).is_some_and(|record| record.is_voter) => {
+                Answer::Present(&peer.hello)
             }
-            Some(peer) => Answer::Present(&peer.hello),
+            Some(_) => Answer::Gone,
             None => Answer::Silent,
         };
         let answers: Vec<_> = addresses.iter().map(get_answer).collect();

@@ -325,8 +325,12 @@ impl Consensus {
         let last_entry = LogPoint { term: message.log_term, index: message.index };
         let is_permitted = match message.msg_type {
             MessageType::MsgRequestVote => self.verification.permits_vote(message.term, last_entry),
-            // A pre-vote promises nothing, and its rejection is how a candidate learns of a higher term.
-            MessageType::MsgRequestPreVote => self.verification.permits_vote(u64::MAX, last_entry),
+            // A pre-vote promises nothing, and the exchange spreads the current term and commit index. It is
+            // dropped only if Raft would grant it although the vote will be refused.
+            MessageType::MsgRequestPreVote => {
+                self.verification.permits_vote(u64::MAX, last_entry)
+                    || self.verification.is_verified() && last_entry < self.get_last_entry()
+            }
             MessageType::MsgTimeoutNow => self.can_campaign(),
             _ => self.verification.is_verified(),
         };

@@ -25,8 +25,8 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug)]
 pub enum Answer<'a> {
     Silent,
-    /// The member has lost its disk. Its successor's hello is included if that has state.
-    Gone(Option<&'a Hello>),
+    /// The voter has lost its disk, and its successor does not vote yet.
+    Gone,
     Present(&'a Hello),
 }
 
@@ -55,7 +55,7 @@ impl Verification {
 
     /// Advances the state, given one answer for each of the other managers.
     pub fn process_answers(&mut self, answers: &[Answer<'_>], now: Instant) {
-        let remaining_count = answers.iter().filter(|answer| !matches!(answer, Answer::Gone(_))).count();
+        let remaining_count = answers.iter().filter(|answer| !matches!(answer, Answer::Gone)).count();
         let required_count = remaining_count.min(answers.len() / 2 + 1);
         let count_present = |condition: &dyn Fn(&Hello) -> bool| {
             answers
@@ -64,8 +64,7 @@ impl Verification {
                 .count()
         };
         let hellos = answers.iter().filter_map(|answer| match answer {
-            Answer::Silent => None,
-            Answer::Gone(hello) => *hello,
+            Answer::Silent | Answer::Gone => None,
             Answer::Present(hello) => Some(*hello),
         });
         let present_count = count_present(&|_| true);
@@ -128,7 +127,7 @@ mod tests {
         let leader = build_hello(3, 9, true);
         verification.process_answers(&[Answer::Present(&leader), Answer::Silent], Instant::ZERO);
         assert!(!verification.is_verified());
-        verification.process_answers(&[Answer::Present(&leader), Answer::Gone(None)], Instant::ZERO);
+        verification.process_answers(&[Answer::Present(&leader), Answer::Gone], Instant::ZERO);
         assert!(verification.permits_vote(4, leader.last_entry));
         assert!(!verification.permits_vote(3, leader.last_entry));
         assert!(!verification.permits_vote(4, LogPoint { term: 3, index: 8 }));
@@ -150,8 +149,7 @@ mod tests {
         let mut verification = Verification::RESTARTED;
         let leader = build_hello(3, 9, true);
         let follower = build_hello(3, 9, false);
-        let answers =
-            [Answer::Present(&leader), Answer::Present(&follower), Answer::Gone(None), Answer::Silent];
+        let answers = [Answer::Present(&leader), Answer::Present(&follower), Answer::Gone, Answer::Silent];
         verification.process_answers(&answers, Instant::ZERO);
         assert!(!verification.is_verified());
     }

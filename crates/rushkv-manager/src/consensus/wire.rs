@@ -1,11 +1,13 @@
 //! The frames between managers. Raft messages use this codec, so network bytes never reach protobuf.
 
+use std::collections::BTreeMap;
+
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use rushkv_types::{Address, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::storage::{LogPoint, build_snapshot};
-use crate::state::{ClusterState, GroupId, ManagerId};
+use crate::state::{ClusterState, GroupId, ManagerId, ManagerRecord};
 
 /// The message types that travel between managers, indexed by their code on the wire.
 const MESSAGE_TYPES: [MessageType; 10] = [
@@ -64,7 +66,7 @@ pub struct Hello {
     pub server_count: u32,
     pub applied_index: u64,
     /// The group's members as of `applied_index`.
-    pub members: Vec<ManagerId>,
+    pub members: BTreeMap<ManagerId, ManagerRecord>,
 }
 
 /// A Raft entry, on the wire and on disk.

@@ -236,8 +236,9 @@ fn run_random_faults(seed: u64) {
 
 #[test]
 fn random_faults_never_lose_a_committed_configuration() {
-    let seed_count = std::env::var("RUSHKV_SEED_COUNT").map_or(100, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    let first_seed = read_variable("RUSHKV_FIRST_SEED", 0);
+    for seed in first_seed..first_seed + read_variable("RUSHKV_SEED_COUNT", 100) {
         println!("seed {seed}");
         run_random_faults(seed);
     }

@@ -1,0 +1,50 @@
+# Managers with old or empty disks
+
+**Problem.** Raft assumes that synced data stays. A manager restored from an old disk has forgotten votes and
+acknowledgements, and `raft` 0.7 panics when a heartbeat's commit index is beyond its log.
+
+## Options
+
+1. A new id at every start, joining as a learner. Simple, but a whole-cluster restart then has no voter.
+2. Trust a restarted manager once a leader has sent it entries. Unsafe: a deposed leader and the old disk
+   form a majority of three in a term that the disk has forgotten leaving.
+3. Compare term and log with a majority of the others. Still unsafe alone: a vote or acknowledgement from
+   before the restart may be in flight, or already counted, and complete a quorum after the comparison.
+
+We chose 3, with two additions. Frames echo the receiver's clock and expire after 500 ms, and a restarted
+manager waits 640 ms, so nothing from its previous run is in flight. An acknowledgement that a leader has
+already counted is voided either by that leader, which resets the follower's progress, or by moving the
+answering majority to a higher term. The price is 640 ms per restart, and no Raft over links slower than about
+400 ms per round trip, where the election timeout would fail anyway. Option 1 is used for empty disks.
+
+A group is created with one voter, and the others join as replacements do. Creation, replacement and the
+operator's override therefore share one path.
+
+## What random faults found
+
+The test restarts, freezes, isolates, stalls, wipes and rolls back managers under message loss and delay. It
+found no lost or conflicting configuration, and three deadlocks, all in our additions:
+
+- **Dropped pre-votes** (within 100 seeds). We refused pre-votes for terms in which the manager may have voted.
+  The only manager with the latest log was three terms behind, and learns of a term only from a rejection.
+- **A stale member list** (3 in about 3,000 seeds). The leader had joined after the old disk's image, so its
+  answer was not counted. The comparison now uses the most recent list that anyone has applied.
+- **A learner's uncommitted entries** (1 in about 3,000). They set the bound for votes, but a learner cannot
+  campaign. Only voters' logs count now.
+
+## Elections
+
+Random timeouts of 11 to 17 ticks gave p50 235 ms and p99 855 ms with three managers (515 ms with five), over
+500 simulated runs with aligned ticks: one election in seven split. Distinct timeouts by rank, two ticks apart,
+gave 195 ms (215 ms) in every run. Retries stay random.
+
+## Wrong guesses about liveness
+
+- "A leader with a stalled disk notices at its next write." An idle one writes nothing, while its planning job
+  waits behind the same disk, so it never repaired a partition. A late job now causes a write.
+- "A server that sends heartbeats works." Behind a one-way split it cannot take over or be appointed, and it
+  blocked recovery. A map revision that does not advance now counts as unfit.
+- "The request was checked, so the command is valid." A drain that raced with a replacement made a dead store
+  active. State transitions are checked when they are applied.
+
+The cluster simulator found all three.

@@ -1,0 +1,51 @@
+# The planner
+
+**Problem.** Repair, failure domains, load and replica counts pull in different directions, and measured load
+is noisy. The planner must still stop moving, copy little, and never delay a proposal.
+
+The alternatives below were rejected by reasoning, not built. Figures are from the planner's model cluster.
+
+## Lexicographic costs instead of one weighted cost
+
+A weighted sum needs tuning, and lets many small gains in one term buy a copy for another. We ordered the
+costs, and restricted each pass so that it cannot raise an earlier one. The restriction that matters is that
+count and byte balancing move only backups: they cannot change load, so they cannot restart the swaps. 400
+random sequences of 12 events all settle.
+
+## Paths instead of a flow solver
+
+Minimum-cost flow is exact for counts, but partitions have unequal, indivisible loads. We search for one
+shortest path at a time, and check a load ceiling at each hop. With Zipf exponents from 0.2 to 0.99 the
+busiest server ends at 1.00 to 1.11 times the lower bound, against a target of 1.15. The upper figure is the
+trigger (1.07 x 1.04), not a limit of the search.
+
+A limit of 1.07 times the mean would forbid even counts when servers have few primaries: 4 against a mean of
+3.2 is 1.25. The limit is therefore at least the load of the rounded-up count.
+
+## Freeze the input, not the output
+
+Hysteresis in the planner is not enough for "no move in ten minutes": noise occasionally makes a blocked count
+swap feasible. A cool-down would only space such moves out. We freeze each partition's estimate until it
+leaves a band of about five standard deviations, so steady load gives identical input, and an identical input
+is not even planned again. The cost is blindness to drifts within the band, 13% at 400 ops/s.
+
+## Plan everything, release what fits
+
+Choosing each copy among the servers with a free budget moves replicas between old servers while the new ones
+are busy. We plan all copies without budgets, and release those that fit. For 30 servers joining 300 that
+takes 540 copies; joining one at a time, 570. The target was 615.
+
+The budget is in bytes with a minimum of two copies. A fixed count of two would need hundreds of planning
+rounds for 1,024 tiny partitions; with up to 64 at once, draining a server of a six-server development cluster
+with empty partitions took 0.46 s (measured, real processes).
+
+## An urgent repair adds a target
+
+Replacing an absent target would discard a replica that usually returns within seconds and catches up from the
+log. The repair adds a fourth target instead, and whichever is not needed is trimmed later.
+
+## Planning off the event loop
+
+A plan takes 6 to 260 ms. It runs as a job on a shared, copy-on-write state, and its moves carry epochs. The
+event loop pays for one copy of the state when a command arrives during a job; the longest turn at 16,384
+partitions was 2.6 and 4.9 ms in two runs, with p99 under 0.31 ms.
