@@ -71,7 +71,9 @@ def start_rushkv(arguments: argparse.Namespace, options: Sequence[object]) -> It
 
 
 def call_valkey(port: int, *command: str) -> str:
-    return subprocess.run(["valkey-cli", "-p", str(port), *command], capture_output=True, text=True).stdout
+    return subprocess.run(
+        ["valkey-cli", "-p", str(port), *command], capture_output=True, text=True, check=False
+    ).stdout
 
 
 @contextmanager
@@ -116,7 +118,10 @@ def run_bench(arguments: argparse.Namespace, cluster: Cluster, options: Sequence
     """Runs `rushkv bench` with `options` and returns its JSON result."""
     command = [arguments.bench_binary or arguments.binary, "bench", "--address", cluster.address, "--json"]
     process = subprocess.run(
-        ["taskset", "-c", arguments.load_cpus, *command, *map(str, options)], capture_output=True, text=True
+        ["taskset", "-c", arguments.load_cpus, *command, *map(str, options)],
+        capture_output=True,
+        text=True,
+        check=False,
     )
     if process.returncode != 0:
         raise RuntimeError(f"rushkv bench failed: {process.stdout[-1000:]}{process.stderr[-1000:]}")
