@@ -99,7 +99,7 @@ impl Injector {
             FaultKind::FailSync => hardware.device.has_pending_sync_error.set(true),
             FaultKind::FailRead => hardware.device.has_pending_read_error.set(true),
             FaultKind::ShiftWallClockMs(shift_ms)
-                if self.permits_wall_clock_shift(scope, machine, shift_ms) =>
+                if self.reserve_wall_clock_shift(shift_ms, now, end_time) =>
             {
                 let offset_ms = &mut scope.world.clocks[machine].wall_offset_ms;
                 *offset_ms += shift_ms;

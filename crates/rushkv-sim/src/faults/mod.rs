@@ -66,6 +66,8 @@ pub struct Injector {
     armed_faults: Vec<(usize, BTreeSet<&'static str>)>,
     machines: Vec<MachineState>,
     random: Random,
+    /// The time from which no wall clock is far from true time.
+    wall_clock_jump_end: Time,
     /// The end of the fault phase.
     end_time: Time,
     /// The machines that an outage currently affects.
@@ -85,6 +87,7 @@ impl Injector {
             armed_faults: Vec::new(),
             machines: (0..machine_count).map(|_| MachineState::default()).collect(),
             random,
+            wall_clock_jump_end: 0,
             end_time: 0,
             unavailable_machines: Vec::new(),
             max_wall_clock_lag_ms: 0,

@@ -11,7 +11,7 @@
 use rushkv_types::{Configuration, PartitionId, StoreId, StoreState};
 
 use super::{Injector, Scope};
-use crate::driver::Endpoint;
+use crate::driver::{Endpoint, Time};
 use crate::plan::DataLoss;
 
 /// The largest wall clock error that every server may have at once.
@@ -74,16 +74,17 @@ impl Injector {
             && cluster.map.partitions.iter().all(keeps_intact_member)
     }
 
-    pub(super) fn permits_wall_clock_shift(
-        &self,
-        scope: &Scope<'_>,
-        machine: Endpoint,
-        shift_ms: i64,
-    ) -> bool {
-        let is_far = |offset_ms: i64| offset_ms.unsigned_abs() > MAX_WALL_CLOCK_SKEW_MS;
-        let clocks = &scope.world.clocks;
-        !is_far(clocks[machine].wall_offset_ms + shift_ms)
-            || !clocks.iter().any(|clock| is_far(clock.wall_offset_ms))
+    /// Returns whether a wall clock may be shifted from `now` to `end_time`, and reserves that period for it
+    /// if the shift is a jump.
+    pub(super) fn reserve_wall_clock_shift(&mut self, shift_ms: i64, now: Time, end_time: Time) -> bool {
+        if shift_ms.unsigned_abs() <= MAX_WALL_CLOCK_SKEW_MS {
+            return true;
+        }
+        let is_permitted = now >= self.wall_clock_jump_end;
+        if is_permitted {
+            self.wall_clock_jump_end = end_time + 1;
+        }
+        is_permitted
     }
 
     /// A restarted manager needs a leader or a majority of the others before it votes, so a manager may be
