@@ -30,8 +30,10 @@ pub enum Fault {
     RollBackServer,
     /// The disk of a server stalls or becomes slow.
     StallServerDisk,
-    /// A server cannot send to other nodes, or receive from them, or both. Clients still reach it.
+    /// A server is cut off from all other nodes. Clients still reach it.
     IsolateServer,
+    /// A server cannot send to other nodes, or cannot receive from them.
+    IsolateServerOneWay,
     /// The link between two servers fails in one or both directions.
     CutLink,
     /// A second server is killed while the cluster reacts to the first.
@@ -106,7 +108,9 @@ impl Injection<'_> {
             Fault::StallServerDisk | Fault::StallManagerDisk => {
                 self.apply_rule(node, &["stall-disk", "stall-disk", "delay-disk 100"], "")?;
             }
-            Fault::IsolateServer | Fault::IsolateManager => {
+            Fault::IsolateServer => self.apply_rule(node, &["block"], " *")?,
+            Fault::IsolateServerOneWay => self.apply_rule(node, &["block-send", "block-receive"], " *")?,
+            Fault::IsolateManager => {
                 self.apply_rule(node, &["block", "block-send", "block-receive"], " *")?;
             }
             Fault::CutLink => {
@@ -133,7 +137,8 @@ impl Injection<'_> {
             | Fault::WipeServer
             | Fault::RollBackServer
             | Fault::StallServerDisk
-            | Fault::IsolateServer => servers[..1].to_vec(),
+            | Fault::IsolateServer
+            | Fault::IsolateServerOneWay => servers[..1].to_vec(),
             Fault::CutLink | Fault::KillTwoServers | Fault::WipeTwoServers | Fault::KillAllAndWipeTwo => {
                 servers[..2].to_vec()
             }

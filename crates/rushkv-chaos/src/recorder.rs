@@ -3,6 +3,9 @@
 //! Each client has one request or pipeline in flight, and pauses between requests to approximate the configured rate. A
 //! client skips a request if too many others of its protocol are waiting on the same hash key. So a stalled
 //! partition never absorbs all clients, and the search for a linearization stays tractable.
+//!
+//! Ordinary clients rarely read from a deposed primary: they block on a write, or follow the new route. So
+//! *probes* only read, and each stays with one server whatever that server or any other one answers.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,12 +27,14 @@ use crate::stock_client::{SlotMap, StockClient};
 
 const NATIVE_CLIENT_COUNT: u64 = 96;
 const STOCK_CLIENT_COUNT: u64 = 48;
+const PROBE_COUNT: u64 = 40;
 /// The native clients share this many sets of connections, routes and sessions.
 const NATIVE_INSTANCE_COUNT: usize = 4;
 /// The client ids of the recorder with index `i` start at `i` times this.
 const CLIENT_IDS_PER_RECORDER: u64 = 1000;
 const MAX_REQUESTS_PER_HASH_KEY: usize = 4;
 const MAX_UNCERTAIN_WRITES_PER_HASH_KEY: usize = 6;
+const MAX_PROBE_PAUSE_US: u64 = 1_000_000;
 const MAX_PIPELINE_LENGTH: usize = 4;
 const MAX_CONCURRENT_AUDITS: usize = 64;
 const THREAD_COUNT: usize = 2;
@@ -121,23 +126,25 @@ impl Shared {
         requests: &[Request],
     ) -> Vec<Operation> {
         let is_native = matches!(sender, Sender::Native(_));
+        // Concurrent reads do not slow the search, so probes are exempt from the limit.
+        let weight = usize::from(!matches!(sender, Sender::Probe(_)));
         let hash_key = get_hash_key(requests[0].get_first_key().as_bytes());
         let indexes = {
             let mut records = self.lock_records();
             let load = records.loads.entry(hash_key.to_vec()).or_default();
             let is_too_uncertain = load.uncertain_write_count >= MAX_UNCERTAIN_WRITES_PER_HASH_KEY;
             let request_count = &mut load.request_counts[usize::from(is_native)];
-            if *request_count >= MAX_REQUESTS_PER_HASH_KEY
+            if *request_count * weight >= MAX_REQUESTS_PER_HASH_KEY
                 || (is_too_uncertain && requests.iter().any(Request::is_write))
             {
                 return Vec::new();
             }
-            *request_count += requests.len();
+            *request_count += requests.len() * weight;
             records.history.begin_pipeline(client, requests, self.read_clock())
         };
         let outcomes = match sender {
             Sender::Native(client) => vec![execute_native_request(client, &requests[0]).await],
-            Sender::Stock(client) => client.execute_pipeline(requests).await,
+            Sender::Stock(client) | Sender::Probe(client) => client.execute_pipeline(requests).await,
         };
         assert_eq!(outcomes.len(), requests.len(), "only a stock client can send a pipeline");
         let now = self.read_clock();
@@ -146,7 +153,7 @@ impl Shared {
         let complete_operation = |(index, outcome)| {
             let operation = records.history.complete_operation(index, outcome, now).clone();
             let load = records.loads.get_mut(hash_key).expect("the request was admitted");
-            load.request_counts[usize::from(is_native)] -= 1;
+            load.request_counts[usize::from(is_native)] -= weight;
             load.uncertain_write_count +=
                 usize::from(operation.outcome == Outcome::Uncertain && operation.request.is_write());
             if is_native {
@@ -174,7 +181,8 @@ fn is_answered(operation: &Operation) -> bool {
 
 enum Sender {
     Native(Client),
-    Stock(Box<StockClient>),
+    Stock(StockClient),
+    Probe(StockClient),
 }
 
 async fn execute_native_request(client: &Client, request: &Request) -> Outcome {
@@ -220,15 +228,18 @@ impl Recorder {
         let slot_map = SlotMap::default();
         let mut random = Random::new(settings.seed ^ settings.recorder_index).fork_stream();
         let mut tasks = JoinSet::new();
-        let client_count = NATIVE_CLIENT_COUNT + STOCK_CLIENT_COUNT;
+        let client_count = NATIVE_CLIENT_COUNT + STOCK_CLIENT_COUNT + PROBE_COUNT;
         let first_client_id = settings.recorder_index * CLIENT_IDS_PER_RECORDER;
         for index in 0..client_count {
+            let (mut config, stream) = (settings.client.clone(), random.fork_stream());
             let sender = if index < NATIVE_CLIENT_COUNT {
                 Sender::Native(instances[index as usize % NATIVE_INSTANCE_COUNT].clone())
+            } else if index < NATIVE_CLIENT_COUNT + STOCK_CLIENT_COUNT {
+                Sender::Stock(StockClient::new(config, Some(slot_map.clone()), stream))
             } else {
-                let client =
-                    StockClient::new(settings.client.clone(), slot_map.clone(), random.fork_stream());
-                Sender::Stock(Box::new(client))
+                let addresses = &mut config.settings.addresses;
+                *addresses = vec![addresses[index as usize % addresses.len()].clone()];
+                Sender::Probe(StockClient::new(config, None, stream))
             };
             let id = first_client_id + index;
             let worker = Worker {
@@ -237,6 +248,7 @@ impl Recorder {
                 generator: RequestGenerator::new(settings.generator.clone(), id, settings.seed),
                 max_pause_us: 2_000_000 * client_count / settings.rate.max(1),
                 random: random.fork_stream(),
+                answered_request: None,
             };
             tasks.spawn(worker.run_requests(shared.clone()));
         }
@@ -295,6 +307,8 @@ struct Worker {
     generator: RequestGenerator,
     max_pause_us: u64,
     random: Random,
+    /// The last request, if it was answered.
+    answered_request: Option<Request>,
 }
 
 impl Worker {
@@ -302,24 +316,43 @@ impl Worker {
         // Clients wake on a common tick, so that their requests overlap even when the cluster is fast.
         const TICK_US: u64 = 4000;
         while !shared.is_stopped.load(Ordering::Relaxed) {
-            let wake_us =
-                shared.origin.0.elapsed().as_micros() as u64 + self.random.draw_below(self.max_pause_us);
+            let wake_us = shared.origin.0.elapsed().as_micros() as u64 + self.draw_pause_us();
             let wake_time = shared.origin.0 + Duration::from_micros(wake_us.next_multiple_of(TICK_US));
             tokio::time::sleep_until(wake_time.into()).await;
             let requests = self.generate_requests(shared.read_clock());
             for operation in shared.record_requests(self.id, &mut self.sender, &requests).await {
                 self.generator.observe_outcome(&operation);
+                self.answered_request = is_answered(&operation).then_some(operation.request);
             }
         }
     }
 
     /// Returns one request, or sometimes a short pipeline for a stock client.
     fn generate_requests(&mut self, now: Timestamp) -> Vec<Request> {
+        if matches!(self.sender, Sender::Probe(_)) {
+            return self.generate_reads(now);
+        }
         let mut requests = vec![self.generator.generate_request(now)];
         let can_pipeline = matches!(self.sender, Sender::Stock(_)) && requests[0].get_watch().is_none();
         while can_pipeline && requests.len() < MAX_PIPELINE_LENGTH && self.random.draw_chance(2, 5) {
             requests.push(self.generator.generate_pipelined_request(&requests[0], now));
         }
         requests
+    }
+
+    /// Returns a pipeline of reads, mostly of a hash key for which the probe's server has just answered.
+    fn generate_reads(&mut self, now: Timestamp) -> Vec<Request> {
+        let answered_request = self.answered_request.take().filter(|_| self.random.draw_chance(7, 8));
+        let template = answered_request.unwrap_or_else(|| self.generator.generate_request(now));
+        let requests = std::iter::repeat_with(|| self.generator.generate_pipelined_request(&template, now));
+        requests.filter(|request| !request.is_write()).take(MAX_PIPELINE_LENGTH).collect()
+    }
+
+    /// A probe that has found a hash key of its server often pauses for long, so that its next reads reach
+    /// a frozen server after the failover, on a connection that is already open.
+    fn draw_pause_us(&mut self) -> u64 {
+        let is_armed = matches!(self.sender, Sender::Probe(_)) && self.answered_request.is_some();
+        let is_long = is_armed && self.random.draw_chance(1, 4);
+        self.random.draw_below(if is_long { MAX_PROBE_PAUSE_US } else { self.max_pause_us })
     }
 }

@@ -15,13 +15,16 @@ pub(crate) type SlotMap = Arc<Mutex<HashMap<Slot, String>>>;
 pub(crate) struct StockClient {
     config: ClientConfig,
     slot_map: SlotMap,
+    follows_redirects: bool,
     connections: HashMap<String, Connection>,
     random: Random,
 }
 
 impl StockClient {
-    pub fn new(config: ClientConfig, slot_map: SlotMap, random: Random) -> Self {
-        Self { config, slot_map, connections: HashMap::new(), random }
+    /// Without a `slot_map`, the client ignores `MOVED` and uses only the addresses in `config`.
+    pub fn new(config: ClientConfig, slot_map: Option<SlotMap>, random: Random) -> Self {
+        let (follows_redirects, slot_map) = (slot_map.is_some(), slot_map.unwrap_or_default());
+        Self { config, slot_map, follows_redirects, connections: HashMap::new(), random }
     }
 
     /// Sends `requests`, which share a slot, to one server as a pipeline. Only a single request may watch a
@@ -43,6 +46,7 @@ impl StockClient {
         };
         let classify_reply = |reply: Reply| {
             if let Reply::Error { error } = &reply
+                && self.follows_redirects
                 && let Some((slot, address)) = parse_moved_error(error.as_bytes())
             {
                 self.lock_slot_map().insert(slot, address.to_owned());

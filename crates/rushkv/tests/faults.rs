@@ -45,7 +45,7 @@ fn survives_old_and_stalled_server_disks() {
 fn survives_network_splits() {
     assert_survival(
         &mut TestCluster::start(4),
-        &[Fault::IsolateServer, Fault::CutLink, Fault::IsolateManager],
+        &[Fault::IsolateServer, Fault::IsolateServerOneWay, Fault::CutLink, Fault::IsolateManager],
     );
 }
 

@@ -14,7 +14,8 @@ use super::state::{Call, State};
 /// Servers keep time in whole milliseconds, both when they set a deadline and when they test it.
 const TIME_RESOLUTION: Duration = Duration::from_millis(2);
 const MAX_VIOLATIONS: usize = 20;
-const MAX_CONTEXT_OPERATIONS: usize = 10;
+const MAX_CONTEXT_WRITES: usize = 7;
+const MAX_CONTEXT_READS: usize = 3;
 const MAX_LINE_CHARACTERS: usize = 400;
 
 /// The assumptions under which a history is checked.
@@ -219,9 +220,15 @@ fn describe_counterexample(
         .map(|call| call.operation)
         .collect();
     related.sort_by_key(|operation| operation.completed_at);
-    append_line("the latest operations on these keys:".into());
-    for operation in &related[related.len().saturating_sub(MAX_CONTEXT_OPERATIONS)..] {
-        append_line(format!("  {}", format_line(operation)));
+    let (writes, reads): (Vec<_>, Vec<_>) =
+        related.into_iter().partition(|operation| operation.request.is_write());
+    for (name, operations, max_count) in
+        [("writes", writes, MAX_CONTEXT_WRITES), ("reads", reads, MAX_CONTEXT_READS)]
+    {
+        append_line(format!("the latest {name} of these keys:"));
+        for operation in &operations[operations.len().saturating_sub(max_count)..] {
+            append_line(format!("  {}", format_line(operation)));
+        }
     }
     text
 }

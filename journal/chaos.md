@@ -1,0 +1,42 @@
+# Faults on real processes
+
+## Problem
+
+The simulator does not run the sockets, the threads, RocksDB or the process life cycle. Those need a check of their own,
+which must be able to fail.
+
+## Structure
+
+The `chaos` command and the end-to-end tests share the crate `rushkv-chaos`, because a test cannot import the modules of
+a binary. Nodes are signalled through pidfds: `dev` reaps its children, so a stored pid could come to denote another
+process, and a pidfd also reports when the last thread has released the data directory's lock.
+
+Link and disk faults go through the runtime's fault file. A TCP proxy per link would need no support in the product, but
+it needs a port per pair of nodes and cannot stall a disk.
+
+Faults are at most 3 s long, and the 10 s outage limit includes them. An allowance for the time during which a partition
+cannot recover would be more exact, but also more lenient and more complex.
+
+## A planted bug that escaped twice
+
+To test the test, the primary's lease was made infinite.
+
+| Run | Result |
+|---|---|
+| 12 freezes and isolations, 107,000 requests | Not detected |
+| The same seed with 40 added read-only clients pinned to one server each, 109,000 requests | Not detected |
+| The pinned clients, 9 isolations, 100,000 requests | 4 violations, the first during the first two-way isolation |
+
+The first guess was that ordinary clients leave a deposed primary too soon, hence the pinned readers. That was not the
+whole cause. The isolation fault drew its direction at random, and the second run drew no two-way split at all. A server
+that cannot send still receives the new map and steps down, and the splits in which it could not receive lasted about 0.2
+s. The two-way split is now a fault of its own, so every round has one. Of the first two counterexamples, one came from a
+pinned reader and one from an ordinary stock client; the gain of the pinned readers alone was not measured.
+
+No freeze revealed this bug. Presumably a resumed server learns the new map before it executes the waiting reads. That
+window is left to the simulator.
+
+## Defects found
+
+- A manager started on the data directory of another cluster ignored `--managers`, and rejoined the group stored in the
+  directory. `crates/rushkv/tests/data_directory.rs` covers it.
