@@ -44,7 +44,7 @@ were wrong with it.
 
 ## Turn length
 
-With admission in place, that benchmark caused a failover or an eviction in 4 of 4 runs, with turns of 188 to 234 ms.
+With admission in place, that benchmark caused a failover or an eviction in 5 of 5 runs, with logged turns of 188 to 234 ms.
 `perf` put 82% of the event loop's samples in the kernel, clearing new huge pages. The copy of a request that had to be
 parked was not charged to the turn, and the eight admitted requests completed together. After charging it, and reserving
 the input buffer at admission, the longest turns of three runs were 322, 33 and 123 ms, with one failover and one eviction.
