@@ -14,6 +14,10 @@ use crate::once::{Admission, SessionSlot};
 use crate::overlay::{EmptyView, Overlay};
 use crate::view::{Key, Miss, View};
 
+/// A command with more arguments announces their cost, because filling a new collection reads nothing.
+const MAX_UNCHARGED_ARGUMENTS: usize = 16;
+const WORK_UNITS_PER_ARGUMENT: u64 = 2;
+
 /// A condition of a transaction: `key` has not been written since it was watched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watch<'a> {
@@ -231,6 +235,9 @@ impl Execution<'_> {
 
     #[inline]
     fn run_command(&mut self, command: Command<'_>) -> std::result::Result<(), Abort> {
+        if command.arguments.len() > MAX_UNCHARGED_ARGUMENTS {
+            self.overlay.charge_work(WORK_UNITS_PER_ARGUMENT * command.arguments.len() as u64)?;
+        }
         loop {
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
             let Err(failure) = self.run_handler(command) else { return Ok(()) };

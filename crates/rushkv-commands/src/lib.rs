@@ -21,6 +21,7 @@ mod handlers;
 mod mutation;
 mod once;
 mod overlay;
+mod owned_request;
 mod scan;
 mod spec;
 mod table;
@@ -36,6 +37,7 @@ pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };
 pub use once::ONCE_RETENTION_MS;
+pub use owned_request::OwnedRequest;
 pub use scan::ScanOptions;
 pub use spec::CommandSpec;
 pub use table::{COMMAND_COUNT, find_command, get_commands};

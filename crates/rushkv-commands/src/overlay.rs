@@ -139,6 +139,10 @@ impl View for Overlay<'_> {
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
         self.base.get_deletion_version(key)
     }
+
+    fn charge_work(&self, work_units: u64) -> Result<(), Miss> {
+        self.base.charge_work(work_units)
+    }
 }
 
 /// A partition without keys.

@@ -11,6 +11,8 @@ use crate::view::ObjectType;
 
 /// `COUNT` is a hint. Larger values are reduced to this, which bounds the work of one call.
 const MAX_SCAN_COUNT: usize = 10_000;
+/// The worst case of a match is the product of the two lengths, and typical patterns stay far below it.
+const GLOB_STEPS_PER_WORK_UNIT: u64 = 128;
 
 /// The arguments of `SCAN`, `HSCAN`, `SSCAN` or `ZSCAN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +120,10 @@ pub(crate) fn scan_collection(
             }
             limit *= 2;
         }
+    }
+    if let Some(pattern) = options.pattern {
+        let name_bytes: u64 = members.iter().map(|member| member.name.len() as u64).sum();
+        context.view.charge_work(name_bytes * pattern.len() as u64 / GLOB_STEPS_PER_WORK_UNIT)?;
     }
     members.retain(|member| options.matches_name(member.name));
 

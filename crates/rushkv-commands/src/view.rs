@@ -138,4 +138,10 @@ pub trait View {
     /// Returns an upper bound of the version at which the absent `key` was last deleted. It detects that a
     /// watched key was created and deleted again. A loose bound only aborts transactions needlessly.
     fn get_deletion_version(&self, key: Key<'_>) -> Version;
+
+    /// Announces work that the other calls do not reveal, in units of one visited element. A view that limits
+    /// the work of a request returns [`Miss`] from any call that exceeds the limit.
+    fn charge_work(&self, _work_units: u64) -> Result<(), Miss> {
+        Ok(())
+    }
 }

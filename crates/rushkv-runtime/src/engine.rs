@@ -10,11 +10,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
+use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, Env, ErrorKind,
-    IngestExternalFileOptions, LogLevel, Options, Range, ReadOptions, Snapshot, SstFileWriter,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind,
+    IngestExternalFileOptions, LogLevel, Options, Range, ReadOptions, SliceTransform, Snapshot, SstFileWriter,
 };
+
+use crate::system::lower_thread_priority;
 
 /// The table file under construction. RocksDB ignores files whose names it does not recognize.
 const STAGING_FILE_NAME: &str = "batch.staging";
@@ -22,7 +24,20 @@ const STAGING_FILE_NAME: &str = "batch.staging";
 const MAX_LEVEL_ZERO_FILES: u64 = 32;
 /// The longest wait of one write for compaction, which cannot make progress on a full disk.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_BLOCK_CACHE_BYTES: usize = 4 << 20;
+/// Compaction has the priority of checkpoints. At the lowest one it would starve on saturated cores, also while
+/// it holds a mutex that reads need.
+const COMPACTION_NICE_INCREMENT: i32 = 5;
+
+/// The settings of a [`RocksEngine`].
+#[derive(Clone, Copy, Debug)]
+pub struct EngineSettings {
+    /// The size of the block cache, which also holds the indexes and the filters.
+    pub block_cache_bytes: usize,
+    /// Bypass the page cache, so that the memory budget covers all cached data. It is off by default, because
+    /// spare memory makes loads several times faster. Turn it on when the machine is shared, or to measure
+    /// reads from the device. See `journal/cold-reads.md`.
+    pub uses_direct_io: bool,
+}
 
 /// One RocksDB instance with one column family.
 pub struct RocksEngine {
@@ -41,12 +56,17 @@ struct SnapshotTable {
 }
 
 impl RocksEngine {
-    /// Opens or creates the engine in the directory `path`. `memory_bytes` bounds the block cache, which also
-    /// holds the indexes and the filters.
-    pub fn open(path: &Path, memory_bytes: usize) -> StorageResult<Self> {
+    /// Opens or creates the engine in the directory `path`.
+    pub fn open(path: &Path, settings: EngineSettings) -> StorageResult<Self> {
         fs::create_dir_all(path).map_err(convert_io_error)?;
-        let options = build_options(memory_bytes)?;
-        let database = Box::new(DB::open(&options, path).map_err(convert_error)?);
+        let options = build_options(settings);
+        // The background threads of RocksDB inherit the priority of the thread that opens it.
+        let open_database = || {
+            lower_thread_priority(COMPACTION_NICE_INCREMENT);
+            DB::open(&options, path).map_err(convert_error)
+        };
+        let database = thread::scope(|scope| scope.spawn(open_database).join());
+        let database = Box::new(database.expect("opening the engine does not panic")?);
         let staging_path = Mutex::new(path.join(STAGING_FILE_NAME));
         Ok(Self { snapshots: Mutex::default(), database, options, staging_path })
     }
@@ -100,6 +120,11 @@ impl Engine for RocksEngine {
         let mut options = ReadOptions::default();
         options.set_iterate_lower_bound(scan.start);
         options.set_iterate_upper_bound(scan.end);
+        // A scan within one object skips the tables whose filters lack it.
+        match scan.start.get(..OBJECT_PREFIX_BYTES).filter(|_| !scan.is_reverse) {
+            Some(prefix) if scan.end.starts_with(prefix) => options.set_prefix_same_as_start(true),
+            _ => options.set_total_order_seek(true),
+        }
         if let Some(snapshot) = &snapshot {
             options.set_snapshot(snapshot);
             options.fill_cache(false);
@@ -108,7 +133,7 @@ impl Engine for RocksEngine {
         if scan.is_reverse {
             iterator.seek_to_last()
         } else {
-            iterator.seek_to_first()
+            iterator.seek(scan.start)
         }
         while iterator.item().is_some_and(|(key, value)| visit(key, value)) {
             if scan.is_reverse { iterator.prev() } else { iterator.next() }
@@ -160,23 +185,26 @@ impl Engine for RocksEngine {
     }
 }
 
-fn build_options(memory_bytes: usize) -> StorageResult<Options> {
+fn build_options(settings: EngineSettings) -> Options {
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_lru_cache(memory_bytes.max(MIN_BLOCK_CACHE_BYTES)));
+    table.set_block_cache(&Cache::new_lru_cache(settings.block_cache_bytes));
     table.set_block_size(8 << 10);
-    table.set_bloom_filter(10.0, false);
+    // The filters have one entry per object, not per element. Level 0 alone has several to consult per load.
+    table.set_bloom_filter(12.0, false);
+    table.set_whole_key_filtering(false);
     // Partitioned indexes and filters keep a cache miss small when the data is much larger than the memory.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_top_level_index_and_filter(true);
 
-    let mut environment = Env::new().map_err(convert_error)?;
-    environment.lower_thread_pool_cpu_priority();
-
     let mut options = Options::default();
     options.create_if_missing(true);
-    options.set_env(&environment);
+    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
+    options.set_use_direct_reads(settings.uses_direct_io);
+    options.set_use_direct_io_for_flush_and_compaction(settings.uses_direct_io);
+    // Each input of a compaction has a buffer of this size.
+    options.set_compaction_readahead_size(256 << 10);
     options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_max_background_jobs(2);
@@ -193,7 +221,7 @@ fn build_options(memory_bytes: usize) -> StorageResult<Options> {
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
-    Ok(options)
+    options
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

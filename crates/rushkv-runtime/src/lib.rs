@@ -25,7 +25,7 @@ mod system;
 pub use absent_engine::AbsentEngine;
 pub use data_directory::DataDirectory;
 pub use disk::FileDisk;
-pub use engine::RocksEngine;
+pub use engine::{EngineSettings, RocksEngine};
 pub use event_loop::{Driver, DriverHandle, DriverSettings};
 pub use lanes::SharedStorage;
 pub use listener::bind_listener;

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_runtime::RocksEngine;
+use rushkv_runtime::{EngineSettings, RocksEngine};
 use rushkv_store::MemoryEngine;
 use rushkv_types::Random;
-use rushkv_types::storage::{Engine, Scan, SnapshotId, WriteBatch};
+use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, WriteBatch};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
+const SETTINGS: EngineSettings = EngineSettings { block_cache_bytes: 8 << 20, uses_direct_io: false };
+
+/// Half of the keys are about as long as an object prefix, so that some scans stay within one prefix.
 fn draw_key(random: &mut Random) -> Vec<u8> {
-    (0..random.draw_between(1, 4)).map(|_| [0, 1, 7, 0xff][random.draw_below(4) as usize]).collect()
+    let mut key = vec![1; random.draw_below(2) as usize * (OBJECT_PREFIX_BYTES - 1)];
+    key.extend((0..random.draw_between(1, 4)).map(|_| [0, 1, 7, 0xff][random.draw_below(4) as usize]));
+    key
 }
 
 /// Returns a random batch, possibly empty, and applies it to `model`.
@@ -37,7 +42,7 @@ fn draw_batch(random: &mut Random, model: &mut Model) -> WriteBatch {
 }
 
 fn check_scans(engine: &dyn Engine, snapshot: Option<SnapshotId>, model: &Model, random: &mut Random) {
-    for _ in 0..20 {
+    for _ in 0..100 {
         let (start, end) = (draw_key(random), draw_key(random));
         let (is_reverse, limit) = (random.draw_chance(1, 2), random.draw_between(1, 100) as usize);
         let mut expected: Vec<_> =
@@ -102,12 +107,12 @@ fn memory_engine_meets_the_contract() {
 #[test]
 fn rocks_engine_meets_the_contract_and_survives_a_restart() {
     let directory = tempfile::tempdir().unwrap();
-    let engine = RocksEngine::open(directory.path(), 8 << 20).unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
     let model = check_contract(&engine);
-    assert!(RocksEngine::open(directory.path(), 8 << 20).is_err(), "the directory is locked");
+    assert!(RocksEngine::open(directory.path(), SETTINGS).is_err(), "the directory is locked");
     engine.open_snapshot();
     drop(engine);
-    let engine = RocksEngine::open(directory.path(), 8 << 20).unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
     check_scans(&engine, None, &model, &mut Random::new(2));
 }
 
@@ -115,7 +120,7 @@ fn rocks_engine_meets_the_contract_and_survives_a_restart() {
 fn a_staging_link_left_by_a_crash_does_not_damage_the_live_table() {
     let directory = tempfile::tempdir().unwrap();
     let write_key = |key: &[u8]| {
-        let engine = RocksEngine::open(directory.path(), 8 << 20).unwrap();
+        let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
         let mut batch = WriteBatch::default();
         batch.push_operation(&[key], Some(b"value"));
         engine.write_batch(&batch).unwrap();
@@ -125,6 +130,6 @@ fn a_staging_link_left_by_a_crash_does_not_damage_the_live_table() {
     let table_path = paths.find(|path| path.extension().is_some_and(|extension| extension == "sst")).unwrap();
     std::fs::hard_link(table_path, directory.path().join("batch.staging")).unwrap();
     write_key(b"second");
-    let engine = RocksEngine::open(directory.path(), 8 << 20).unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
     assert_eq!(engine.get_value(b"first").unwrap().as_deref(), Some(&b"value"[..]));
 }

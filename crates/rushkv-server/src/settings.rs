@@ -9,6 +9,8 @@ use crate::User;
 
 /// The smallest `client_buffer_bytes` at which a request of the maximum size can be received and held.
 const MIN_CLIENT_BUFFER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+/// The code, the stacks, and the buffers whose size does not depend on the budget.
+const FIXED_MEMORY_BYTES: usize = 40 << 20;
 
 /// The settings of a [`crate::Server`].
 #[derive(Clone, Debug)]
@@ -71,14 +73,14 @@ impl ServerSettings {
         }
     }
 
-    /// Divides `memory_bytes` among the cache, the in-memory log and the client buffers. The caller
-    /// subtracts the memory of the engine first. Client buffers are allocated only while they are in use,
-    /// and their limit never falls below 128 MiB.
-    pub fn set_memory_budget(&mut self, memory_bytes: usize) {
-        let eighth = memory_bytes / 8;
-        self.store.memory_bytes = 5 * eighth;
-        self.replication.retained_log_bytes = eighth as u64;
-        self.replication.checkpoint_bytes = self.replication.checkpoint_bytes.min(eighth as u64 / 2);
-        self.client_buffer_bytes = eighth.max(MIN_CLIENT_BUFFER_BYTES);
+    /// Divides the resident memory of the process, `memory_bytes`, among the object cache, the in-memory log and
+    /// the client buffers. Returns the share of the engine's block cache. `docs/storage.md` explains the shares.
+    pub fn set_memory_budget(&mut self, memory_bytes: usize) -> usize {
+        let share = memory_bytes.saturating_sub(FIXED_MEMORY_BYTES) / 64;
+        self.store.memory_bytes = 28 * share;
+        self.replication.retained_log_bytes = 4 * share as u64;
+        self.replication.checkpoint_bytes = self.replication.checkpoint_bytes.min(3 * share as u64);
+        self.client_buffer_bytes = (4 * share).max(MIN_CLIENT_BUFFER_BYTES);
+        6 * share
     }
 }

@@ -25,6 +25,9 @@ pub struct StoreSettings {
     pub sweep_interval: Duration,
     /// The number of headers that one step of the expiry sweep reads. At least 1.
     pub sweep_headers: usize,
+    /// The number of elements that a request may visit on the event loop. A lookup counts as four, and a mutation
+    /// as eight. A request or a commit that needs more runs in a job, and delays only its own partition.
+    pub max_inline_work: u64,
 }
 
 impl Default for StoreSettings {
@@ -36,6 +39,7 @@ impl Default for StoreSettings {
             page_elements: 64,
             sweep_interval: Duration::from_millis(100),
             sweep_headers: 512,
+            max_inline_work: 16_384,
         }
     }
 }

@@ -116,9 +116,14 @@ impl Cache {
                 .push(Box::new(std::mem::replace(&mut self.sets[Keyspace::User as usize], empty_set)));
             self.deletion_floor = version;
         }
-        for mutation in payload.iter_mutations() {
-            let Mutation { key, change } = mutation?;
-            self.update_object(key, |object| object.commit_change(change, version, workspace));
+        let mut mutations = payload.iter_mutations().peekable();
+        while let Some(Mutation { key, change }) = mutations.next().transpose()? {
+            self.update_object(key, |object| {
+                object.commit_change(change, version, workspace);
+                while let Some(Ok(next)) = mutations.next_if(|next| next.as_ref().is_ok_and(|next| next.key == key)) {
+                    object.commit_change(next.change, version, workspace);
+                }
+            });
         }
         Ok(())
     }

@@ -120,7 +120,7 @@ impl Slot {
 }
 
 /// See the module documentation.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Chunk {
     bytes: Vec<u8>,
     slots: Vec<Slot>,
@@ -134,6 +134,11 @@ impl Chunk {
         let mut chunk = Self::default();
         chunk.push_entry(Entry { version, ..Entry::new_marker(lower_bound, is_known) });
         chunk
+    }
+
+    /// Returns a chunk without entries that has room for `entry_count` entries of a typical size.
+    pub fn with_capacity(entry_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(64 * entry_count), slots: Vec::with_capacity(entry_count), live_bytes: 0 }
     }
 
     pub fn get_entry_count(&self) -> usize {

@@ -107,6 +107,11 @@ impl Elements {
         Self { first: Segment::new(Chunk::new(&[], is_known, pin.version), pin.ticket), tree: None }
     }
 
+    /// Returns a collection that consists of a copy of `chunk`, unless that is too large for one segment.
+    pub fn from_chunk(chunk: &Chunk, ticket: Ticket, chunk_entries: usize) -> Option<Self> {
+        (!is_oversized(chunk, chunk_entries)).then(|| Self { first: Segment::new(chunk.clone(), ticket), tree: None })
+    }
+
     pub fn get_byte_count(&self) -> usize {
         let tree_bytes = self.tree.as_ref().map_or(0, |tree| size_of::<Tree>() + tree.byte_count);
         size_of::<Self>() + self.first.chunk.get_allocated_bytes() + tree_bytes

@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use rushkv_commands::{Header, Key, Keyspace};
-use rushkv_types::storage::{REPLICA_PREFIX_BYTES, StorageError, StorageResult, get_replica_prefix};
+use rushkv_types::storage::{OBJECT_PREFIX_BYTES, REPLICA_PREFIX_BYTES, StorageError, StorageResult, get_replica_prefix};
 use rushkv_types::{ReplicaId, compute_slot};
 
 /// The number of significant bits in a position.
@@ -20,6 +20,7 @@ pub(crate) const POSITION_BITS: u32 = 46;
 const POSITION_BYTES: usize = 6;
 const POSITION_OFFSET: usize = REPLICA_PREFIX_BYTES + 2;
 const NAME_OFFSET: usize = POSITION_OFFSET + POSITION_BYTES + 4;
+const _: () = assert!(POSITION_OFFSET + POSITION_BYTES == OBJECT_PREFIX_BYTES);
 
 /// A part of a replica's key range.
 #[derive(Clone, Copy, Debug)]

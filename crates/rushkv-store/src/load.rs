@@ -54,6 +54,14 @@ impl Load {
         Key { keyspace: self.keyspace, name: &self.name }
     }
 
+    /// Returns whether `cache` knows the header, or the first element of a forward page.
+    pub fn is_cached(&self, cache: &Cache) -> bool {
+        cache.find_object(self.get_key()).is_some_and(|object| match &self.page {
+            None => object.get_header().is_ok(),
+            Some(page) => !page.is_reverse && object.get_element(&page.start) != Point::Unknown,
+        })
+    }
+
     pub fn read_engine(
         &self,
         engine: &dyn Engine,
@@ -111,7 +119,9 @@ impl Loaded {
                     page.as_ref()
                 }
             };
-            if let Some(Page { chunk, start, end }) = page {
+            let Some(Page { chunk, start, end }) = page else { return };
+            let is_whole = start.is_empty() && end.is_none();
+            if !(is_whole && object.adopt_elements(chunk, workspace.chunk_entries)) {
                 object.get_or_create_elements().merge_page(
                     chunk,
                     start,
@@ -136,18 +146,22 @@ fn read_page(engine: &dyn Engine, prefix: &[u8], request: &PageRequest) -> Stora
         snapshot: None,
     };
     let max_bytes = request.limit.saturating_mul(PAGE_BYTES_PER_ELEMENT).min(MAX_PAGE_BYTES);
-    // The entries are in scan order, which is not yet the order of a chunk.
-    let (mut found, mut is_truncated) = (Chunk::default(), false);
+    let (mut found, mut element_count, mut is_truncated) = (Chunk::with_capacity(request.limit.min(64)), 0, false);
+    // The entries are in scan order. With this marker, those of a whole collection already form its chunk.
+    let has_marker = request.start.is_empty() && !request.is_reverse;
     engine.scan_range(scan, &mut |key, value| {
-        found.push_entry(Entry {
-            key: &key[prefix.len()..],
-            point: Point::Present(value),
-            is_gap_known: true,
-            version: 0,
-        });
-        is_truncated = found.get_entry_count() >= request.limit || found.get_live_bytes() >= max_bytes;
+        let key = &key[prefix.len()..];
+        if has_marker && element_count == 0 && !key.is_empty() {
+            found.push_entry(Entry::new_marker(&[], true));
+        }
+        found.push_entry(Entry { key, point: Point::Present(value), is_gap_known: true, version: 0 });
+        element_count += 1;
+        is_truncated = element_count >= request.limit || found.get_live_bytes() >= max_bytes;
         !is_truncated
     })?;
+    if has_marker && element_count > 0 && !is_truncated && request.end.is_none() {
+        return Ok(Page { chunk: found, start: Vec::new(), end: None });
+    }
     let entry_count = found.get_entry_count();
     let (mut start, mut end) = (request.start.clone(), request.end.clone());
     if is_truncated {

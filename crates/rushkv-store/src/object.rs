@@ -1,13 +1,13 @@
 //! What the cache knows about one key: its committed state, and the writes that are pending on top of it.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use rushkv_commands::{Change, Header, Miss};
+use rushkv_commands::{Change, Header, Miss, decode_mutations};
 use rushkv_types::Version;
 
-use crate::chunk::Point;
+use crate::chunk::{Chunk, Point};
 use crate::elements::{Elements, KeyRange, ScanEnd};
 use crate::pin::Pin;
 
@@ -126,7 +126,7 @@ impl Object {
     /// Returns an element after all pending writes.
     #[inline]
     pub fn get_pending_element(&self, key: &[u8]) -> Point<'_> {
-        match self.overlay.as_deref().map(|overlay| (overlay.elements.get(key), overlay.clear_version)) {
+        match self.overlay.as_deref().map(|overlay| (overlay.get_elements().get(key), overlay.clear_version)) {
             Some((Some(element), _)) => Point::from_value(element.value.as_deref()),
             Some((None, Some(_))) => Point::Absent,
             _ => self.get_element(key),
@@ -156,7 +156,7 @@ impl Object {
             return self.scan_elements(range, visit);
         };
         let mut changes =
-            overlay.elements.range::<[u8], _>((Included(range.start), range.end.map_or(Unbounded, Excluded)));
+            overlay.get_elements().range::<[u8], _>((Included(range.start), range.end.map_or(Unbounded, Excluded)));
         let next_change = || if range.is_reverse { changes.next_back() } else { changes.next() };
         let mut changes = std::iter::from_fn(next_change)
             .map(|(key, element)| (&**key, element.value.as_deref()))
@@ -183,25 +183,21 @@ impl Object {
         if is_exhausted { ScanEnd::Exhausted } else { ScanEnd::Stopped }
     }
 
-    /// Adds a change of the pending write at `version` to the overlay.
-    pub fn stage_change(&mut self, change: Change<'_>, version: Version) {
+    /// Adds a change of the pending write at `version` to the overlay. `mutations` may be the encoding of that
+    /// write if the overlay was created for the changes that it starts with, and `change` is one of those.
+    #[inline]
+    pub fn stage_change(&mut self, change: Change<'_>, version: Version, mutations: Option<&[u8]>) {
         let overlay = self.overlay.get_or_insert_default();
         overlay.last_version = version;
         match change {
-            Change::PutHeader(header) => overlay.header = Some(Some(OwnedHeader::new(header))),
-            Change::DeleteHeader => overlay.header = Some(None),
-            Change::PutElement { element, value } => {
-                overlay
-                    .elements
-                    .insert(element.into(), PendingElement { version, value: Some(value.into()) });
-            }
-            Change::DeleteElement { element } => {
-                overlay.elements.insert(element.into(), PendingElement { version, value: None });
-            }
-            Change::ClearElements { .. } => {
-                overlay.elements.clear();
-                overlay.clear_version = Some(version);
-            }
+            Change::PutHeader(header) => return overlay.header = Some(Some(OwnedHeader::new(header))),
+            Change::DeleteHeader => return overlay.header = Some(None),
+            Change::ClearElements { .. } => overlay.clear_version = Some(version),
+            Change::PutElement { .. } | Change::DeleteElement { .. } => {}
+        }
+        match mutations {
+            Some(bytes) => _ = overlay.unindexed_write.get_or_insert_with(|| (version, bytes.into())),
+            None => index_change(overlay.get_elements_mut(), change, version),
         }
     }
 
@@ -239,6 +235,15 @@ impl Object {
         self.is_known_empty |= self.elements.is_none();
     }
 
+    /// Takes `chunk` as all elements if nothing is known about them and it is small. Returns whether it did.
+    pub fn adopt_elements(&mut self, chunk: &Chunk, chunk_entries: usize) -> bool {
+        if self.elements.is_some() || self.is_known_empty {
+            return false;
+        }
+        self.elements = Elements::from_chunk(chunk, self.pin.ticket, chunk_entries).map(Box::new);
+        self.elements.is_some()
+    }
+
     pub fn get_or_create_elements(&mut self) -> &mut Elements {
         self.elements.get_or_insert_with(|| Box::new(Elements::new(self.is_known_empty, self.pin)))
     }
@@ -259,9 +264,9 @@ impl Object {
     ) {
         self.get_or_create_elements().set_value(element, value, version, workspace.chunk_entries);
         if let Some(overlay) = &mut self.overlay
-            && overlay.elements.get(element).is_some_and(|pending| pending.version == version)
+            && overlay.get_elements().get(element).is_some_and(|pending| pending.version == version)
         {
-            overlay.elements.remove(element);
+            overlay.get_elements_mut().remove(element);
         }
     }
 
@@ -297,7 +302,47 @@ pub(crate) struct Overlay {
     header: Option<Option<OwnedHeader>>,
     /// The newest pending write that clears the elements. It hides the committed elements.
     clear_version: Option<Version>,
-    elements: BTreeMap<Box<[u8]>, PendingElement>,
+    /// The version and the encoded mutations of a write whose changes to its first key belong in `elements`.
+    /// Most writes commit before another request reads their elements, and are then never indexed.
+    unindexed_write: Option<(Version, Box<[u8]>)>,
+    elements: OnceCell<PendingElements>,
+}
+
+type PendingElements = BTreeMap<Box<[u8]>, PendingElement>;
+
+impl Overlay {
+    fn get_elements(&self) -> &PendingElements {
+        self.elements.get_or_init(|| {
+            let mut elements = PendingElements::new();
+            if let Some((version, bytes)) = &self.unindexed_write {
+                let mut first_key = None;
+                decode_mutations(bytes)
+                    .map(|mutation| mutation.expect("the store encoded the mutations"))
+                    .take_while(|mutation| *first_key.get_or_insert(mutation.key) == mutation.key)
+                    .for_each(|mutation| index_change(&mut elements, mutation.change, *version));
+            }
+            elements
+        })
+    }
+
+    fn get_elements_mut(&mut self) -> &mut PendingElements {
+        self.get_elements();
+        self.unindexed_write = None;
+        self.elements.get_mut().expect("the elements were just indexed")
+    }
+}
+
+fn index_change(elements: &mut PendingElements, change: Change<'_>, version: Version) {
+    match change {
+        Change::PutHeader(_) | Change::DeleteHeader => {}
+        Change::PutElement { element, value } => {
+            elements.insert(element.into(), PendingElement { version, value: Some(value.into()) });
+        }
+        Change::DeleteElement { element } => {
+            elements.insert(element.into(), PendingElement { version, value: None });
+        }
+        Change::ClearElements { .. } => elements.clear(),
+    }
 }
 
 #[derive(Debug)]

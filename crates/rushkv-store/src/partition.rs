@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rushkv_commands::{Change, Keyspace, Mutation, MutationBuffer};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{PartitionId, ReplicaId, Version, WallTime};
+use rushkv_types::{Instant, PartitionId, ReplicaId, Version, WallTime};
 use smallvec::SmallVec;
 
 use crate::cache::Cache;
-use crate::load::Load;
+use crate::load::{Load, Loaded};
 use crate::object::Workspace;
 use crate::payload::{PartitionState, Payload};
 use crate::pin::Horizon;
+use crate::store::Execution;
 use crate::{PayloadSource, Ticket, layout};
 
 /// An estimate of the overlay memory of one mutation, without its keys and values.
@@ -30,6 +31,44 @@ struct PendingWrite {
     payload: Vec<u8>,
     /// The size of the payload and of its share of the overlays.
     byte_count: usize,
+    /// A job must apply it to the cache.
+    is_large: bool,
+}
+
+/// The cost of staging and committing a mutation. See [`crate::StoreSettings::max_inline_work`].
+const WORK_UNITS_PER_MUTATION: u64 = 8;
+
+/// Returns whether `mutations` are too many for the event loop.
+#[inline]
+pub(crate) fn is_large_write(mutations: &MutationBuffer, max_inline_work: u64) -> bool {
+    let max_count = (max_inline_work / WORK_UNITS_PER_MUTATION) as usize;
+    mutations.as_bytes().len() > max_count && mutations.iter().nth(max_count).is_some()
+}
+
+/// A write that gets no overlays, because later writes wait for its commit.
+pub(crate) struct PreparedWrite {
+    payload: Vec<u8>,
+    state: PartitionState,
+    is_large: bool,
+}
+
+impl PreparedWrite {
+    /// Encodes `mutations`, which follow the pending writes of `cache`. Those have resulted in `state`.
+    pub fn new(cache: &Cache, mut state: PartitionState, mutations: &MutationBuffer) -> Self {
+        let mut written_headers = BTreeMap::new();
+        for Mutation { key, change } in mutations.iter() {
+            let header = match change {
+                Change::PutHeader(header) => Some(header),
+                Change::DeleteHeader => None,
+                _ => continue,
+            };
+            let old_header = written_headers.insert(key, header).unwrap_or_else(|| cache.find_pending_header(key));
+            old_header.inspect(|header| state.count_header(key, header, -1));
+            header.inspect(|header| state.count_header(key, header, 1));
+        }
+        let payload = Payload { state, clears_partition: false, mutations: mutations.as_bytes() };
+        Self { payload: payload.encode_payload(), state, is_large: true }
+    }
 }
 
 /// A live ticket. It lives from its first wait until the end of the turn in which it was last reported ready.
@@ -42,6 +81,8 @@ pub(crate) struct Waiter {
     pub attempt_count: u32,
     /// The seed of its first attempt. A random command must choose the same elements after they are loaded.
     pub seed: Option<u64>,
+    /// The result of the request, if a job has executed it.
+    pub execution: Option<Box<Execution>>,
 }
 
 /// See the module documentation.
@@ -50,18 +91,24 @@ pub(crate) struct Partition {
     /// A placeholder until `is_open`.
     pub cache: Cache,
     pub is_open: bool,
+    /// The size of the cache while a job has it.
+    offloaded_bytes: usize,
+    /// The time at which a job got the cache in order to execute a request.
+    pub offloaded_at: Option<Instant>,
+    /// The loads that finished while the partition was closed.
+    pub deferred_loads: Vec<(Load, Loaded)>,
     pub committed_version: Version,
     pub persisted_version: Version,
     /// The last version that has a payload.
-    written_version: Version,
+    pub written_version: Version,
     pending_writes: VecDeque<PendingWrite>,
     pending_bytes: usize,
     /// The partition state after all pending writes.
     pub pending_state: PartitionState,
-    /// The last pending write clears the partition. Later writes wait for its commit.
-    pub is_clear_pending: bool,
+    /// The last pending write has no overlays: it is large, or clears the partition. Later writes wait for it.
+    pub is_exclusive_pending: bool,
     pub waiters: BTreeMap<Ticket, Waiter>,
-    /// The requests that wait for the partition to open, or for a pending clear to commit.
+    /// The requests that wait for the partition to open, or for an exclusive write to commit.
     pub blocked_tickets: Vec<Ticket>,
     /// The loads in flight, and the requests that wait for each.
     pub loads: BTreeMap<Load, SmallVec<[Ticket; 2]>>,
@@ -80,13 +127,16 @@ impl Partition {
             promotion,
             cache: Cache::new(PartitionState::default(), 0, 0),
             is_open: false,
+            offloaded_bytes: 0,
+            offloaded_at: None,
+            deferred_loads: Vec::new(),
             committed_version: last_version,
             persisted_version: applied_version,
             written_version: last_version,
             pending_writes: VecDeque::new(),
             pending_bytes: 0,
             pending_state: PartitionState::default(),
-            is_clear_pending: false,
+            is_exclusive_pending: false,
             waiters: BTreeMap::new(),
             blocked_tickets: Vec::new(),
             loads: BTreeMap::new(),
@@ -98,7 +148,7 @@ impl Partition {
 
     #[inline]
     pub fn get_byte_count(&self) -> usize {
-        self.cache.get_byte_count() + self.pending_bytes
+        self.cache.get_byte_count() + self.offloaded_bytes + self.pending_bytes
     }
 
     #[inline]
@@ -119,59 +169,90 @@ impl Partition {
         &self.pending_writes.back().expect("a write was just staged").payload
     }
 
+    /// Closes the partition, and returns its cache for a job.
+    pub fn take_cache(&mut self) -> Box<Cache> {
+        assert!(self.is_open, "partition {} is closed twice", self.promotion.partition);
+        let placeholder = Cache::new(self.cache.state, 0, 0);
+        (self.is_open, self.offloaded_bytes) = (false, self.cache.get_byte_count());
+        Box::new(std::mem::replace(&mut self.cache, placeholder))
+    }
+
+    /// Opens the partition with the cache that a job has built or returned.
+    pub fn install_cache(&mut self, cache: Cache) {
+        if self.pending_writes.is_empty() {
+            self.pending_state = cache.state;
+        }
+        (self.cache, self.is_open, self.offloaded_bytes, self.offloaded_at) = (cache, true, 0, None);
+    }
+
     /// Adds a pending write. The header of every user key that it changes must be known.
     pub fn stage_mutations(&mut self, mutations: &MutationBuffer, version: Version, time: WallTime) {
         let (state, mut mutation_count) = (&mut self.pending_state, 0);
         state.time = state.time.max(time);
-        for Mutation { key, change } in mutations.iter() {
-            mutation_count += 1;
+        let mut remaining = mutations.iter().peekable();
+        while let Some(&Mutation { key, .. }) = remaining.peek() {
             self.cache.update_object(key, |object| {
-                if matches!(change, Change::PutHeader(_) | Change::DeleteHeader) {
-                    let old_header =
-                        object.get_pending_header().expect("a header is read before it is changed");
-                    old_header.inspect(|header| state.count_header(key, header, -1));
+                let encoding = (mutation_count == 0 && object.overlay.is_none()).then(|| mutations.as_bytes());
+                while let Some(Mutation { change, .. }) = remaining.next_if(|next| next.key == key) {
+                    mutation_count += 1;
+                    if matches!(change, Change::PutHeader(_) | Change::DeleteHeader) {
+                        let old_header =
+                            object.get_pending_header().expect("a header is read before it is changed");
+                        old_header.inspect(|header| state.count_header(key, header, -1));
+                    }
+                    if let Change::PutHeader(header) = &change {
+                        state.count_header(key, header, 1);
+                    }
+                    object.stage_change(change, version, encoding);
                 }
-                if let Change::PutHeader(header) = &change {
-                    state.count_header(key, header, 1);
-                }
-                object.stage_change(change, version);
             });
         }
         let payload = Payload { state: *state, clears_partition: false, mutations: mutations.as_bytes() };
-        self.push_pending_write(version, payload, mutation_count);
+        let payload = payload.encode_payload();
+        let byte_count = 2 * payload.len() + mutation_count * OVERLAY_BYTES_PER_MUTATION;
+        self.push_pending_write(PendingWrite { version, payload, byte_count, is_large: false });
     }
 
     /// Adds a pending write that deletes all user keys.
     pub fn stage_clear(&mut self, version: Version, time: WallTime) {
         let time = self.pending_state.time.max(time);
-        self.pending_state =
-            PartitionState { time, key_count: 0, expiring_key_count: 0, ..self.pending_state };
-        let payload = Payload { state: self.pending_state, clears_partition: true, mutations: &[] };
-        self.push_pending_write(version, payload, 0);
-        self.is_clear_pending = true;
+        let state = PartitionState { time, key_count: 0, expiring_key_count: 0, ..self.pending_state };
+        let payload = Payload { state, clears_partition: true, mutations: &[] }.encode_payload();
+        self.stage_exclusive_write(version, PreparedWrite { payload, state, is_large: false });
     }
 
-    /// Applies the pending writes up to `version` to the committed state.
-    pub fn commit_version(&mut self, version: Version, workspace: &mut Workspace) {
-        self.committed_version = self.committed_version.max(version);
-        while let Some(write) = self.pending_writes.pop_front_if(|write| write.version <= version) {
+    pub fn stage_exclusive_write(&mut self, version: Version, write: PreparedWrite) {
+        let PreparedWrite { payload, state, is_large } = write;
+        self.push_pending_write(PendingWrite { version, byte_count: payload.len(), payload, is_large });
+        (self.pending_state, self.is_exclusive_pending) = (state, true);
+    }
+
+    /// Applies the committed pending writes to the cache, if the partition is open. Returns the version and the
+    /// payload of a large write, which a job must apply before anything else uses the cache.
+    #[inline]
+    pub fn apply_committed_writes(&mut self, workspace: &mut Workspace) -> Option<(Version, Vec<u8>)> {
+        while self.is_open {
+            let write = self.pending_writes.pop_front_if(|write| write.version <= self.committed_version)?;
             self.pending_bytes -= write.byte_count;
+            self.is_exclusive_pending &= !self.pending_writes.is_empty();
+            if write.is_large {
+                return Some((write.version, write.payload));
+            }
             self.cache
                 .commit_payload(&write.payload, write.version, workspace)
                 .expect("the store encoded the payload");
         }
-        self.is_clear_pending &= !self.pending_writes.is_empty();
+        None
     }
 
-    fn push_pending_write(&mut self, version: Version, payload: Payload<'_>, mutation_count: usize) {
-        let last_version = self.written_version.max(self.committed_version);
+    #[inline]
+    fn push_pending_write(&mut self, write: PendingWrite) {
+        let (version, last_version) = (write.version, self.written_version.max(self.committed_version));
         assert!(version > last_version, "version {version} does not follow version {last_version}");
-        assert!(!self.is_clear_pending, "version {version} follows a pending clear");
-        let payload = payload.encode_payload();
-        let byte_count = 2 * payload.len() + mutation_count * OVERLAY_BYTES_PER_MUTATION;
+        assert!(!self.is_exclusive_pending, "version {version} follows a pending exclusive write");
         self.written_version = version;
-        self.pending_bytes += byte_count;
-        self.pending_writes.push_back(PendingWrite { version, payload, byte_count });
+        self.pending_bytes += write.byte_count;
+        self.pending_writes.push_back(write);
     }
 }
 

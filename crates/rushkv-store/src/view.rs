@@ -11,17 +11,43 @@ use crate::elements::{KeyRange, ScanEnd, build_successor};
 use crate::load::{Load, PageRequest};
 use crate::object::Object;
 
-/// The most loads that one attempt starts. A later attempt finds the remaining misses.
-const MAX_LOADS: usize = 4096;
 /// The first element misses of an attempt read ahead. A request with more names scattered elements.
 const MAX_READ_AHEAD_LOADS: usize = 4;
+/// The cost of a lookup, relative to that of one element of a scan.
+const WORK_UNITS_PER_LOOKUP: u64 = 4;
+
+/// The bounds on the work and on the loads of one attempt.
+#[derive(Clone, Copy)]
+pub(crate) struct ViewLimits {
+    /// See [`crate::StoreSettings::max_inline_work`].
+    work_units: u64,
+    /// The number of elements that a load reads from the first missing one on.
+    page_elements: usize,
+    /// The same for scattered elements.
+    scattered_page_elements: usize,
+    /// The most loads that one attempt starts. A later attempt finds the remaining misses.
+    load_count: usize,
+}
+
+impl ViewLimits {
+    #[inline]
+    pub fn for_event_loop(page_elements: usize, work_units: u64) -> Self {
+        Self { work_units, page_elements, scattered_page_elements: 1, load_count: 4096 }
+    }
+
+    /// An attempt in a job is expensive, so it loads more in order to be repeated less often.
+    pub fn for_job(page_elements: usize) -> Self {
+        Self { work_units: u64::MAX, page_elements, scattered_page_elements: 16, load_count: 65_536 }
+    }
+}
 
 /// Reads committed state, or committed plus pending state, and records what it lacks and what it depends on.
 pub(crate) struct CacheView<'a> {
     cache: &'a Cache,
     sees_pending: bool,
-    /// The number of elements that a load reads from the first missing one on.
-    page_elements: usize,
+    limits: ViewLimits,
+    /// At 0, every call misses.
+    remaining_work: Cell<u64>,
     /// The last lookup. A command on a collection reads the header and then the elements of the same key.
     last_object: Cell<Option<(Key<'a>, &'a Object)>>,
     /// The newest pending write that was read, or 0.
@@ -31,9 +57,16 @@ pub(crate) struct CacheView<'a> {
 
 impl<'a> CacheView<'a> {
     #[inline]
-    pub fn new(cache: &'a Cache, sees_pending: bool, page_elements: usize) -> Self {
+    pub fn new(cache: &'a Cache, sees_pending: bool, limits: ViewLimits) -> Self {
         let (last_object, dependency, loads) = Default::default();
-        Self { cache, sees_pending, page_elements, last_object, dependency, loads }
+        let remaining_work = Cell::new(limits.work_units);
+        Self { cache, sees_pending, limits, remaining_work, last_object, dependency, loads }
+    }
+
+    /// Returns whether the attempt has used up the work that its limits allow.
+    #[inline]
+    pub fn is_exhausted(&self) -> bool {
+        self.remaining_work.get() == 0
     }
 
     #[inline]
@@ -56,7 +89,7 @@ impl<'a> CacheView<'a> {
     fn record_miss(&self, key: Key<'_>, page: Option<PageRequest>) -> Miss {
         let load = Load { keyspace: key.keyspace, name: key.name.to_vec(), page };
         let mut loads = self.loads.borrow_mut();
-        if loads.len() < MAX_LOADS && loads.last() != Some(&load) {
+        if loads.len() < self.limits.load_count && loads.last() != Some(&load) {
             loads.push(load);
         }
         Miss
@@ -65,6 +98,7 @@ impl<'a> CacheView<'a> {
 
 impl View for CacheView<'_> {
     fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss> {
+        self.charge_work(WORK_UNITS_PER_LOOKUP)?;
         let header = match self.find_object(key) {
             Some(object) if self.sees_pending => object.get_pending_header(),
             Some(object) => object.get_header(),
@@ -75,6 +109,7 @@ impl View for CacheView<'_> {
     }
 
     fn get_element(&self, key: Key<'_>, element: &[u8]) -> Result<Option<&[u8]>, Miss> {
+        self.charge_work(WORK_UNITS_PER_LOOKUP)?;
         let point = match self.find_object(key) {
             Some(object) if self.sees_pending => object.get_pending_element(element),
             Some(object) => object.get_element(element),
@@ -84,14 +119,11 @@ impl View for CacheView<'_> {
             Point::Present(value) => Ok(Some(value)),
             Point::Absent => Ok(None),
             Point::Unknown => {
-                let end =
-                    (self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS).then(|| build_successor(element));
-                let page = PageRequest {
-                    start: element.to_vec(),
-                    end,
-                    is_reverse: false,
-                    limit: self.page_elements,
-                };
+                let is_scattered = self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS;
+                let limit =
+                    if is_scattered { self.limits.scattered_page_elements } else { self.limits.page_elements };
+                let end = (limit == 1).then(|| build_successor(element));
+                let page = PageRequest { start: element.to_vec(), end, is_reverse: false, limit };
                 Err(self.record_miss(key, Some(page)))
             }
         }
@@ -104,19 +136,20 @@ impl View for CacheView<'_> {
         visit: ElementVisitor<'_, 'b>,
     ) -> Result<(), Miss> {
         let range = KeyRange { start: scan.start, end: Some(scan.end), is_reverse: scan.is_reverse };
-        let mut visit_count = 0;
+        let (mut visit_count, max_visit_count) = (0, scan.limit.min(self.remaining_work.get()));
         let count_visit = |element, value| {
             visit_count += 1;
-            visit(element, value) && (visit_count as u64) < scan.limit
+            visit(element, value) && (visit_count as u64) < max_visit_count
         };
         let end = match self.find_object(key) {
             Some(object) if self.sees_pending => object.scan_pending_elements(range, count_visit),
             Some(object) => object.scan_elements(range, count_visit),
             None => range.scan_uniformly(self.cache.is_complete(key.keyspace)),
         };
+        self.charge_work(visit_count as u64)?;
         let ScanEnd::Unknown { start, end } = end else { return Ok(()) };
         // Geometric growth keeps the total cost of the abandoned attempts linear in the length of the scan.
-        let limit = self.page_elements.max(3 * visit_count);
+        let limit = self.limits.page_elements.max((3 * visit_count).min(self.remaining_work.get() as usize));
         Err(self.record_miss(key, Some(PageRequest { start, end, is_reverse: scan.is_reverse, limit })))
     }
 
@@ -126,5 +159,11 @@ impl View for CacheView<'_> {
             _ => object.pin.version,
         });
         if write_version > 0 { write_version } else { self.cache.deletion_floor }
+    }
+
+    #[inline]
+    fn charge_work(&self, work_units: u64) -> Result<(), Miss> {
+        self.remaining_work.set(self.remaining_work.get().saturating_sub(work_units));
+        if self.is_exhausted() { Err(Miss) } else { Ok(()) }
     }
 }

@@ -84,6 +84,9 @@ pub trait Engine {
 /// The length of the prefix that [`get_replica_prefix`] returns.
 pub const REPLICA_PREFIX_BYTES: usize = 9;
 
+/// The length of the prefix that all engine keys of one object share. An engine may index its filters by it.
+pub const OBJECT_PREFIX_BYTES: usize = REPLICA_PREFIX_BYTES + 8;
+
 /// Returns the prefix of all engine keys of `replica`. Keys that start with byte 0 belong to the replica
 /// catalog. The byte that follows the prefix must be below `0xff`.
 pub fn get_replica_prefix(replica: ReplicaId) -> [u8; REPLICA_PREFIX_BYTES] {

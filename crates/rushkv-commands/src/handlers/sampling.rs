@@ -112,6 +112,7 @@ fn write_sample(
     };
     let reply_count =
         if count < 0 && !members.is_empty() { count.unsigned_abs() as usize } else { members.len() };
+    context.view.charge_work(reply_count as u64)?;
     context.reply.write_array_header(context.get_array_length(reply_count, has_values));
     for index in 0..reply_count {
         let member =

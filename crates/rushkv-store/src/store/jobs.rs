@@ -5,7 +5,7 @@ use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, PartitionId, ReplicaId, Version};
 
-use super::{Store, get_partition, get_partition_mut};
+use super::{Execution, Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
 use crate::load::{Load, Loaded};
 use crate::partition::{Partition, Promotion, build_cache};
@@ -20,7 +20,8 @@ const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The output of a successful job.
 pub(super) enum Completion {
-    Opened(Promotion, Box<Cache>),
+    /// A cache, and the request that was executed on it, if any.
+    Opened(Promotion, Box<Cache>, Option<Box<(Ticket, Execution)>>),
     Loaded(Vec<(Promotion, Load, Loaded)>),
     KeysScanned(PartitionId, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
@@ -58,7 +59,7 @@ impl Store {
         let (hash_seed, chunk_entries) = (self.random.draw_u64(), self.settings.chunk_entries);
         submit_job(host, JobLane::Read, move |engine| {
             let cache = build_cache(engine, (replica, applied_version), payloads, hash_seed, chunk_entries)?;
-            Ok(Completion::Opened(promotion, Box::new(cache)))
+            Ok(Completion::Opened(promotion, Box::new(cache), None))
         });
     }
 
@@ -98,11 +99,9 @@ impl Store {
                 host.count_event("store_read_failed");
                 self.events.push_back((0, StoreEvent::Failed(error)));
             }
-            Ok(Ok(Completion::Opened(promotion, cache))) => self.open_partition(host, promotion, cache),
+            Ok(Ok(Completion::Opened(promotion, cache, execution))) => self.open_partition(host, promotion, cache, execution),
             Ok(Ok(Completion::Loaded(results))) => {
-                results
-                    .iter()
-                    .for_each(|(promotion, load, loaded)| self.finish_load(*promotion, load, loaded));
+                results.into_iter().for_each(|(promotion, load, loaded)| self.finish_load(promotion, load, loaded));
             }
             Ok(Ok(Completion::KeysScanned(id, ticket, page))) => {
                 self.events.push_back((id, StoreEvent::KeysScanned(ticket, page)));
@@ -141,32 +140,43 @@ impl Store {
         }
     }
 
-    fn is_current(&self, promotion: Promotion) -> bool {
+    pub(super) fn is_current(&self, promotion: Promotion) -> bool {
         self.partitions[promotion.partition as usize]
             .as_ref()
             .is_some_and(|partition| partition.promotion == promotion)
     }
 
-    fn open_partition(&mut self, host: &mut dyn Host, promotion: Promotion, cache: Box<Cache>) {
+    fn open_partition(&mut self, host: &mut dyn Host, promotion: Promotion, cache: Box<Cache>, execution: Option<Box<(Ticket, Execution)>>) {
         if !self.is_current(promotion) {
             host.count_event("store_demoted_while_opening");
             return self.workspace.garbage.push(cache);
         }
-        self.update_partition(promotion.partition, |partition, _| {
-            (partition.pending_state, partition.is_open) = (cache.state, true);
-            partition.cache = *cache;
+        let id = promotion.partition;
+        let deferred_loads = self.update_partition(id, |partition, _| {
+            partition.install_cache(*cache);
+            std::mem::take(&mut partition.deferred_loads)
         });
-        self.unblock_requests(promotion.partition);
+        if let Some((ticket, execution)) = execution.map(|boxed| *boxed) {
+            let waiter = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket);
+            waiter.expect("a ticket is live while it waits").execution = Some(Box::new(execution));
+            self.finish_wait(id, ticket);
+        }
+        self.commit_version(id, 0);
+        deferred_loads.into_iter().for_each(|(load, loaded)| self.finish_load(promotion, load, loaded));
     }
 
-    fn finish_load(&mut self, promotion: Promotion, load: &Load, loaded: &Loaded) {
+    fn finish_load(&mut self, promotion: Promotion, load: Load, loaded: Loaded) {
         if !self.is_current(promotion) {
             return;
+        }
+        let partition = get_partition_mut(&mut self.partitions, promotion.partition);
+        if !partition.is_open {
+            return partition.deferred_loads.push((load, loaded));
         }
         let last_ticket = self.last_ticket;
         let tickets = self.update_partition(promotion.partition, |partition, workspace| {
             loaded.merge_into(&mut partition.cache, load.get_key(), last_ticket, workspace);
-            partition.loads.remove(load).expect("a load in flight is registered")
+            partition.loads.remove(&load).expect("a load in flight is registered")
         });
         tickets.into_iter().for_each(|ticket| self.finish_wait(promotion.partition, ticket));
     }
@@ -183,6 +193,9 @@ impl Store {
         if self.is_current(promotion) {
             let expired_count = self.update_partition(id, |partition, workspace| {
                 partition.expired_keys.clear();
+                if !partition.is_open {
+                    return 0;
+                }
                 for (name, header) in page.expired_keys {
                     let (key, stored_version) =
                         (Key { keyspace: page.keyspace, name: &name }, header.as_header().version);

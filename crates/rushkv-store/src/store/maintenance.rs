@@ -46,6 +46,7 @@ impl Store {
             }
         }
         self.submit_loads(host);
+        self.submit_offloads(host);
         let now = host.read_clock();
         let deadline = self.evict_objects(host, now).min(self.start_sweep_step(host, now, wall_time));
         self.free_garbage(host);

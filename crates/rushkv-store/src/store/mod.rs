@@ -2,16 +2,21 @@
 
 mod jobs;
 mod maintenance;
+mod offload;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use rushkv_commands::{Environment, Key, MutationBuffer, Request};
 use rushkv_types::{PartitionId, Random, Version};
 
+pub(crate) use self::offload::Execution;
+use self::offload::Offload;
+use crate::cache::Cache;
 use crate::load::Load;
 use crate::object::Workspace;
-use crate::partition::{Partition, Promotion, Waiter};
-use crate::view::CacheView;
+use crate::partition::{Partition, PreparedWrite, Promotion, Waiter, is_large_write};
+use crate::payload::PartitionState;
+use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
 /// A page of elements doubles with each wait of its request, this many times.
@@ -34,6 +39,8 @@ pub struct Store {
     ready_tickets: Vec<(PartitionId, Ticket)>,
     /// The loads that the end of this turn submits.
     queued_loads: Vec<(Promotion, Load)>,
+    /// The caches that the end of this turn hands to jobs.
+    queued_offloads: Vec<(Promotion, Box<Cache>, Offload)>,
     mutations: MutationBuffer,
     reply_version: Version,
     workspace: Workspace,
@@ -60,6 +67,7 @@ impl Store {
             events: VecDeque::new(),
             ready_tickets: Vec::new(),
             queued_loads: Vec::new(),
+            queued_offloads: Vec::new(),
             mutations: MutationBuffer::default(),
             reply_version: 0,
             statistics: StoreStatistics::default(),
@@ -75,10 +83,16 @@ impl Store {
         let mut sees_pending = call.sees_pending || request.is_write();
         loop {
             let partition = get_partition(&self.partitions, call.partition);
-            if !partition.is_open || (sees_pending && partition.is_clear_pending) {
+            if !partition.is_open || (sees_pending && partition.is_exclusive_pending) {
                 return Outcome::Waiting(self.block_request(call));
             }
             let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
+            if let Some(ticket) = call.ticket.filter(|_| waiter.is_some_and(|waiter| waiter.execution.is_some())) {
+                match self.take_execution(call, ticket) {
+                    Some(execution) => return self.accept_execution(call, execution, reply),
+                    None => continue,
+                }
+            }
             let seed = waiter.and_then(|waiter| waiter.seed).unwrap_or(new_seed);
             // A key that only a pending write's time has expired is deleted again, which makes the reply wait.
             let partition_time = partition.cache.state.time;
@@ -88,10 +102,14 @@ impl Store {
                 Environment { now, partition_time, next_version: call.next_version.unwrap_or(0), seed };
             let doubling_count =
                 waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
-            let view =
-                CacheView::new(&partition.cache, sees_pending, self.settings.page_elements << doubling_count);
+            let page_elements = self.settings.page_elements << doubling_count;
+            let limits = ViewLimits::for_event_loop(page_elements, self.settings.max_inline_work);
+            let view = CacheView::new(&partition.cache, sees_pending, limits);
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
+            if result.is_err() && view.is_exhausted() {
+                return Outcome::Waiting(self.offload_request(call, request, seed));
+            }
             let (dependency, loads) = (view.dependency.get(), view.loads.into_inner());
             let Ok(outcome) = result else { return Outcome::Waiting(self.wait_for_loads(call, loads, seed)) };
             self.reply_version = outcome.version;
@@ -122,7 +140,7 @@ impl Store {
     /// Deletes all user keys of a partition with one write. The caller supplies the reply.
     pub fn clear_partition(&mut self, call: Call) -> Outcome<'_> {
         let partition = get_partition(&self.partitions, call.partition);
-        if !partition.is_open || partition.is_clear_pending {
+        if !partition.is_open || partition.is_exclusive_pending {
             return Outcome::Waiting(self.block_request(call));
         }
         let Some(version) = call.next_version else { return Outcome::WriteRefused };
@@ -135,7 +153,7 @@ impl Store {
     pub fn delete_expired_keys(&mut self, call: Call) -> Option<&[u8]> {
         let partition = self.partitions.get_mut(call.partition as usize)?.as_mut()?;
         let expired_keys = std::mem::take(&mut partition.expired_keys);
-        let version = call.next_version.filter(|_| !partition.is_clear_pending)?;
+        let version = call.next_version.filter(|_| partition.is_open && !partition.is_exclusive_pending)?;
         let now = call.wall_time.max(partition.pending_state.time);
         self.mutations.clear();
         for (keyspace, name) in &expired_keys {
@@ -152,9 +170,13 @@ impl Store {
 
     /// Makes the writes of a promoted partition up to `version` visible to reads.
     pub fn commit_version(&mut self, partition_id: PartitionId, version: Version) {
-        self.update_partition(partition_id, |partition, workspace| {
-            partition.commit_version(version, workspace)
+        let large_write = self.update_partition(partition_id, |partition, workspace| {
+            partition.committed_version = partition.committed_version.max(version);
+            partition.apply_committed_writes(workspace)
         });
+        if let Some((version, payload)) = large_write {
+            self.close_partition(partition_id, Offload::Commit(version, payload));
+        }
         self.unblock_requests(partition_id);
     }
 
@@ -206,8 +228,15 @@ impl Store {
 
     fn stage_mutations(&mut self, call: Call, version: Version) -> &[u8] {
         let mutations = std::mem::take(&mut self.mutations);
+        let is_large = is_large_write(&mutations, self.settings.max_inline_work);
         self.update_partition(call.partition, |partition, _| {
-            partition.stage_mutations(&mutations, version, call.wall_time)
+            if is_large {
+                let time = partition.pending_state.time.max(call.wall_time);
+                let state = PartitionState { time, ..partition.pending_state };
+                partition.stage_exclusive_write(version, PreparedWrite::new(&partition.cache, state, &mutations));
+            } else {
+                partition.stage_mutations(&mutations, version, call.wall_time);
+            }
         });
         if mutations.as_bytes().len() <= MAX_BUFFER_BYTES {
             self.mutations = mutations;
@@ -245,6 +274,7 @@ impl Store {
             wait_count: 0,
             attempt_count: 0,
             seed: None,
+            execution: None,
         };
         let waiter = partition.waiters.entry(ticket).or_insert(new_waiter);
         waiter.wait_count = wait_count;
@@ -271,7 +301,7 @@ impl Store {
 
     fn unblock_requests(&mut self, id: PartitionId) {
         let partition = get_partition_mut(&mut self.partitions, id);
-        if partition.is_open && !partition.is_clear_pending {
+        if partition.is_open && !partition.is_exclusive_pending {
             std::mem::take(&mut partition.blocked_tickets)
                 .into_iter()
                 .for_each(|ticket| self.finish_wait(id, ticket));

@@ -47,6 +47,20 @@ struct TestRequest {
     envelope: Option<Envelope>,
     sees_pending: bool,
     attempt_count: usize,
+    job_result: Option<JobResult>,
+}
+
+/// The reply, the mutations and the version of the reply.
+type Effects = (Vec<u8>, Vec<u8>, Version);
+
+/// What the request yields if its previous attempt was handed to a job.
+#[derive(Debug)]
+struct JobResult {
+    effects: Effects,
+    /// The last version at the time of that attempt.
+    last_version: Version,
+    /// The first version that yields the same effects.
+    dependency: Version,
 }
 
 struct Simulation {
@@ -70,6 +84,7 @@ impl Simulation {
             page_elements: random.draw_between(1, 5) as usize,
             sweep_interval: Duration::from_millis(random.draw_below(400)),
             sweep_headers: random.draw_between(1, 20) as usize,
+            max_inline_work: [0, 30, 60, 1 << 20][random.draw_below(4) as usize],
         };
         let (key_count, member_count) = (random.draw_between(1, 8), random.draw_between(3, 60));
         let (harness, models) = (Harness::new(settings, seed), vec![Model::default()]);
@@ -134,6 +149,7 @@ impl Simulation {
             envelope: self.random.draw_chance(1, 10).then_some(envelope),
             sees_pending: self.random.draw_chance(1, 5),
             attempt_count: 0,
+            job_result: None,
         }
     }
 
@@ -156,7 +172,7 @@ impl Simulation {
         };
         let request = Request { body, envelope: test_request.envelope, protocol: Protocol::Resp2 };
         let call = Call { sees_pending: test_request.sees_pending, ..self.harness.build_call(ticket) };
-        if let Some(ticket) = self.check_request(call, &request) {
+        if let Some(ticket) = self.check_request(call, &request, &mut test_request.job_result) {
             test_request.attempt_count += 1;
             assert!(test_request.attempt_count < MAX_ATTEMPTS, "no progress: {test_request:?}");
             assert!(self.waiting_requests.insert(ticket, test_request).is_none());
@@ -164,7 +180,7 @@ impl Simulation {
     }
 
     /// Runs a request in the store and in the model. Returns its ticket if it waits.
-    fn check_request(&mut self, call: Call, request: &Request<'_>) -> Option<Ticket> {
+    fn check_request(&mut self, call: Call, request: &Request<'_>, job_result: &mut Option<JobResult>) -> Option<Ticket> {
         let (committed_version, last_version) =
             (self.harness.committed_version, self.harness.get_last_version());
         let models = &self.models;
@@ -189,7 +205,13 @@ impl Simulation {
 
         let mut reply = Vec::new();
         let (dependency, payload) = match self.harness.store.execute_request(call, request, &mut reply) {
-            Outcome::Waiting(ticket) => return Some(ticket).inspect(|_| assert!(reply.is_empty())),
+            Outcome::Waiting(ticket) => {
+                let effects = run_model(last_version, last_version);
+                let mut versions = committed_version..=last_version;
+                let dependency = versions.find(|&version| run_model(version, last_version) == effects).unwrap();
+                *job_result = Some(JobResult { effects, last_version, dependency });
+                return Some(ticket).inspect(|_| assert!(reply.is_empty()));
+            }
             Outcome::Read => (committed_version, None),
             Outcome::WaitForCommit(version) => (version, None),
             Outcome::Write(payload) => (last_version, Some(payload.to_vec())),
@@ -198,12 +220,19 @@ impl Simulation {
         let mutations =
             payload.as_ref().map(|payload| Payload::decode_payload(payload).unwrap().mutations.to_vec());
         let actual = (reply, mutations.unwrap_or_default(), self.harness.store.get_reply_version());
-        assert_eq!(actual, expected, "{request:?}");
-        assert_eq!(
-            actual,
-            run_model(dependency, view_version),
-            "the reply depends on a later write: {request:?}"
-        );
+        let is_job_result = job_result.take().is_some_and(|job| {
+            let later_payloads = self.harness.log.get(job.last_version as usize..).unwrap_or_default();
+            let is_current = later_payloads.iter().all(|later| later.is_empty() && payload.is_none());
+            is_current && actual == job.effects && dependency >= job.dependency
+        });
+        if !is_job_result {
+            assert_eq!(actual, expected, "{request:?}");
+            assert_eq!(
+                actual,
+                run_model(dependency, view_version),
+                "the reply depends on a later write: {request:?}"
+            );
+        }
         payload.into_iter().for_each(|payload| self.append_payload(payload));
         None
     }

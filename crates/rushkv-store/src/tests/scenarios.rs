@@ -2,7 +2,7 @@
 
 use rushkv_types::storage::{Engine, StorageError, WriteBatch};
 
-use super::harness::{Harness, REPLICA, dump_replica, with_request};
+use super::harness::{Harness, PARTITION, REPLICA, dump_replica, with_request};
 use crate::{Call, MemoryEngine, Outcome, StoreEvent, StoreSettings, apply_payloads};
 
 fn open_harness(memory_bytes: usize) -> Harness {
@@ -108,6 +108,27 @@ fn a_hot_collection_larger_than_the_budget_stays_within_it() {
         harness.run_turn();
     }
     assert!(get_used_bytes(&harness) <= budget);
+}
+
+#[test]
+fn long_requests_and_large_commits_run_in_jobs() {
+    let mut harness = open_harness(1 << 30);
+    (0..20_000).for_each(|index| append_message(&mut harness, index));
+    let call = harness.build_call(None);
+    let run_inline = |harness: &mut Harness, command| {
+        with_request(command, |request| harness.store.execute_request(call, request, &mut Vec::new()) == Outcome::Read)
+    };
+    assert!(run_inline(&mut harness, "ZCOUNT inbox 0 999"));
+    assert!(!run_inline(&mut harness, "ZCOUNT inbox 1 +inf"));
+    assert!(!run_inline(&mut harness, "ZCARD inbox"), "the partition is closed");
+    assert_eq!(harness.run_turn().len(), 2);
+    restart_cold(&mut harness);
+    assert_eq!(harness.run_command("ZCOUNT inbox 1 +inf"), ":19999\r\n");
+    assert_eq!(harness.run_command("RENAME inbox archive"), "+OK\r\n");
+    assert_eq!(harness.store.get_key_count(PARTITION), None, "a job applies the commit");
+    assert_eq!(harness.run_command("ZREMRANGEBYSCORE archive 0 4999"), ":5000\r\n");
+    assert_eq!(harness.run_command("ZCARD archive"), ":15000\r\n");
+    assert_eq!(harness.store.get_key_count(PARTITION), Some(1));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The `server` and `manager` subcommands: options, start-up and exit of one node process.
 
+mod allocator;
 pub mod config_file;
 pub mod manager;
 pub mod server;

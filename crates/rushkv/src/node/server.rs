@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rushkv_replication::{CopyPacing, ReplicationSettings};
-use rushkv_runtime::{Report, RocksEngine};
+use rushkv_runtime::{EngineSettings, Report, RocksEngine};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 
+use super::allocator::configure_allocators;
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::credentials::read_users;
 use crate::size::parse_size;
@@ -63,6 +64,9 @@ struct TuningOptions {
     /// Always copy at --max-copy-rate instead of adapting to latency.
     #[arg(long)]
     fixed_copy_rate: bool,
+    /// Read and write tables without the page cache.
+    #[arg(long)]
+    direct_io: bool,
 }
 
 impl TuningOptions {
@@ -115,15 +119,16 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
         zone: options.zone.clone(),
     };
     let mut settings = ServerSettings::new(ReplicationSettings::new(info, options.node.managers.clone()));
-    let engine_memory_bytes = options.memory as usize / 4;
-    settings.set_memory_budget(options.memory as usize - engine_memory_bytes);
+    configure_allocators(options.memory);
+    let block_cache_bytes = settings.set_memory_budget(options.memory as usize);
+    let engine_settings = EngineSettings { block_cache_bytes, uses_direct_io: options.tuning.direct_io };
     settings.process_id = std::process::id();
     settings.users = options.node.credentials.as_deref().map(read_users).transpose()?.unwrap_or_default();
     options.tuning.apply_options(&mut settings)?;
 
     let process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
     let engine_path = process.directory.create_subdirectory("engine")?;
-    let engine = RocksEngine::open(&engine_path, engine_memory_bytes)
+    let engine = RocksEngine::open(&engine_path, engine_settings)
         .with_context(|| format!("cannot open {}", engine_path.display()))?;
     process.run_node(Arc::new(engine), |storage, seed| Server::open(settings, storage, seed), describe_server)
 }

@@ -1,0 +1,179 @@
+//! Work that is too long for the event loop: a request that visits many elements, and the commit of a large write.
+//!
+//! The partition closes, and a job takes ownership of its cache. Other partitions and the replication protocol
+//! continue. While the partition is closed, its requests wait, and its commits and finished loads are deferred.
+//!
+//! A request in a job always sees pending writes. A checkpoint may apply those writes to the engine while the job
+//! reads from it, and the overlays hide exactly the parts that can change.
+
+use rushkv_commands::{Environment, MutationBuffer, OwnedRequest, Request};
+use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::storage::{Engine, StorageResult};
+use rushkv_types::{Duration, Instant, PartitionId, Version};
+
+use super::jobs::{Completion, submit_job};
+use super::{Store, get_partition, get_partition_mut};
+use crate::cache::Cache;
+use crate::object::Workspace;
+use crate::partition::{PreparedWrite, Promotion};
+use crate::payload::PartitionState;
+use crate::view::{CacheView, ViewLimits};
+use crate::{Call, Outcome, StoreSettings, Ticket};
+
+/// The number of elements that a job reads at least when it scans a range that is not cached.
+const JOB_PAGE_FACTOR: usize = 16;
+/// The time after which a request in a job counts as a possible symptom of a stalled disk.
+const EXECUTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The work for which a job takes the cache.
+pub(super) enum Offload {
+    Request(Box<OffloadedRequest>),
+    Commit(Version, Vec<u8>),
+}
+
+pub(super) struct OffloadedRequest {
+    request: OwnedRequest,
+    environment: Environment,
+    pending_state: PartitionState,
+    ticket: Ticket,
+    written_version: Version,
+}
+
+/// The result of a request that ran in a job. It waits for the request's next attempt.
+pub(crate) struct Execution {
+    reply: Vec<u8>,
+    reply_version: Version,
+    /// The newest pending write that the request read, or 0.
+    dependency: Version,
+    /// The last write at the time of the execution.
+    written_version: Version,
+    /// The version that the execution assumed, and the write, if the request changes something.
+    write: Option<(Version, PreparedWrite)>,
+}
+
+impl OffloadedRequest {
+    fn execute_request(
+        self,
+        engine: &dyn Engine,
+        promotion: Promotion,
+        cache: &mut Cache,
+        settings: &StoreSettings,
+        workspace: &mut Workspace,
+    ) -> StorageResult<(Ticket, Execution)> {
+        let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
+        let limits = ViewLimits::for_job(JOB_PAGE_FACTOR * settings.page_elements);
+        let (outcome, dependency) = self.request.visit_request(|request| {
+            loop {
+                let view = CacheView::new(cache, true, limits);
+                let result =
+                    rushkv_commands::execute_request(&view, request, &self.environment, &mut reply, &mut mutations);
+                let (dependency, mut loads) = (view.dependency.get(), view.loads.into_inner());
+                if let Ok(outcome) = result {
+                    return StorageResult::Ok((outcome, dependency));
+                }
+                // In key order, the read-ahead of one load makes the next ones unnecessary.
+                loads.sort();
+                for load in loads {
+                    if !load.is_cached(cache) {
+                        let loaded = load.read_engine(engine, promotion.replica, settings.whole_load_elements)?;
+                        loaded.merge_into(cache, load.get_key(), self.ticket, workspace);
+                    }
+                }
+            }
+        })?;
+        let state = PartitionState { time: self.environment.now, ..self.pending_state };
+        let write = (!mutations.is_empty())
+            .then(|| (self.environment.next_version, PreparedWrite::new(cache, state, &mutations)));
+        let (reply_version, written_version) = (outcome.version, self.written_version);
+        Ok((self.ticket, Execution { reply, reply_version, dependency, written_version, write }))
+    }
+}
+
+impl Store {
+    /// Returns whether a job has recently started to execute a request of the partition. An entry that is logged
+    /// meanwhile takes the version of that request, which must then be executed again.
+    pub fn is_executing_in_job(&self, id: PartitionId, now: Instant) -> bool {
+        let partition = self.partitions.get(id as usize).and_then(Option::as_deref);
+        partition.and_then(|partition| partition.offloaded_at).is_some_and(|start| now - start < EXECUTION_TIMEOUT)
+    }
+
+    /// Closes the partition, and makes `request` wait for its execution in a job.
+    #[cold]
+    pub(super) fn offload_request(&mut self, call: Call, request: &Request<'_>, seed: u64) -> Ticket {
+        let partition = get_partition(&self.partitions, call.partition);
+        if partition.is_exclusive_pending {
+            return self.block_request(call);
+        }
+        let (pending_state, written_version) = (partition.pending_state, partition.written_version);
+        let environment = Environment {
+            now: call.wall_time.max(pending_state.time),
+            partition_time: partition.cache.state.time,
+            next_version: call.next_version.unwrap_or(0),
+            seed,
+        };
+        let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
+        let offloaded = OffloadedRequest { request, environment, pending_state, ticket, written_version };
+        self.close_partition(call.partition, Offload::Request(Box::new(offloaded)));
+        ticket
+    }
+
+    /// Takes the cache for a job, which the end of the turn submits.
+    #[cold]
+    pub(super) fn close_partition(&mut self, id: PartitionId, offload: Offload) {
+        let (promotion, cache) = self.update_partition(id, |partition, _| (partition.promotion, partition.take_cache()));
+        self.queued_offloads.push((promotion, cache, offload));
+    }
+
+    pub(super) fn submit_offloads(&mut self, host: &mut dyn Host) {
+        for (promotion, mut cache, offload) in std::mem::take(&mut self.queued_offloads) {
+            let is_request = matches!(offload, Offload::Request(_));
+            host.count_event(if is_request { "store_request_offloaded" } else { "store_commit_offloaded" });
+            if is_request && self.is_current(promotion) {
+                get_partition_mut(&mut self.partitions, promotion.partition).offloaded_at = Some(host.read_clock());
+            }
+            let settings = self.settings.clone();
+            submit_job(host, JobLane::Read, move |engine| {
+                let mut workspace = Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() };
+                let execution = match offload {
+                    Offload::Request(request) => {
+                        Some(request.execute_request(engine, promotion, &mut cache, &settings, &mut workspace)?)
+                    }
+                    Offload::Commit(version, payload) => {
+                        cache.commit_payload(&payload, version, &mut workspace).map(|()| None)?
+                    }
+                };
+                Ok(Completion::Opened(promotion, cache, execution.map(Box::new)))
+            });
+        }
+    }
+
+    /// Removes the result of a job from `ticket`, and returns it unless the log has grown since the execution.
+    #[cold]
+    pub(super) fn take_execution(&mut self, call: Call, ticket: Ticket) -> Option<Execution> {
+        let partition = get_partition_mut(&mut self.partitions, call.partition);
+        let execution = *partition.waiters.get_mut(&ticket)?.execution.take()?;
+        let assumed_version = execution.write.as_ref().map(|(version, _)| *version);
+        let is_version_taken = assumed_version.zip(call.next_version).is_some_and(|(assumed, next)| assumed != next);
+        (execution.written_version == partition.written_version && !is_version_taken).then_some(execution)
+    }
+
+    /// Turns a valid `execution` into the outcome of its request.
+    #[cold]
+    pub(super) fn accept_execution(&mut self, call: Call, execution: Execution, reply: &mut Vec<u8>) -> Outcome<'_> {
+        if execution.write.is_some() && call.next_version.is_none() {
+            return Outcome::WriteRefused;
+        }
+        if reply.is_empty() {
+            *reply = execution.reply;
+        } else {
+            reply.extend_from_slice(&execution.reply);
+        }
+        self.reply_version = execution.reply_version;
+        if let Some((version, write)) = execution.write {
+            self.update_partition(call.partition, |partition, _| partition.stage_exclusive_write(version, write));
+            return Outcome::Write(get_partition(&self.partitions, call.partition).get_last_payload());
+        }
+        let is_committed = execution.dependency <= get_partition(&self.partitions, call.partition).committed_version;
+        if is_committed { Outcome::Read } else { Outcome::WaitForCommit(execution.dependency) }
+    }
+}
