@@ -1,0 +1,131 @@
+//! `rushkv admin` against real processes.
+
+mod common;
+
+use anyhow::ensure;
+use common::{PlainClient, TIMEOUT, TestCluster, wait_until};
+use rushkv_manager::admin::ServerStatus;
+
+const KEY_COUNT: usize = 200;
+
+/// Runs a command on its key's primary, and retries while the partition moves.
+fn execute_on_primary(address: &str, command: &str) -> String {
+    let attempt = || {
+        let mut reply = PlainClient::connect(address).execute_command(command);
+        if reply.starts_with("-MOVED") {
+            reply = PlainClient::connect(reply.rsplit(' ').next().unwrap()).execute_command(command);
+        }
+        ensure!(!reply.starts_with('-'), "`{command}` returned `{reply}`");
+        Ok(reply)
+    };
+    wait_until(TIMEOUT, attempt).unwrap()
+}
+
+fn write_keys(address: &str) {
+    (0..KEY_COUNT).for_each(|index| drop(execute_on_primary(address, &format!("SET key{index} value"))));
+}
+
+fn count_keys(address: &str) -> usize {
+    (0..KEY_COUNT)
+        .filter(|index| execute_on_primary(address, &format!("GET key{index}")).contains("value"))
+        .count()
+}
+
+fn find_server(cluster: &TestCluster, address: &str) -> Option<ServerStatus> {
+    cluster.fetch_status().unwrap().servers.into_iter().find(|server| server.address == address)
+}
+
+fn assert_refusal(cluster: &TestCluster, arguments: &[&str], expected_text: &str) {
+    let error = cluster.run_admin(arguments).unwrap_err().to_string();
+    assert!(error.contains(expected_text), "{error}");
+}
+
+#[test]
+fn drain_rebalance_and_removal_keep_the_data() {
+    let mut cluster = TestCluster::start(4);
+    let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
+    write_keys(&address);
+    assert_refusal(&cluster, &["init", "--partitions=7"], "already exists");
+    assert_refusal(&cluster, &["drain", "nowhere"], "no server");
+
+    cluster.run_admin(&["drain", &drained]).unwrap();
+    assert_eq!(find_server(&cluster, &drained).unwrap().state, "drained");
+    assert_refusal(&cluster, &["drain", &address], "3 are needed");
+
+    cluster.run_admin(&["balance", "pause"]).unwrap();
+    cluster.run_admin(&["drain", "--cancel", &drained]).unwrap();
+    let find_planned_copy = || {
+        let plan = cluster.run_admin(&["balance", "plan"])?;
+        ensure!(plan.contains(&format!("copy to {drained}")), "{plan}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, find_planned_copy).unwrap();
+    assert_eq!(find_server(&cluster, &drained).unwrap().replica_count, 0);
+    cluster.run_admin(&["balance", "resume"]).unwrap();
+    cluster.run_admin(&["balance", "wait"]).unwrap();
+    assert!(find_server(&cluster, &drained).unwrap().replica_count > 0);
+
+    cluster.run_admin(&["drain", &drained]).unwrap();
+    cluster.stop_node("server-3").unwrap();
+    cluster.run_admin(&["remove", &drained]).unwrap();
+    assert_eq!(find_server(&cluster, &drained), None);
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    cluster.run_admin(&["verify"]).unwrap();
+    assert_eq!(count_keys(&address), KEY_COUNT);
+}
+
+#[test]
+fn recovery_promotes_an_evicted_replica_only_when_the_loss_is_accepted() {
+    let mut cluster = TestCluster::start(3);
+    let address = cluster.get_node("server-0").address.clone();
+    write_keys(&address);
+    cluster.kill_nodes(&["server-0"]).unwrap();
+    let wait_for_eviction = || {
+        let status = cluster.fetch_status()?;
+        ensure!(status.servers.iter().any(|server| server.address == address && server.replica_count == 0));
+        Ok(())
+    };
+    wait_until(TIMEOUT, wait_for_eviction).unwrap();
+    cluster.kill_nodes(&["server-1", "server-2"]).unwrap();
+    for name in ["server-1", "server-2"] {
+        cluster.wipe_node(name).unwrap();
+    }
+    cluster.restart_nodes(&["server-0", "server-1", "server-2"]).unwrap();
+
+    let wait_for_preview = || {
+        let preview = cluster.run_admin(&["recover"])?;
+        ensure!(
+            preview.matches(&address).count() == 32 && preview.contains("nothing was changed"),
+            "{preview}"
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, wait_for_preview).unwrap();
+    assert!(cluster.run_admin(&["status"]).unwrap().contains("--accept-data-loss"));
+    cluster.run_admin(&["recover", "--accept-data-loss"]).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    cluster.run_admin(&["verify"]).unwrap();
+    assert_eq!(count_keys(&address), KEY_COUNT);
+}
+
+#[test]
+fn manager_group_is_rebuilt_from_one_survivor() {
+    let mut cluster = TestCluster::start(3);
+    let address = cluster.get_node("server-0").address.clone();
+    let survivor = cluster.find_node(&cluster.fetch_status().unwrap().manager_leader).unwrap();
+    let mut lost_managers = cluster.list_nodes(common::Role::Manager);
+    lost_managers.retain(|name| *name != survivor);
+    cluster.kill_nodes(&lost_managers).unwrap();
+    lost_managers.iter().for_each(|name| cluster.wipe_node(name).unwrap());
+    cluster.restart_nodes(&lost_managers).unwrap();
+
+    wait_until(TIMEOUT, || cluster.run_admin(&["recover", "--managers", "--accept-data-loss"])).unwrap();
+    let wait_for_followers = || {
+        let managers = cluster.fetch_status()?.managers;
+        ensure!(managers.iter().filter(|manager| manager.state == "follower").count() == 2, "{managers:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, wait_for_followers).unwrap();
+    write_keys(&address);
+    assert_eq!(count_keys(&address), KEY_COUNT);
+}
