@@ -23,7 +23,7 @@ operator's override therefore share one path.
 ## What random faults found
 
 The test restarts, freezes, isolates, stalls, wipes and rolls back managers under message loss and delay. It
-found no lost or conflicting configuration, and three deadlocks, all in our additions:
+found no lost or conflicting configuration, and four deadlocks, all in our additions:
 
 - **Dropped pre-votes** (within 100 seeds). We refused pre-votes for terms in which the manager may have voted.
   The only manager with the latest log was three terms behind, and learns of a term only from a rejection.
@@ -31,6 +31,8 @@ found no lost or conflicting configuration, and three deadlocks, all in our addi
   answer was not counted. The comparison now uses the most recent list that anyone has applied.
 - **A learner's uncommitted entries** (1 in about 3,000). They set the bound for votes, but a learner cannot
   campaign. Only voters' logs count now.
+- **Two restarted managers fenced each other** (2 in about 6,000). Each saw the other's term above the working
+  leader's, and neither took part in Raft to depose it. A majority at or below the leader's term suffices now.
 
 ## Elections
 

@@ -7,8 +7,8 @@
 //!    voted has ended.
 //! 2. It collects hellos from a majority of the other managers. That set intersects every quorum to which
 //!    it belonged. A manager that came back empty is not needed and does not count.
-//! 3. No leader may still count an old acknowledgement. Either the leader of the highest term is among
-//!    those managers, and has reset this manager's progress, or they all move to a higher *fence term*.
+//! 3. No leader may still count an old acknowledgement. Either that majority includes the leader of its
+//!    highest term, which has reset this manager's progress, or it moves to a higher *fence term*.
 //!
 //! From then on it acknowledges entries. It votes only in later terms, and only for a log that is as recent
 //! as the most recent one it has seen.
@@ -83,7 +83,11 @@ impl Verification {
                 {
                     return;
                 }
-                if !hellos.clone().any(|hello| hello.is_leader && hello.term == highest_term) {
+                // Other restarted managers may have moved to a fence term that a working leader ignores.
+                let is_current_leader = |leader: &Hello| {
+                    leader.is_leader && count_present(&|hello| hello.term <= leader.term) >= required_count
+                };
+                if !hellos.clone().any(is_current_leader) {
                     if *fence_term == 0 {
                         *fence_term = highest_term + 1;
                     }
@@ -142,6 +146,19 @@ mod tests {
             verification.process_answers(&[present, present, present, Answer::Silent], Instant::ZERO);
             assert_eq!(verification.is_verified(), is_expected);
         }
+    }
+
+    #[test]
+    fn fence_term_of_another_restarted_manager_does_not_hide_the_leader() {
+        let mut verification = Verification::RESTARTED;
+        let hellos = [
+            build_hello(3, 9, true),
+            build_hello(3, 9, false),
+            build_hello(3, 9, false),
+            build_hello(4, 2, false),
+        ];
+        verification.process_answers(&hellos.each_ref().map(Answer::Present), Instant::ZERO);
+        assert!(verification.is_verified());
     }
 
     #[test]
