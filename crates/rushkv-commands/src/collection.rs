@@ -167,7 +167,7 @@ impl<'a> Collection<'a> {
         let scan =
             ElementScan { start, end: SCORES_START, is_reverse: false, limit: limit.min(self.member_count) };
         self.scan_elements(scan, |element, value| {
-visit(decode_member_element(element, value).ok_or(CORRUPT_DATA)?)
+            visit(decode_member_element(element, value).ok_or(CORRUPT_DATA)?)
         })
     }
 

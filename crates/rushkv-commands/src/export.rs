@@ -48,7 +48,9 @@ pub fn export_header(output: &mut Vec<u8>, key: &[u8], header: &Header<'_>) {
     let expires_at = header.expires_at.map(|expires_at| expires_at.to_string());
     match (header.object_type, expires_at.as_ref().map(String::as_bytes)) {
         (ObjectType::String, None) => encode_request(output, &[b"SET", key, header.value]),
-        (ObjectType::String, Some(time)) => encode_request(output, &[b"SET", key, header.value, b"PXAT", time]),
+        (ObjectType::String, Some(time)) => {
+            encode_request(output, &[b"SET", key, header.value, b"PXAT", time])
+        }
         (_, Some(time)) => encode_request(output, &[b"PEXPIREAT", key, time]),
         (_, None) => {}
     }

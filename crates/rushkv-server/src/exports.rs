@@ -124,7 +124,11 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
 
 impl Server {
     /// Answers `RKV.EXPORT VERSION` for a served partition.
-    pub(crate) fn send_commit_version(&mut self, host: &mut dyn Host, header: &RequestHeader) -> Option<Wait> {
+    pub(crate) fn send_commit_version(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+    ) -> Option<Wait> {
         let status = self.replicator.inspect_replica(header.partition).expect("the partition is served");
         if !self.confirm_read(host, header.partition) {
             return Some(Wait::Route(header.partition));
@@ -143,7 +147,11 @@ impl Server {
         }
         if status.applied_version < min_version {
             self.replicator.request_checkpoint();
-            return self.send_error(host, origin, format!("TRYAGAIN partition {partition} awaits a checkpoint"));
+            return self.send_error(
+                host,
+                origin,
+                format!("TRYAGAIN partition {partition} awaits a checkpoint"),
+            );
         }
         if self.exports.idle.len() + self.exports.running_count >= MAX_EXPORT_COUNT {
             return self.send_error(host, origin, format!("TRYAGAIN {MAX_EXPORT_COUNT} exports are open"));
@@ -157,7 +165,13 @@ impl Server {
         });
     }
 
-    fn read_export(&mut self, host: &mut dyn Host, origin: Origin, id: ExportId, index: u64) -> CommandResult {
+    fn read_export(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        id: ExportId,
+        index: u64,
+    ) -> CommandResult {
         if self.exports.idle.get(&id).is_none_or(|(export, _)| export.next_index != index) {
             return Err(format!("TRYAGAIN export {id} is not open at chunk {index}; open a new one").into());
         }
@@ -184,7 +198,8 @@ impl Server {
                 self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
                 let incarnation = self.replicator.get_member().incarnation;
                 let id = u64::from(incarnation) << 32 | u64::from(self.exports.opened_count);
-                let export = Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
+                let export =
+                    Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
                 self.exports.idle.insert(id, (export, deadline));
                 let reply = format!("*2\r\n:{id}\r\n:{}\r\n", status.applied_version);
                 self.send_reply(host, origin, 0, reply.as_bytes());

@@ -73,12 +73,25 @@ impl ExportCursor {
     }
 
     /// Exports the next part of the key whose header is `entry`, and returns whether it was the last part.
-    fn advance_key(&mut self, engine: &dyn Engine, entry: &Entry, output: &mut Vec<u8>) -> StorageResult<bool> {
-        let ((position, name), header) = (layout::decode_header_key(&entry.0)?, layout::decode_header(&entry.1)?);
+    fn advance_key(
+        &mut self,
+        engine: &dyn Engine,
+        entry: &Entry,
+        output: &mut Vec<u8>,
+    ) -> StorageResult<bool> {
+        let ((position, name), header) =
+            (layout::decode_header_key(&entry.0)?, layout::decode_header(&entry.1)?);
         if header.member_count > 0 {
             let mut prefix = Vec::new();
-            layout::write_object_key(&mut prefix, self.replica, Area::Elements, Key::from_user(name), position);
-            let [start, end] = [&self.next_element, MEMBER_ELEMENTS.end].map(|bound| [&prefix, bound].concat());
+            layout::write_object_key(
+                &mut prefix,
+                self.replica,
+                Area::Elements,
+                Key::from_user(name),
+                position,
+            );
+            let [start, end] =
+                [&self.next_element, MEMBER_ELEMENTS.end].map(|bound| [&prefix, bound].concat());
             let (elements, next_element) = self.read_page(engine, &start, &end, prefix.len())?;
             export_members(output, name, header.object_type, &elements)
                 .map_err(|_| layout::build_corruption("an element"))?;

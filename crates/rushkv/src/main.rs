@@ -5,10 +5,12 @@ mod bench;
 mod chaos;
 mod credentials;
 mod dev;
+mod frontend;
 mod node;
 mod proxy;
 mod sim;
 mod size;
+mod status_page;
 
 use std::process::ExitCode;
 
@@ -37,6 +39,8 @@ enum Command {
     Proxy(proxy::ProxyOptions),
     /// Creates, inspects and changes a cluster.
     Admin(admin::AdminArguments),
+    /// Serves a read-only web page with the state of a cluster.
+    StatusPage(frontend::FrontendOptions),
     /// Generates open-loop load, validates every reply, and reports latency and outages.
     Bench(Box<bench::BenchArguments>),
     /// Injects faults into real processes under load, and checks the recorded history.
@@ -55,6 +59,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Manager(options) => node::manager::run_manager(&options),
         Command::Proxy(options) => proxy::run_proxy(&options),
         Command::Admin(arguments) => admin::run_admin(arguments),
+        Command::StatusPage(options) => status_page::run_status_page(&options),
         Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Chaos(arguments) => chaos::run_command(&arguments),
         Command::Sim(arguments) => sim::run_command(&arguments),

@@ -12,6 +12,7 @@ use rushkv_manager::admin::AdminRequest;
 use rushkv_types::PartitionId;
 
 pub use client::AdminClient;
+pub use status::{format_bytes, format_partitions, group_problems};
 
 /// The arguments of `rushkv admin`.
 #[derive(Args)]
@@ -130,7 +131,9 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             return verify::verify_partitions(client, partitions, is_json).await;
         }
         AdminCommand::Backup(options) => return backup::create_backup(client, &options, is_json).await,
-        AdminCommand::Restore { options, .. } => return backup::restore_backup(client, &options, is_json).await,
+        AdminCommand::Restore { options, .. } => {
+            return backup::restore_backup(client, &options, is_json).await;
+        }
         AdminCommand::Drain { server, cancel: true, .. } => AdminRequest::Activate { server },
         AdminCommand::Drain { server, no_wait: true, .. } => AdminRequest::Drain { server },
         AdminCommand::Drain { server, .. } => return operations::drain_server(client, server, is_json).await,

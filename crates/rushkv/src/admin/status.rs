@@ -86,13 +86,18 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
 }
 
 /// Groups the unhealthy partitions by problem, those that do not serve first.
-fn write_problems(text: &mut String, status: &ClusterStatus, limit: usize) -> fmt::Result {
+pub fn group_problems(status: &ClusterStatus) -> BTreeMap<(bool, &str), Vec<PartitionId>> {
     let mut groups: BTreeMap<(bool, &str), Vec<PartitionId>> = BTreeMap::new();
     for partition in &status.partitions {
         if let Some(problem) = &partition.problem {
             groups.entry((partition.is_serving, problem)).or_default().push(partition.id);
         }
     }
+    groups
+}
+
+fn write_problems(text: &mut String, status: &ClusterStatus, limit: usize) -> fmt::Result {
+    let groups = group_problems(status);
     if !groups.is_empty() {
         writeln!(text, "\nProblems")?;
     }
@@ -144,7 +149,7 @@ fn write_omission(text: &mut String, count: usize, limit: usize) -> fmt::Result 
 }
 
 /// Names the first few of `count` partitions.
-fn format_partitions(partitions: &[PartitionId], count: usize) -> String {
+pub fn format_partitions(partitions: &[PartitionId], count: usize) -> String {
     let ids: Vec<_> =
         partitions.iter().take(MAX_LISTED_PARTITION_COUNT).map(PartitionId::to_string).collect();
     match count {

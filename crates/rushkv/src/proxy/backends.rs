@@ -9,7 +9,8 @@ use rushkv_client::{Client, ClientConfig, Connection, Credentials};
 use rushkv_runtime::generate_random_bytes;
 use rushkv_server::PasswordHash;
 
-use super::{CommandResult, ProxySettings};
+use super::CommandResult;
+use crate::frontend::Frontend;
 
 /// A password that a server accepted is trusted for this long, so that logins rarely need a connection.
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(10);
@@ -28,10 +29,10 @@ pub struct Backends {
 }
 
 impl Backends {
-    pub fn new(settings: &ProxySettings) -> Self {
+    pub fn new(frontend: &Frontend) -> Self {
         let default_client =
-            (!settings.requires_authentication).then(|| Client::new(settings.cluster.clone()));
-        Self { config: settings.cluster.clone(), default_client, users: RefCell::default() }
+            (!frontend.requires_authentication).then(|| Client::new(frontend.cluster.clone()));
+        Self { config: frontend.cluster.clone(), default_client, users: RefCell::default() }
     }
 
     /// Returns the client of connections that have not authenticated, or `None` if they may do nothing.

@@ -12,27 +12,24 @@ mod pipeline;
 mod session;
 mod socket;
 
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use rushkv_client::{CallError, Client, ClientConfig, Request};
+use anyhow::Context;
+use rushkv_client::{CallError, Client, Request};
 use rushkv_commands::CommandError;
 use rushkv_resp::Reply;
-use rushkv_runtime::security::{AUTHORITY_FILE, Security};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio_rustls::TlsAcceptor;
 
 use self::backends::Backends;
 pub use self::keyspace::Keyspace;
 use self::session::Session;
+use crate::frontend::{Frontend, FrontendOptions};
 
 const ACCEPT_QUEUE_LENGTH: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -46,22 +43,8 @@ type CommandResult<T = ()> = Result<T, CommandError>;
 /// The arguments of `rushkv proxy`.
 #[derive(clap::Args)]
 pub struct ProxyOptions {
-    /// The address on which to accept Redis clients.
-    #[arg(long, value_name = "ADDR")]
-    listen: String,
-    /// Client addresses of any servers.
-    #[arg(long = "address", value_name = "ADDR,...", value_delimiter = ',', required = true)]
-    addresses: Vec<String>,
-    /// The `node` directory made by `rushkv credentials create`. Clients must then use TLS and authenticate.
-    /// Required unless the proxy listens on loopback only.
-    #[arg(long, value_name = "DIR")]
-    credentials: Option<PathBuf>,
-    /// Authenticate clients, but use TLS neither with them nor with the servers.
-    #[arg(long, requires = "credentials")]
-    plaintext: bool,
-    /// A `clients/NAME` directory. Clients on loopback then act as that user, without TLS or AUTH.
-    #[arg(long, value_name = "DIR", conflicts_with = "credentials")]
-    sidecar_credentials: Option<PathBuf>,
+    #[command(flatten)]
+    frontend: FrontendOptions,
     /// Split MSET and transactions without WATCH by slot instead of refusing them. They are then atomic
     /// only within each slot. Caches need this, such as Django's `set_many`.
     #[arg(long)]
@@ -77,10 +60,7 @@ pub struct ProxyOptions {
 /// The parameters that all threads share.
 #[derive(Clone)]
 struct ProxySettings {
-    /// Its credentials, if any, apply to connections that have not authenticated.
-    cluster: ClientConfig,
-    tls: Option<TlsAcceptor>,
-    requires_authentication: bool,
+    frontend: Frontend,
     allows_non_atomic: bool,
 }
 
@@ -92,11 +72,12 @@ struct AcceptedConnection {
 
 /// Runs the proxy until the process is stopped.
 pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
-    let resolve_address = || options.listen.to_socket_addrs().ok()?.min();
-    let address = resolve_address().with_context(|| format!("cannot resolve --listen {}", options.listen))?;
-    let settings = load_settings(options, address)?;
+    let settings = ProxySettings {
+        frontend: options.frontend.load_frontend()?,
+        allows_non_atomic: options.allow_non_atomic,
+    };
     rushkv_runtime::raise_file_limit();
-    let listener = rushkv_runtime::bind_listener(address)?;
+    let listener = rushkv_runtime::bind_listener(settings.frontend.address)?;
     let mut senders = Vec::new();
     for thread_index in 0..options.threads.get() {
         let (sender, receiver) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
@@ -109,24 +90,6 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     println!("proxy listening on {}", listener.local_addr()?);
     let runtime = Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async { accept_connections(TcpListener::from_std(listener)?, &senders, options).await })
-}
-
-fn load_settings(options: &ProxyOptions, address: SocketAddr) -> anyhow::Result<ProxySettings> {
-    ensure!(
-        options.credentials.is_some() || address.ip().to_canonical().is_loopback(),
-        "listening on {address}, which is not a loopback address, requires authentication: \
-         run `rushkv credentials create DIR` and pass --credentials DIR/node"
-    );
-    let (mut cluster, mut tls) = (ClientConfig::new(options.addresses.clone()), None);
-    if let Some(directory) = &options.sidecar_credentials {
-        cluster.load_credentials(directory)?;
-    }
-    if let Some(directory) = options.credentials.as_ref().filter(|_| !options.plaintext) {
-        cluster.enable_tls(&directory.join(AUTHORITY_FILE))?;
-        tls = Security::load(directory, true)?.get_server_tls().map(TlsAcceptor::from);
-    }
-    let requires_authentication = options.credentials.is_some();
-    Ok(ProxySettings { cluster, tls, requires_authentication, allows_non_atomic: options.allow_non_atomic })
 }
 
 /// Hands accepted connections to the threads in turn.
@@ -158,10 +121,10 @@ async fn accept_connections(
 }
 
 async fn serve_connections(settings: ProxySettings, mut receiver: mpsc::Receiver<AcceptedConnection>) {
-    let backends = Rc::new(Backends::new(&settings));
+    let backends = Rc::new(Backends::new(&settings.frontend));
     while let Some(AcceptedConnection { stream, id, permit }) = receiver.recv().await {
         let (session, tls) =
-            (Session::new(id, backends.clone(), settings.allows_non_atomic), settings.tls.clone());
+            (Session::new(id, backends.clone(), settings.allows_non_atomic), settings.frontend.tls.clone());
         // An error concerns only this connection, and ends it.
         tokio::task::spawn_local(async move {
             let _permit = permit;

@@ -24,7 +24,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_ATTEMPT_COUNT: usize = 10;
 
 /// Writes a backup of the cluster to a new or empty directory.
-pub async fn create_backup(client: &AdminClient, options: &BackupOptions, is_json: bool) -> anyhow::Result<()> {
+pub async fn create_backup(
+    client: &AdminClient,
+    options: &BackupOptions,
+    is_json: bool,
+) -> anyhow::Result<()> {
     let (directory, config) = (&options.directory, client.get_config());
     let started_at_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let status = client.fetch_status().await?;
@@ -60,8 +64,13 @@ pub async fn create_backup(client: &AdminClient, options: &BackupOptions, is_jso
         }
         bail!("the transfer was interrupted {MAX_ATTEMPT_COUNT} times")
     })?;
-    let manifest =
-        Manifest { format_version: FORMAT_VERSION, cluster: status.cluster, started_at_ms, partition_count, partitions };
+    let manifest = Manifest {
+        format_version: FORMAT_VERSION,
+        cluster: status.cluster,
+        started_at_ms,
+        partition_count,
+        partitions,
+    };
     manifest.write_to(directory).context("cannot write the manifest")?;
     print_summary("wrote", directory, &manifest, is_json)
 }
@@ -124,7 +133,10 @@ impl Source {
         let reply = self.execute_on_primary(&arguments).await?;
         let Some([id, version]) = reply.as_array() else { bail!("unexpected reply {reply:?}") };
         let (id, version) = (decode_unsigned(id)?.to_string(), decode_unsigned(version)?);
-        ensure!(version >= min_version, "the snapshot has version {version}, expected at least {min_version}");
+        ensure!(
+            version >= min_version,
+            "the snapshot has version {version}, expected at least {min_version}"
+        );
         let describe_error = || format!("cannot write {}", path.display());
         let mut file = File::create(path).with_context(describe_error)?;
         let (mut hasher, mut size_bytes, mut chunk_index) = (digest::Context::new(&digest::SHA256), 0, 0);

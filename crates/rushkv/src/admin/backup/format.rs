@@ -93,7 +93,11 @@ pub async fn visit_commands(
     let describe_read = || format!("cannot read {}", path.display());
     let mut file = File::open(&path).with_context(describe_read)?;
     let (size_bytes, expected_bytes) = (file.metadata()?.len(), record.size_bytes);
-    ensure!(size_bytes == expected_bytes, "{}: {size_bytes} bytes, expected {expected_bytes}", describe_damage());
+    ensure!(
+        size_bytes == expected_bytes,
+        "{}: {size_bytes} bytes, expected {expected_bytes}",
+        describe_damage()
+    );
     let (mut input, mut parser) = (Vec::new(), RequestParser::default());
     let mut hasher = digest::Context::new(&digest::SHA256);
     loop {
@@ -103,7 +107,9 @@ pub async fn visit_commands(
         }
         hasher.update(&input[input.len() - read_bytes..]);
         let mut offset = 0;
-        while let Some((slot, length)) = parse_command(&mut parser, &input[offset..]).with_context(describe_damage)? {
+        while let Some((slot, length)) =
+            parse_command(&mut parser, &input[offset..]).with_context(describe_damage)?
+        {
             visit(slot, &input[offset..][..length]).await?;
             offset += length;
         }

@@ -33,7 +33,11 @@ fn check_files(options: &BackupOptions, manifest: &Manifest) -> anyhow::Result<(
 }
 
 /// Restores a backup into an empty cluster. Nothing is written unless the whole backup is valid.
-pub async fn restore_backup(client: &AdminClient, options: &BackupOptions, is_json: bool) -> anyhow::Result<()> {
+pub async fn restore_backup(
+    client: &AdminClient,
+    options: &BackupOptions,
+    is_json: bool,
+) -> anyhow::Result<()> {
     let manifest = Manifest::read_from(&options.directory)?;
     let status = client.fetch_status().await?;
     ensure!(!status.partitions.is_empty(), "the cluster has no partitions yet; run `rushkv admin init`");
@@ -42,18 +46,26 @@ pub async fn restore_backup(client: &AdminClient, options: &BackupOptions, is_js
     check_files(options, &manifest).context("nothing was restored")?;
     require_empty_cluster(client).await?;
 
-    let (workers, config) = (Workers::new("restoring", manifest.partition_count, options), client.get_config());
+    let (workers, config) =
+        (Workers::new("restoring", manifest.partition_count, options), client.get_config());
     let restore_file = async |client: &mut Client, partition| {
         let mut batch = Batch::default();
-        visit_commands(&options.directory, &manifest.partitions[partition as usize], async |slot, command| {
-            if slot != batch.slot || batch.command_count >= BATCH_COMMANDS || batch.commands.len() >= BATCH_BYTES {
-                batch.send_commands(client, &workers).await?;
-            }
-            batch.slot = slot;
-            batch.command_count += 1;
-            batch.commands.extend_from_slice(command);
-            Ok(())
-        })
+        visit_commands(
+            &options.directory,
+            &manifest.partitions[partition as usize],
+            async |slot, command| {
+                if slot != batch.slot
+                    || batch.command_count >= BATCH_COMMANDS
+                    || batch.commands.len() >= BATCH_BYTES
+                {
+                    batch.send_commands(client, &workers).await?;
+                }
+                batch.slot = slot;
+                batch.command_count += 1;
+                batch.commands.extend_from_slice(command);
+                Ok(())
+            },
+        )
         .await?;
         batch.send_commands(client, &workers).await
     };
@@ -86,7 +98,8 @@ impl Batch {
         if commands.is_empty() {
             return Ok(());
         }
-        let request = Request { slot, is_write: true, is_transaction: true, commands: &commands, ..Request::default() };
+        let request =
+            Request { slot, is_write: true, is_transaction: true, commands: &commands, ..Request::default() };
         let reply = client.submit_request(request).await?.decode_reply().context("the reply is malformed")?;
         let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
         if let Some(message) = replies.iter().find_map(Reply::as_error) {

@@ -33,8 +33,12 @@ struct Totals {
 
 impl Workers {
     pub fn new(label: &'static str, partition_count: u32, options: &BackupOptions) -> Self {
-        let totals =
-            Totals { partition_count: 0, byte_count: 0, permitted_at: Instant::now(), progress: Progress::new() };
+        let totals = Totals {
+            partition_count: 0,
+            byte_count: 0,
+            permitted_at: Instant::now(),
+            progress: Progress::new(),
+        };
         Self {
             label,
             partition_count,
@@ -77,7 +81,8 @@ impl Workers {
         };
         let results = std::thread::scope(|scope| {
             let threads: Vec<_> = (0..self.thread_count).map(|_| scope.spawn(run_thread)).collect();
-            let results = threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process"));
+            let results =
+                threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process"));
             results.collect::<anyhow::Result<Vec<_>>>()
         });
         let mut results: Vec<_> = results?.into_iter().flatten().collect();

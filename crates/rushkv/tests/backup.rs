@@ -1,0 +1,225 @@
+//! `admin backup` and `admin restore` against real clusters.
+
+mod common;
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::ensure;
+use common::{BINARY, ClusterSettings, TIMEOUT, TestCluster, wait_until};
+use rushkv_client::{Client, ClientConfig, Transaction};
+use rushkv_resp::Reply;
+use rushkv_types::{compute_slot, get_partition};
+use tokio::runtime::Runtime;
+
+const FUTURE_TIME: &str = "4102444800123";
+const INBOX: &str = "{user}:inbox";
+const UNREAD: &str = "{user}:unread";
+
+/// A cluster with a blocking native client.
+struct Database {
+    client: Client,
+    runtime: Runtime,
+    cluster: TestCluster,
+}
+
+impl Database {
+    fn start(server_count: u16, partition_count: u32) -> Self {
+        let settings = ClusterSettings { server_count, partition_count, ..ClusterSettings::default() };
+        let (cluster, runtime) = (TestCluster::start_with_settings(settings), Runtime::new().unwrap());
+        let client = runtime.block_on(async { Client::new(ClientConfig::new(cluster.list_addresses())) });
+        Self { client, runtime, cluster }
+    }
+
+    fn execute_command(&self, arguments: &[impl AsRef<[u8]>]) -> Reply<'static> {
+        self.runtime.block_on(self.client.execute_command(arguments)).unwrap().reply
+    }
+
+    /// Returns the type, the expiry time and the contents of `key`.
+    fn read_key(&self, key: &[u8]) -> [Reply<'static>; 3] {
+        let object_type = self.execute_command(&[b"TYPE", key]);
+        let contents = match object_type.as_bytes().unwrap() {
+            b"hash" => self.execute_command(&[b"HGETALL", key]),
+            b"set" => self.execute_command(&[b"SMEMBERS", key]),
+            b"zset" => self.execute_command(&[b"ZRANGE", key, b"0", b"-1", b"WITHSCORES"]),
+            _ => self.execute_command(&[b"GET", key]),
+        };
+        [object_type, self.execute_command(&[b"PEXPIRETIME", key]), contents]
+    }
+
+    /// Adds `member_count` members to `key` with `command`, which is `HSET`, `SADD` or `ZADD`.
+    fn fill_collection(&self, command: &str, key: &str, member_count: usize) {
+        for first_index in (0..member_count).step_by(500) {
+            let mut arguments = vec![command.to_owned(), key.to_owned()];
+            for index in first_index..member_count.min(first_index + 500) {
+                arguments.extend((command != "SADD").then(|| (index as f64 / 7.0).to_string()));
+                arguments.push(format!("member-{index:040}"));
+            }
+            self.execute_command(&arguments);
+        }
+    }
+
+    fn run_admin(&self, subcommand: &str, directory: &Path) -> anyhow::Result<String> {
+        self.cluster.run_admin(&[subcommand, directory.to_str().unwrap(), "--json"])
+    }
+}
+
+/// Writes keys of every type, size and expiry, and returns their names.
+fn write_varied_keys(database: &Database) -> Vec<Vec<u8>> {
+    let (long_key, long_value) = (vec![b'k'; 64 << 10], vec![0xfe; 8 << 20]);
+    let commands: &[&[&[u8]]] = &[
+        &[b"SET", b"", b""],
+        &[b"SET", b"\0\xff\r\n", b"*1\r\n\0"],
+        &[b"SET", &long_key, &long_value],
+        &[b"HSET", b"fields", b"", b"", &long_key, &long_value],
+        &[b"ZADD", b"scores", b"-inf", b"a", b"inf", b"b", b"5e-324", b"c", b"1.7976931348623157e308", b"d"],
+    ];
+    let mut keys = Vec::new();
+    for command in commands {
+        database.execute_command(command);
+        keys.push(command[1].to_vec());
+    }
+    for command in ["HSET", "SADD", "ZADD"] {
+        for member_count in [1, 255, 256, 257, 512, 30_000] {
+            let key = format!("{command}:{member_count}");
+            database.fill_collection(command, &key, member_count);
+            keys.push(key.into_bytes());
+        }
+    }
+    for key in (0..600).map(|index| format!("{{{}}}:{index}", index % 300 / 150 * index)) {
+        database.execute_command(&["SET", &key, &key]);
+        keys.push(key.into_bytes());
+    }
+    for key in keys.iter().step_by(2) {
+        database.execute_command(&[b"PEXPIREAT", &key[..], FUTURE_TIME.as_bytes()]);
+    }
+    keys
+}
+
+#[test]
+fn restores_every_key_to_a_cluster_of_another_size() {
+    let (source, directory) = (Database::start(3, 7), tempfile::tempdir().unwrap());
+    let keys = write_varied_keys(&source);
+    source.execute_command(&["SET", "deleted", "value"]);
+    source.execute_command(&["DEL", "deleted"]);
+    let summary = source.run_admin("backup", directory.path()).unwrap();
+    assert!(summary.contains(&format!("\"key_count\":{},", keys.len())), "{summary}");
+
+    let target = Database::start(4, 64);
+    target.run_admin("restore", directory.path()).unwrap();
+    for key in &keys {
+        let name = String::from_utf8_lossy(key);
+        assert!(source.read_key(key) == target.read_key(key), "the key {name:.40} differs");
+    }
+    target.cluster.run_admin(&["verify"]).unwrap();
+    let error = target.run_admin("restore", directory.path()).unwrap_err().to_string();
+    assert!(error.contains(&format!("not empty: it has {} keys", keys.len())), "{error}");
+}
+
+#[test]
+fn omits_keys_that_expire_before_the_restore() {
+    let (source, directory) = (Database::start(3, 4), tempfile::tempdir().unwrap());
+    source.fill_collection("ZADD", INBOX, 5000);
+    source.execute_command(&["SET", "session", "token", "PX", "2000"]);
+    source.execute_command(&["PEXPIRE", INBOX, "2000"]);
+    source.run_admin("backup", directory.path()).unwrap();
+    let target = Database::start(3, 4);
+    wait_until(TIMEOUT, || {
+        ensure!(source.execute_command(&["EXISTS", INBOX]) == Reply::Integer(0), "the key has not expired");
+        Ok(())
+    })
+    .unwrap();
+    target.run_admin("restore", directory.path()).unwrap();
+    for key in [INBOX, "session"] {
+        assert_eq!(target.execute_command(&["EXISTS", key]), Reply::Integer(0), "{key}");
+    }
+}
+
+#[test]
+fn stays_consistent_under_writes_when_the_primary_is_killed_during_the_transfer() {
+    const MEMBER_COUNT: usize = 100_000;
+    let (mut source, directory) = (Database::start(4, 4), tempfile::tempdir().unwrap());
+    source.fill_collection("ZADD", INBOX, MEMBER_COUNT);
+    source.execute_command(&["SET", UNREAD, &MEMBER_COUNT.to_string()]);
+    let partition = get_partition(compute_slot(INBOX.as_bytes()), 4);
+    let is_finished = std::sync::Arc::new(AtomicBool::new(false));
+    let (client, writer_is_finished) = (source.client.clone(), is_finished.clone());
+    let writer = source.runtime.spawn(async move {
+        for index in (0..).take_while(|_| !writer_is_finished.load(Ordering::Relaxed)) {
+            let delivery = Transaction::new().add_command(&["ZADD", INBOX, "1", &format!("new-{index}")]);
+            client.execute_transaction(&delivery.add_command(&["INCR", UNREAD])).await.unwrap();
+        }
+    });
+    let acknowledged_count = source.execute_command(&["ZCARD", INBOX]).as_integer().unwrap();
+
+    let mut command = source.cluster.create_tool_command("admin");
+    command.args(["backup", "--max-rate=1MiB"]).arg(directory.path());
+    let backup = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let path = directory.path().join(format!("partition-{partition:05}.resp"));
+    wait_until(TIMEOUT, || {
+        ensure!(path.metadata()?.len() > 0, "the transfer has not started");
+        Ok(())
+    })
+    .unwrap();
+    let status = source.cluster.fetch_status().unwrap();
+    let primary = source.cluster.find_node(&status.partitions[partition as usize].primary).unwrap();
+    source.cluster.kill_nodes(&[primary]).unwrap();
+    let output = backup.wait_with_output().unwrap();
+    is_finished.store(true, Ordering::Relaxed);
+    source.runtime.block_on(writer).unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && log.contains(&format!("restarting partition {partition}")), "{log}");
+    assert!(log.contains("backing up: "), "no progress was shown: {log}");
+
+    let target = Database::start(3, 2);
+    target.run_admin("restore", directory.path()).unwrap();
+    let member_count = target.execute_command(&["ZCARD", INBOX]).as_integer().unwrap();
+    assert!(
+        member_count >= acknowledged_count,
+        "{member_count} members, expected {acknowledged_count} or more"
+    );
+    assert_eq!(target.execute_command(&["INCRBY", UNREAD, "0"]), Reply::Integer(member_count));
+}
+
+#[test]
+fn refuses_a_damaged_or_incomplete_backup_before_writing() {
+    let (database, directory) = (Database::start(3, 2), tempfile::tempdir().unwrap());
+    let directory = directory.path();
+    // The key `b` is in partition 0, and `a` is in partition 1.
+    for key in ["a", "b"] {
+        database.execute_command(&["SET", key, "value"]);
+    }
+    database.run_admin("backup", directory).unwrap();
+    assert!(database.run_admin("backup", directory).unwrap_err().to_string().contains("is not empty"));
+    for key in ["a", "b"] {
+        database.execute_command(&["DEL", key]);
+    }
+    let check_backup = || Command::new(BINARY).args(["admin", "restore", "--check"]).arg(directory).output();
+    let cases = [
+        ("partition-00001.resp", Some(("value", "valve")), "SHA-256"),
+        ("partition-00001.resp", Some(("value\r\n", "")), "bytes, expected"),
+        ("partition-00001.resp", Some(("SET", "DEL")), "a command that no backup contains"),
+        ("partition-00001.resp", None, "cannot read"),
+        ("manifest.json", None, "incomplete"),
+        ("manifest.json", Some(("]", "")), "is damaged"),
+        ("manifest.json", Some(("\"partition_count\": 2", "\"partition_count\": 3")), "each of 3 partitions"),
+        ("manifest.json", Some(("\"format_version\": 1", "\"format_version\": 2")), "format_version 2"),
+    ];
+    for (name, replacement, expected) in cases {
+        let path = directory.join(name);
+        let original = std::fs::read_to_string(&path).unwrap();
+        match replacement {
+            Some((old, new)) => std::fs::write(&path, original.replace(old, new)).unwrap(),
+            None => std::fs::remove_file(&path).unwrap(),
+        }
+        let error = database.run_admin("restore", directory).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+        assert_eq!(check_backup().unwrap().status.code(), Some(1), "{expected}");
+        assert_eq!(database.execute_command(&["EXISTS", "b"]), Reply::Integer(0), "{expected}");
+        std::fs::write(&path, original).unwrap();
+    }
+    assert!(check_backup().unwrap().status.success());
+    database.run_admin("restore", directory).unwrap();
+    assert_eq!(database.execute_command(&["EXISTS", "b"]), Reply::Integer(1));
+}

@@ -1,0 +1,23 @@
+import assert from 'node:assert/strict';
+import { Cluster } from 'ioredis';
+import { ca, password, seeds, serveRequests, username } from './common.mjs';
+
+const client = new Cluster(seeds, {
+  redisOptions: { username, password, tls: { ca }, commandTimeout: 1000, connectTimeout: 1000 },
+  slotsRefreshInterval: 1000,
+  slotsRefreshTimeout: 500,
+});
+client.on('error', () => {});
+
+await client.hset('{io}:profile', { name: 'Ada' });
+assert.deepEqual(await client.hgetall('{io}:profile'), { name: 'Ada' });
+const replies = await client.multi().zadd('{io}:inbox', 1.5, 'hello').incr('{io}:unread').exec();
+assert.deepEqual(replies, [[null, 1], [null, 1]]);
+assert.equal(Number(await client.zscore('{io}:inbox', 'hello')), 1.5);
+const keys = Array.from({ length: 100 }, (_, index) => `io:session:${index}`);
+await Promise.all(keys.map((key) => client.set(key, key, 'EX', 600)));
+assert.deepEqual(await Promise.all(keys.map((key) => client.get(key))), keys);
+const scans = client.nodes('master').map((node) => node.scanStream({ match: 'io:session:*' }).toArray());
+assert.deepEqual((await Promise.all(scans)).flat(2).sort(), keys.sort());
+
+await serveRequests((key, requestId) => client.call('RKV.ONCE', key, requestId, 'INCR', key));

@@ -1,0 +1,33 @@
+import assert from 'node:assert/strict';
+import { createCluster } from 'redis';
+import { ca, password, seeds, serveRequests, username } from './common.mjs';
+
+const client = createCluster({
+  rootNodes: seeds.map((socket) => ({ socket })),
+  topologyRefreshOnReconnectionAttemptStrategy: 200,
+  defaults: {
+    username,
+    password,
+    pingInterval: 300,
+    socket: { tls: true, ca, socketTimeout: 1000, connectTimeout: 1000, reconnectStrategy: () => 100 },
+  },
+});
+client.on('error', () => {});
+await client.connect();
+
+await client.hSet('{node}:profile', { name: 'Ada' });
+assert.deepEqual({ ...(await client.hGetAll('{node}:profile')) }, { name: 'Ada' });
+const transaction = client.multi().zAdd('{node}:inbox', { score: 1.5, value: 'hello' }).incr('{node}:unread');
+assert.deepEqual(await transaction.exec(), [1, 1]);
+assert.equal(await client.zScore('{node}:inbox', 'hello'), 1.5);
+const keys = Array.from({ length: 100 }, (_, index) => `node:session:${index}`);
+await Promise.all(keys.map((key) => client.set(key, key, { expiration: { type: 'EX', value: 600 } })));
+assert.deepEqual(await Promise.all(keys.map((key) => client.get(key))), keys);
+const scannedKeys = [];
+for (const master of client.masters) {
+  const node = await client.nodeClient(master);
+  for await (const page of node.scanIterator({ MATCH: 'node:session:*' })) scannedKeys.push(...page);
+}
+assert.deepEqual(scannedKeys.sort(), keys.sort());
+
+await serveRequests((key, requestId) => client.sendCommand(key, false, ['RKV.ONCE', key, requestId, 'INCR', key]));

@@ -1,0 +1,167 @@
+"""Runs stock Redis Cluster clients, with TLS and the settings of docs/clients.md, while servers fail.
+
+Each library has a program whose arguments are the servers' addresses and a credentials directory. It checks
+the common commands, and prints `ready`. Then, for each input line `KEY REQUEST_ID`, it increments the key
+through RKV.ONCE, and prints the new value or `error MESSAGE`.
+"""
+
+import contextlib
+import operator
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+import unittest
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+from dev_cluster import DevCluster, wait_until
+from redis.crc import key_slot
+
+PROGRAMS = {
+    "redis-py": [sys.executable, "redis_py.py"],
+    "ioredis": ["node", "node/ioredis.mjs"],
+    "node-redis": ["node", "node/node-redis.mjs"],
+    "redis-rs": ["../../.tools/redis-rs/debug/redis-rs-test"],
+}
+REQUEST_INTERVAL_SECONDS = 0.002
+
+
+@dataclass
+class Load:
+    """The results of one program that increments its keys in turn."""
+
+    name: str
+    process: "subprocess.Popen[str]"
+    keys: list[str]
+    completed_count: int = 0
+    longest_seconds: float = 0
+    errors: list[str] = field(default_factory=list)
+
+    def run_requests(self, is_stopped: threading.Event) -> None:
+        """Repeats each request until it succeeds. Every increment must take effect exactly once."""
+        assert self.process.stdin is not None and self.process.stdout is not None
+        started_at = time.monotonic()
+        while not is_stopped.wait(REQUEST_INTERVAL_SECONDS):
+            previous_value, key_index = divmod(self.completed_count, len(self.keys))
+            print(self.keys[key_index], previous_value, file=self.process.stdin, flush=True)
+            reply = self.process.stdout.readline().strip()
+            if reply.startswith("error"):
+                self.errors.append(reply)
+                continue
+            assert reply == str(previous_value + 1), f"{self.name}: {reply!r}, expected {previous_value + 1}"
+            self.completed_count += 1
+            self.longest_seconds = max(self.longest_seconds, time.monotonic() - started_at)
+            started_at = time.monotonic()
+
+
+class StockClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(DevCluster(server_count=4, is_secure=True))
+        self.credentials = self.cluster.secrets / "clients/default"
+
+    def start_program(self, name: str) -> "subprocess.Popen[str]":
+        command = [*PROGRAMS[name], self.cluster.address, str(self.credentials)]
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.enterContext(process)
+        self.addCleanup(process.kill)
+        assert process.stdout is not None
+        self.assertEqual(process.stdout.readline(), "ready\n", f"{name} failed its checks")
+        return process
+
+    @contextlib.contextmanager
+    def run_loads(self, hash_keys: list[str]) -> Iterator[Callable[[], None]]:
+        """Runs every program on `hash_keys`. Yields a function that waits for progress of each."""
+        self.loads = [
+            Load(name, self.start_program(name), [f"{{{hash_key}}}:{name}" for hash_key in hash_keys])
+            for name in PROGRAMS
+        ]
+        is_stopped = threading.Event()
+        with ThreadPoolExecutor(len(self.loads)) as executor:
+            futures = [executor.submit(load.run_requests, is_stopped) for load in self.loads]
+
+            def wait_for_progress() -> None:
+                targets = [load.completed_count + 100 for load in self.loads]
+
+                def has_advanced() -> bool:
+                    for future in filter(Future.done, futures):
+                        future.result()
+                    return all(map(operator.ge, [load.completed_count for load in self.loads], targets))
+
+                wait_until(has_advanced, "progress of every client")
+
+            try:
+                wait_for_progress()
+                yield wait_for_progress
+                wait_for_progress()
+            except BaseException:
+                for load in self.loads:
+                    load.process.kill()
+                raise
+            finally:
+                is_stopped.set()
+                for load in self.loads:
+                    summary = f"longest request {load.longest_seconds:.2f} s, {len(load.errors)} errors"
+                    print(f"{self._testMethodName}: {load.name}: {summary} {sorted(set(load.errors))[:3]}")
+        for future in futures:
+            future.result()
+
+    def check_failover(self, inject_fault: Callable[[str], contextlib.AbstractContextManager[None]]) -> None:
+        # With one hash key, no redirect from another server tells a client about the new primary.
+        partition = key_slot(b"user") * self.cluster.partition_count // 16384
+        with self.run_loads(["user"]) as wait_for_progress:
+            with inject_fault(self.cluster.fetch_status()["partitions"][partition]["primary"]):
+                wait_for_progress()
+            self.cluster.wait_until_healthy()
+        self.assertGreater(self.cluster.fetch_status()["counters"]["failovers"], 0)
+
+    def test_killed_primary(self) -> None:
+        self.check_failover(self.cluster.kill_server)
+
+    def test_frozen_primary(self) -> None:
+        self.check_failover(self.cluster.freeze_server)
+
+    def test_rolling_restart(self) -> None:
+        with self.run_loads([f"user{index}" for index in range(32)]) as wait_for_progress:
+            for address in self.cluster.servers:
+                self.cluster.stop_server(address, signal.SIGTERM)
+                self.cluster.start_server(address)
+                self.cluster.wait_until_healthy()
+                self.cluster.run_admin("balance", "wait")
+                wait_for_progress()
+        self.assertEqual({load.name: load.errors for load in self.loads if load.errors}, {})
+
+
+class ValkeyToolTest(unittest.TestCase):
+    def test_command_line_and_benchmark(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        # The `--cluster` commands visit the servers in turn, and would miss a partition that moves.
+        cluster.run_admin("balance", "pause")
+        address = next(iter(cluster.servers))
+        host, port = address.split(":")
+
+        def run_tool(tool: str, *arguments: str) -> str:
+            command = [tool, "-h", host, "-p", port, *arguments]
+            environment = {"PATH": os.environ["PATH"]}
+            return subprocess.check_output(command, stderr=subprocess.STDOUT, text=True, env=environment)
+
+        for key in "abc":
+            self.assertEqual(run_tool("valkey-cli", "-c", "INCR", key), "1\n")
+        self.assertIn("All 16384 slots covered", run_tool("valkey-cli", "--cluster", "check", address))
+        for option in ["--scan", "--bigkeys", "--memkeys"]:
+            self.assertNotIn("ERR", run_tool("valkey-cli", option))
+        tests = ["set", "get", "incr", "sadd", "hset", "spop", "zadd", "zpopmin", "mset"]
+        output = run_tool(
+            "valkey-benchmark", "--cluster", "-q", "-n", "2000", "-r", "999", "-t", ",".join(tests)
+        )
+        self.assertEqual(output.count("requests per second"), len(tests), output)
+        self.assertNotRegex(output, "Could not|Error")
+        run_tool("valkey-cli", "--cluster", "call", address, "FLUSHALL")
+        self.assertIn("0 keys in 3", run_tool("valkey-cli", "--cluster", "info", address))
+
+
+if __name__ == "__main__":
+    unittest.main()

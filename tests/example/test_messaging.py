@@ -1,0 +1,43 @@
+"""Runs examples/messaging.py against a cluster."""
+
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import messaging
+from dev_cluster import DevCluster, wait_until
+
+
+class MessagingTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.address = next(iter(self.enterContext(DevCluster()).servers))
+
+    def test_demonstration_output(self) -> None:
+        output = subprocess.check_output([sys.executable, messaging.__file__, self.address], text=True)
+        pages = ["page: note 5, note 4", "page: note 3, note 2", "page: note 1"]
+        self.assertEqual(output.splitlines(), ["Ada has 5 unread messages", *pages, "0 unread messages"])
+
+    def test_concurrent_and_repeated_deliveries_count_once(self) -> None:
+        messages = [messaging.Message(message_id, "Grace", "hello") for message_id in range(50)]
+
+        def deliver_all(_: int) -> None:
+            messenger = messaging.connect_messenger(self.address)
+            for message in messages:
+                messenger.deliver_message("7", message)
+
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(deliver_all, range(4)))
+        messenger = messaging.connect_messenger(self.address)
+        self.assertEqual(messenger.get_unread_count("7"), len(messages))
+        self.assertEqual(messenger.get_inbox_page("7", 100), messages[::-1])
+
+    def test_session_expires(self) -> None:
+        messenger = messaging.connect_messenger(self.address)
+        long_token, short_token = messenger.create_session("7"), messenger.create_session("7", 1)
+        wait_until(lambda: messenger.find_session_user(short_token) is None, "the expiry of the session")
+        self.assertEqual(messenger.find_session_user(long_token), "7")
+
+
+if __name__ == "__main__":
+    unittest.main()
