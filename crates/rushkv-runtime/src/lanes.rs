@@ -3,12 +3,16 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
+use rushkv_types::Duration;
 use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Disk, Engine, Storage};
 
 use crate::faults::DiskFaults;
 use crate::mailbox::{Mailbox, Message};
-use crate::system::{lower_thread_priority, spawn_thread};
+use crate::system::{lower_thread_priority, request_time_slice, spawn_thread};
+
+/// Foreground jobs mostly wait for the disk, and should continue as soon as it answers.
+const FOREGROUND_TIME_SLICE: Duration = Duration::from_micros(200);
 
 /// The storage that all lanes of a node share.
 #[derive(Clone)]
@@ -84,7 +88,10 @@ impl Lane {
     }
 
     fn run_worker(&self) {
-        lower_thread_priority(self.settings.nice_increment);
+        match self.settings.nice_increment {
+            0 => request_time_slice(FOREGROUND_TIME_SLICE),
+            increment => lower_thread_priority(increment),
+        }
         while let Some(job) = self.wait_for_job() {
             self.faults.delay_job(self.settings.lane);
             self.mailbox.post_message(Message::JobFinished(job(self.storage.borrow_storage())));

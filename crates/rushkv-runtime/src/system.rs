@@ -45,6 +45,24 @@ pub(crate) fn lower_thread_priority(increment: i32) {
     unsafe { libc::nice(increment) };
 }
 
+/// Asks the scheduler for time slices of `slice` for the calling thread. From Linux 6.12 on, a thread that
+/// wakes up preempts a running thread with a longer slice instead of waiting up to 3 ms. Its share of the
+/// core is unchanged. Threads that it starts later get the default slice.
+pub(crate) fn request_time_slice(slice: Duration) {
+    // SAFETY: zero is valid for every field, and both calls receive a pointer to a whole `sched_attr`. A
+    // failure leaves the slice unchanged.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0)
+            == 0
+        {
+            attributes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
+            attributes.sched_runtime = slice.as_nanos() as u64;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
 /// Sleeps until `poll` has events or `timeout` has passed, without rounding `timeout` to milliseconds.
 pub(crate) fn wait_until_readable(poll: &mio::Poll, timeout: Duration) {
     let mut descriptor = libc::pollfd { fd: poll.as_raw_fd(), events: libc::POLLIN, revents: 0 };
