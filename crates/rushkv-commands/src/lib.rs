@@ -36,7 +36,7 @@ pub use glob::match_glob;
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };
-pub use once::ONCE_RETENTION_MS;
+pub use once::{ONCE_RETENTION_MS, build_session_name};
 pub use owned_request::OwnedRequest;
 pub use scan::ScanOptions;
 pub use spec::CommandSpec;

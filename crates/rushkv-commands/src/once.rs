@@ -36,12 +36,18 @@ pub(crate) struct SessionSlot {
     name: [u8; 13],
 }
 
+/// Returns the name of the hidden key that `envelope` refers to.
+#[inline]
+pub fn build_session_name(envelope: Envelope) -> [u8; 13] {
+    let mut name = [b's'; 13];
+    name[1..9].copy_from_slice(&envelope.client_id.to_be_bytes());
+    name[9..].copy_from_slice(&envelope.session_slot.to_be_bytes());
+    name
+}
+
 impl SessionSlot {
     pub(crate) fn new(envelope: Envelope) -> Self {
-        let mut name = [b's'; 13];
-        name[1..9].copy_from_slice(&envelope.client_id.to_be_bytes());
-        name[9..].copy_from_slice(&envelope.session_slot.to_be_bytes());
-        Self { envelope, name }
+        Self { envelope, name: build_session_name(envelope) }
     }
 
     /// A record outlives the deadlines of all the writes that it has admitted. So once it has been deleted,

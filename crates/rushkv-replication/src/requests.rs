@@ -1,6 +1,6 @@
 //! The calls that the server makes on behalf of client requests.
 
-use rushkv_types::{ClusterMap, EntryId, Instant, Member, PartitionId, Version, WallTime};
+use rushkv_types::{ClusterMap, EntryId, Instant, Member, PartitionId, Version, WallTime, prefetch_value};
 
 use crate::replica::Role;
 use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
@@ -27,6 +27,12 @@ impl Replicator {
     #[inline]
     pub fn get_wall_time(&self, now: Instant) -> WallTime {
         self.context.clock.get_trusted_wall_time(now)
+    }
+
+    /// Starts loading the state that a request for `partition` needs into the processor's cache.
+    #[inline]
+    pub fn prefetch_replica(&self, partition: PartitionId) {
+        self.replicas.get(partition).inspect(|replica| prefetch_value(*replica));
     }
 
     /// Decides what to do with a request. `partition` must be in the map.

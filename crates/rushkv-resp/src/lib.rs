@@ -15,5 +15,7 @@ mod writer;
 
 pub use number::{DoubleText, format_double, parse_integer};
 pub use reply::{Reply, ReplyFramer, parse_reply};
-pub use request::{Arguments, ParsedRequest, ProtocolError, RequestParser, encode_request, split_arguments};
+pub use request::{
+    Arguments, ParsedRequest, ProtocolError, RequestParser, encode_request, peek_request, split_arguments,
+};
 pub use writer::{Protocol, ReplyWriter};

@@ -214,6 +214,27 @@ pub fn split_arguments(frame: &[u8]) -> Arguments<'_> {
     arguments
 }
 
+/// Returns the second element of the array at the start of `input`, which is the first key of most commands,
+/// and the size of the array. It validates nothing, and returns `None` for anything incomplete or unusual.
+#[inline]
+pub fn peek_request(input: &[u8]) -> Option<(&[u8], usize)> {
+    let read_length = |offset: usize| {
+        let (value, line_bytes) =
+            read_length_line(input.get(offset..).filter(|rest| !rest.is_empty())?, "").ok()??;
+        Some((u32::try_from(value).ok()? as usize, offset + line_bytes))
+    };
+    let (count, mut offset) = read_length(0)?;
+    let mut key: &[u8] = &[];
+    for index in 0..count {
+        let (bulk_bytes, start) = read_length(offset)?;
+        if index == 1 {
+            key = input.get(start..start + bulk_bytes)?;
+        }
+        offset = start + bulk_bytes + 2;
+    }
+    (offset <= input.len()).then_some((key, offset))
+}
+
 /// Appends a request to `output`. The first of `arguments` is the command name.
 #[inline]
 pub fn encode_request(output: &mut Vec<u8>, arguments: &[impl AsRef<[u8]>]) {

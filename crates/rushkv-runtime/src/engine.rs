@@ -10,10 +10,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
+use rushkv_types::storage::{
+    Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult, WriteBatch,
+};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind,
-    IngestExternalFileOptions, LogLevel, Options, Range, ReadOptions, SliceTransform, Snapshot, SstFileWriter,
+    IngestExternalFileOptions, LogLevel, Options, Range, ReadOptions, SliceTransform, Snapshot,
+    SstFileWriter,
 };
 
 use crate::system::lower_thread_priority;

@@ -95,8 +95,12 @@ impl Server {
     /// Executes requests from the start of `input`, and returns the number of bytes consumed.
     fn execute_input(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
         let max_request_count = if self.clients.has_scheduled() { REQUESTS_PER_ROUND } else { usize::MAX };
-        let (mut offset, mut request_count) = (0, 0);
+        let (mut offset, mut request_count, mut prefetched_offset) = (0, 0, 0);
+        let is_native = self.clients.get_connection(id).is_some_and(|connection| connection.is_native);
         while offset < input.len() {
+            if offset >= prefetched_offset && self.has_turn_budget() {
+                prefetched_offset = offset + self.prefetch_requests(&input[offset..], is_native);
+            }
             let (start, limits) = (self.now, self.clients.limits);
             let has_budget = request_count < max_request_count && self.has_turn_budget();
             let connection = self.clients.modify_connection(id);

@@ -27,6 +27,7 @@ mod exports;
 mod hot_keys;
 mod input;
 mod local;
+mod lookahead;
 mod permissions;
 mod replies;
 mod reply_queue;

@@ -296,7 +296,8 @@ impl Server {
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
         if let Some(partition) = self.waiting.find_overdue_load(self.now, SWEEP_INTERVAL / 2)
-            && !self.store.is_executing_in_job(partition, self.now) {
+            && !self.store.is_executing_in_job(partition, self.now)
+        {
             self.replicator.probe_disk(partition);
         }
         self.expire_waiting_requests(host, self.now);

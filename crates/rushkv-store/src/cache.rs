@@ -10,7 +10,7 @@ use rushkv_types::storage::StorageResult;
 use crate::object::{Object, Workspace};
 use crate::payload::{PartitionState, Payload};
 use crate::pin::Horizon;
-use crate::table::Table;
+use crate::table::{Shard, Table};
 
 /// The number of segments of a large collection that one eviction step examines.
 const SEGMENTS_PER_STEP: usize = 16;
@@ -76,6 +76,13 @@ impl Cache {
         self.sets[key.keyspace as usize].table.find_entry(hash, |object| object.get_name() == key.name)
     }
 
+    /// Returns the shard that would hold the object of `key`, and the hash of `key`.
+    #[inline]
+    pub fn find_shard(&self, key: Key<'_>) -> (&Shard<Object>, u64) {
+        let hash = self.hasher.hash_one(key.name);
+        (self.sets[key.keyspace as usize].table.get_shard(hash), hash)
+    }
+
     /// Runs `update` on the object of `key`, which it creates if necessary, and keeps the byte count.
     #[inline]
     pub fn update_object(&mut self, key: Key<'_>, update: impl FnOnce(&mut Object)) {
@@ -120,7 +127,9 @@ impl Cache {
         while let Some(Mutation { key, change }) = mutations.next().transpose()? {
             self.update_object(key, |object| {
                 object.commit_change(change, version, workspace);
-                while let Some(Ok(next)) = mutations.next_if(|next| next.as_ref().is_ok_and(|next| next.key == key)) {
+                while let Some(Ok(next)) =
+                    mutations.next_if(|next| next.as_ref().is_ok_and(|next| next.key == key))
+                {
                     object.commit_change(next.change, version, workspace);
                 }
             });

@@ -13,7 +13,7 @@
 
 use std::cmp::Ordering;
 
-use rushkv_types::Version;
+use rushkv_types::{Version, prefetch_value};
 
 /// The knowledge about one element key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,11 +138,22 @@ impl Chunk {
 
     /// Returns a chunk without entries that has room for `entry_count` entries of a typical size.
     pub fn with_capacity(entry_count: usize) -> Self {
-        Self { bytes: Vec::with_capacity(64 * entry_count), slots: Vec::with_capacity(entry_count), live_bytes: 0 }
+        Self {
+            bytes: Vec::with_capacity(64 * entry_count),
+            slots: Vec::with_capacity(entry_count),
+            live_bytes: 0,
+        }
     }
 
     pub fn get_entry_count(&self) -> usize {
         self.slots.len()
+    }
+
+    /// Prefetches the last slots and the most recently written bytes, which a page of 20 entries reads.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        prefetch_value(&self.slots[self.slots.len().saturating_sub(24)..]);
+        prefetch_value(&self.bytes[self.bytes.len().saturating_sub(1024)..]);
     }
 
     pub fn get_live_bytes(&self) -> usize {

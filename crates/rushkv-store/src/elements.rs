@@ -109,12 +109,20 @@ impl Elements {
 
     /// Returns a collection that consists of a copy of `chunk`, unless that is too large for one segment.
     pub fn from_chunk(chunk: &Chunk, ticket: Ticket, chunk_entries: usize) -> Option<Self> {
-        (!is_oversized(chunk, chunk_entries)).then(|| Self { first: Segment::new(chunk.clone(), ticket), tree: None })
+        (!is_oversized(chunk, chunk_entries))
+            .then(|| Self { first: Segment::new(chunk.clone(), ticket), tree: None })
     }
 
     pub fn get_byte_count(&self) -> usize {
         let tree_bytes = self.tree.as_ref().map_or(0, |tree| size_of::<Tree>() + tree.byte_count);
         size_of::<Self>() + self.first.chunk.get_allocated_bytes() + tree_bytes
+    }
+
+    /// Prefetches the chunk that holds all of a small collection, or the highest scores of a large one.
+    #[inline]
+    pub fn prefetch_last_chunk(&self) {
+        let last = self.tree.as_ref().and_then(|tree| tree.segments.last_key_value());
+        last.map_or(&self.first, |(_, segment)| segment).chunk.prefetch_end();
     }
 
     pub fn get_segment_count(&self) -> usize {

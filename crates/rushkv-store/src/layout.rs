@@ -12,7 +12,9 @@
 use std::ops::Range;
 
 use rushkv_commands::{Header, Key, Keyspace};
-use rushkv_types::storage::{OBJECT_PREFIX_BYTES, REPLICA_PREFIX_BYTES, StorageError, StorageResult, get_replica_prefix};
+use rushkv_types::storage::{
+    OBJECT_PREFIX_BYTES, REPLICA_PREFIX_BYTES, StorageError, StorageResult, get_replica_prefix,
+};
 use rushkv_types::{ReplicaId, compute_slot};
 
 /// The number of significant bits in a position.

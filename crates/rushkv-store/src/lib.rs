@@ -45,4 +45,4 @@ pub use api::{
 pub use apply::apply_payloads;
 pub use export::ExportCursor;
 pub use memory_engine::MemoryEngine;
-pub use store::Store;
+pub use store::{PREFETCH_KEYS, Store};

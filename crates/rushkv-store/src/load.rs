@@ -146,7 +146,8 @@ fn read_page(engine: &dyn Engine, prefix: &[u8], request: &PageRequest) -> Stora
         snapshot: None,
     };
     let max_bytes = request.limit.saturating_mul(PAGE_BYTES_PER_ELEMENT).min(MAX_PAGE_BYTES);
-    let (mut found, mut element_count, mut is_truncated) = (Chunk::with_capacity(request.limit.min(64)), 0, false);
+    let (mut found, mut element_count, mut is_truncated) =
+        (Chunk::with_capacity(request.limit.min(64)), 0, false);
     // The entries are in scan order. With this marker, those of a whole collection already form its chunk.
     let has_marker = request.start.is_empty() && !request.is_reverse;
     engine.scan_range(scan, &mut |key, value| {

@@ -83,6 +83,12 @@ impl Object {
         &self.bytes[..self.name_length as usize]
     }
 
+    /// Returns the name and the encoded header.
+    #[inline]
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Returns the heap size of the committed state. The queue of pending payloads accounts for the overlay.
     pub fn get_byte_count(&self) -> usize {
         let element_bytes = self.elements.as_ref().map_or(0, |elements| elements.get_byte_count());
@@ -126,7 +132,8 @@ impl Object {
     /// Returns an element after all pending writes.
     #[inline]
     pub fn get_pending_element(&self, key: &[u8]) -> Point<'_> {
-        match self.overlay.as_deref().map(|overlay| (overlay.get_elements().get(key), overlay.clear_version)) {
+        match self.overlay.as_deref().map(|overlay| (overlay.get_elements().get(key), overlay.clear_version))
+        {
             Some((Some(element), _)) => Point::from_value(element.value.as_deref()),
             Some((None, Some(_))) => Point::Absent,
             _ => self.get_element(key),
@@ -155,8 +162,9 @@ impl Object {
         let Some(overlay) = self.overlay.as_deref().filter(|_| !range.is_empty()) else {
             return self.scan_elements(range, visit);
         };
-        let mut changes =
-            overlay.get_elements().range::<[u8], _>((Included(range.start), range.end.map_or(Unbounded, Excluded)));
+        let mut changes = overlay
+            .get_elements()
+            .range::<[u8], _>((Included(range.start), range.end.map_or(Unbounded, Excluded)));
         let next_change = || if range.is_reverse { changes.next_back() } else { changes.next() };
         let mut changes = std::iter::from_fn(next_change)
             .map(|(key, element)| (&**key, element.value.as_deref()))

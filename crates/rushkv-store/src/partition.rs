@@ -62,7 +62,8 @@ impl PreparedWrite {
                 Change::DeleteHeader => None,
                 _ => continue,
             };
-            let old_header = written_headers.insert(key, header).unwrap_or_else(|| cache.find_pending_header(key));
+            let old_header =
+                written_headers.insert(key, header).unwrap_or_else(|| cache.find_pending_header(key));
             old_header.inspect(|header| state.count_header(key, header, -1));
             header.inspect(|header| state.count_header(key, header, 1));
         }
@@ -192,7 +193,8 @@ impl Partition {
         let mut remaining = mutations.iter().peekable();
         while let Some(&Mutation { key, .. }) = remaining.peek() {
             self.cache.update_object(key, |object| {
-                let encoding = (mutation_count == 0 && object.overlay.is_none()).then(|| mutations.as_bytes());
+                let encoding =
+                    (mutation_count == 0 && object.overlay.is_none()).then(|| mutations.as_bytes());
                 while let Some(Mutation { change, .. }) = remaining.next_if(|next| next.key == key) {
                     mutation_count += 1;
                     if matches!(change, Change::PutHeader(_) | Change::DeleteHeader) {

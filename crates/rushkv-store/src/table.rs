@@ -9,7 +9,7 @@ use hashbrown::HashTable;
 const SHARD_ENTRIES: usize = if cfg!(test) { 8 } else { 2048 };
 
 /// Entries are inline, which saves a cache miss per lookup. The stored hash makes rehashing sequential.
-type Shard<T> = HashTable<(u64, T)>;
+pub(crate) type Shard<T> = HashTable<(u64, T)>;
 
 /// See the module documentation. The caller supplies the hashes.
 #[derive(Debug)]
@@ -38,9 +38,13 @@ impl<T> Table<T> {
     }
 
     #[inline]
+    pub fn get_shard(&self, hash: u64) -> &Shard<T> {
+        &self.shards[self.get_shard_index(hash)]
+    }
+
+    #[inline]
     pub fn find_entry(&self, hash: u64, is_match: impl Fn(&T) -> bool) -> Option<&T> {
-        let shard = &self.shards[self.get_shard_index(hash)];
-        shard.find(hash, |entry| entry.0 == hash && is_match(&entry.1)).map(|entry| &entry.1)
+        self.get_shard(hash).find(hash, |entry| entry.0 == hash && is_match(&entry.1)).map(|entry| &entry.1)
     }
 
     #[inline]

@@ -120,8 +120,11 @@ impl View for CacheView<'_> {
             Point::Absent => Ok(None),
             Point::Unknown => {
                 let is_scattered = self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS;
-                let limit =
-                    if is_scattered { self.limits.scattered_page_elements } else { self.limits.page_elements };
+                let limit = if is_scattered {
+                    self.limits.scattered_page_elements
+                } else {
+                    self.limits.page_elements
+                };
                 let end = (limit == 1).then(|| build_successor(element));
                 let page = PageRequest { start: element.to_vec(), end, is_reverse: false, limit };
                 Err(self.record_miss(key, Some(page)))

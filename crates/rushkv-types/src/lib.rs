@@ -5,6 +5,7 @@ pub mod driver;
 pub mod frame;
 mod ids;
 mod map;
+mod prefetch;
 mod random;
 mod slot;
 pub mod storage;
@@ -12,6 +13,7 @@ mod time;
 
 pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId, StoreId, Version};
 pub use map::{ClusterMap, Configuration, MapDelta, StoreInfo, StoreRecord, StoreState};
+pub use prefetch::prefetch_value;
 pub use random::Random;
 pub use slot::{SLOT_COUNT, Slot, compute_slot, get_hash_key, get_partition, get_slot_range};
 pub use time::{Duration, Instant, WallTime};

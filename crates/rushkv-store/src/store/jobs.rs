@@ -99,9 +99,13 @@ impl Store {
                 host.count_event("store_read_failed");
                 self.events.push_back((0, StoreEvent::Failed(error)));
             }
-            Ok(Ok(Completion::Opened(promotion, cache, execution))) => self.open_partition(host, promotion, cache, execution),
+            Ok(Ok(Completion::Opened(promotion, cache, execution))) => {
+                self.open_partition(host, promotion, cache, execution)
+            }
             Ok(Ok(Completion::Loaded(results))) => {
-                results.into_iter().for_each(|(promotion, load, loaded)| self.finish_load(promotion, load, loaded));
+                results
+                    .into_iter()
+                    .for_each(|(promotion, load, loaded)| self.finish_load(promotion, load, loaded));
             }
             Ok(Ok(Completion::KeysScanned(id, ticket, page))) => {
                 self.events.push_back((id, StoreEvent::KeysScanned(ticket, page)));
@@ -146,7 +150,13 @@ impl Store {
             .is_some_and(|partition| partition.promotion == promotion)
     }
 
-    fn open_partition(&mut self, host: &mut dyn Host, promotion: Promotion, cache: Box<Cache>, execution: Option<Box<(Ticket, Execution)>>) {
+    fn open_partition(
+        &mut self,
+        host: &mut dyn Host,
+        promotion: Promotion,
+        cache: Box<Cache>,
+        execution: Option<Box<(Ticket, Execution)>>,
+    ) {
         if !self.is_current(promotion) {
             host.count_event("store_demoted_while_opening");
             return self.workspace.garbage.push(cache);

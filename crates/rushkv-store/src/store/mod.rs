@@ -3,6 +3,7 @@
 mod jobs;
 mod maintenance;
 mod offload;
+mod prefetch;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -11,6 +12,7 @@ use rushkv_types::{PartitionId, Random, Version};
 
 pub(crate) use self::offload::Execution;
 use self::offload::Offload;
+pub use self::prefetch::PREFETCH_KEYS;
 use crate::cache::Cache;
 use crate::load::Load;
 use crate::object::Workspace;
@@ -87,7 +89,9 @@ impl Store {
                 return Outcome::Waiting(self.block_request(call));
             }
             let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
-            if let Some(ticket) = call.ticket.filter(|_| waiter.is_some_and(|waiter| waiter.execution.is_some())) {
+            if let Some(ticket) =
+                call.ticket.filter(|_| waiter.is_some_and(|waiter| waiter.execution.is_some()))
+            {
                 match self.take_execution(call, ticket) {
                     Some(execution) => return self.accept_execution(call, execution, reply),
                     None => continue,
@@ -233,7 +237,8 @@ impl Store {
             if is_large {
                 let time = partition.pending_state.time.max(call.wall_time);
                 let state = PartitionState { time, ..partition.pending_state };
-                partition.stage_exclusive_write(version, PreparedWrite::new(&partition.cache, state, &mutations));
+                partition
+                    .stage_exclusive_write(version, PreparedWrite::new(&partition.cache, state, &mutations));
             } else {
                 partition.stage_mutations(&mutations, version, call.wall_time);
             }

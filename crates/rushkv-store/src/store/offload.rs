@@ -65,8 +65,13 @@ impl OffloadedRequest {
         let (outcome, dependency) = self.request.visit_request(|request| {
             loop {
                 let view = CacheView::new(cache, true, limits);
-                let result =
-                    rushkv_commands::execute_request(&view, request, &self.environment, &mut reply, &mut mutations);
+                let result = rushkv_commands::execute_request(
+                    &view,
+                    request,
+                    &self.environment,
+                    &mut reply,
+                    &mut mutations,
+                );
                 let (dependency, mut loads) = (view.dependency.get(), view.loads.into_inner());
                 if let Ok(outcome) = result {
                     return StorageResult::Ok((outcome, dependency));
@@ -75,7 +80,8 @@ impl OffloadedRequest {
                 loads.sort();
                 for load in loads {
                     if !load.is_cached(cache) {
-                        let loaded = load.read_engine(engine, promotion.replica, settings.whole_load_elements)?;
+                        let loaded =
+                            load.read_engine(engine, promotion.replica, settings.whole_load_elements)?;
                         loaded.merge_into(cache, load.get_key(), self.ticket, workspace);
                     }
                 }
@@ -94,7 +100,9 @@ impl Store {
     /// meanwhile takes the version of that request, which must then be executed again.
     pub fn is_executing_in_job(&self, id: PartitionId, now: Instant) -> bool {
         let partition = self.partitions.get(id as usize).and_then(Option::as_deref);
-        partition.and_then(|partition| partition.offloaded_at).is_some_and(|start| now - start < EXECUTION_TIMEOUT)
+        partition
+            .and_then(|partition| partition.offloaded_at)
+            .is_some_and(|start| now - start < EXECUTION_TIMEOUT)
     }
 
     /// Closes the partition, and makes `request` wait for its execution in a job.
@@ -120,7 +128,8 @@ impl Store {
     /// Takes the cache for a job, which the end of the turn submits.
     #[cold]
     pub(super) fn close_partition(&mut self, id: PartitionId, offload: Offload) {
-        let (promotion, cache) = self.update_partition(id, |partition, _| (partition.promotion, partition.take_cache()));
+        let (promotion, cache) =
+            self.update_partition(id, |partition, _| (partition.promotion, partition.take_cache()));
         self.queued_offloads.push((promotion, cache, offload));
     }
 
@@ -129,15 +138,21 @@ impl Store {
             let is_request = matches!(offload, Offload::Request(_));
             host.count_event(if is_request { "store_request_offloaded" } else { "store_commit_offloaded" });
             if is_request && self.is_current(promotion) {
-                get_partition_mut(&mut self.partitions, promotion.partition).offloaded_at = Some(host.read_clock());
+                get_partition_mut(&mut self.partitions, promotion.partition).offloaded_at =
+                    Some(host.read_clock());
             }
             let settings = self.settings.clone();
             submit_job(host, JobLane::Read, move |engine| {
-                let mut workspace = Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() };
+                let mut workspace =
+                    Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() };
                 let execution = match offload {
-                    Offload::Request(request) => {
-                        Some(request.execute_request(engine, promotion, &mut cache, &settings, &mut workspace)?)
-                    }
+                    Offload::Request(request) => Some(request.execute_request(
+                        engine,
+                        promotion,
+                        &mut cache,
+                        &settings,
+                        &mut workspace,
+                    )?),
                     Offload::Commit(version, payload) => {
                         cache.commit_payload(&payload, version, &mut workspace).map(|()| None)?
                     }
@@ -153,13 +168,19 @@ impl Store {
         let partition = get_partition_mut(&mut self.partitions, call.partition);
         let execution = *partition.waiters.get_mut(&ticket)?.execution.take()?;
         let assumed_version = execution.write.as_ref().map(|(version, _)| *version);
-        let is_version_taken = assumed_version.zip(call.next_version).is_some_and(|(assumed, next)| assumed != next);
+        let is_version_taken =
+            assumed_version.zip(call.next_version).is_some_and(|(assumed, next)| assumed != next);
         (execution.written_version == partition.written_version && !is_version_taken).then_some(execution)
     }
 
     /// Turns a valid `execution` into the outcome of its request.
     #[cold]
-    pub(super) fn accept_execution(&mut self, call: Call, execution: Execution, reply: &mut Vec<u8>) -> Outcome<'_> {
+    pub(super) fn accept_execution(
+        &mut self,
+        call: Call,
+        execution: Execution,
+        reply: &mut Vec<u8>,
+    ) -> Outcome<'_> {
         if execution.write.is_some() && call.next_version.is_none() {
             return Outcome::WriteRefused;
         }
@@ -170,10 +191,13 @@ impl Store {
         }
         self.reply_version = execution.reply_version;
         if let Some((version, write)) = execution.write {
-            self.update_partition(call.partition, |partition, _| partition.stage_exclusive_write(version, write));
+            self.update_partition(call.partition, |partition, _| {
+                partition.stage_exclusive_write(version, write)
+            });
             return Outcome::Write(get_partition(&self.partitions, call.partition).get_last_payload());
         }
-        let is_committed = execution.dependency <= get_partition(&self.partitions, call.partition).committed_version;
+        let is_committed =
+            execution.dependency <= get_partition(&self.partitions, call.partition).committed_version;
         if is_committed { Outcome::Read } else { Outcome::WaitForCommit(execution.dependency) }
     }
 }

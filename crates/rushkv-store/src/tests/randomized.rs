@@ -180,7 +180,12 @@ impl Simulation {
     }
 
     /// Runs a request in the store and in the model. Returns its ticket if it waits.
-    fn check_request(&mut self, call: Call, request: &Request<'_>, job_result: &mut Option<JobResult>) -> Option<Ticket> {
+    fn check_request(
+        &mut self,
+        call: Call,
+        request: &Request<'_>,
+        job_result: &mut Option<JobResult>,
+    ) -> Option<Ticket> {
         let (committed_version, last_version) =
             (self.harness.committed_version, self.harness.get_last_version());
         let models = &self.models;
@@ -208,7 +213,8 @@ impl Simulation {
             Outcome::Waiting(ticket) => {
                 let effects = run_model(last_version, last_version);
                 let mut versions = committed_version..=last_version;
-                let dependency = versions.find(|&version| run_model(version, last_version) == effects).unwrap();
+                let dependency =
+                    versions.find(|&version| run_model(version, last_version) == effects).unwrap();
                 *job_result = Some(JobResult { effects, last_version, dependency });
                 return Some(ticket).inspect(|_| assert!(reply.is_empty()));
             }

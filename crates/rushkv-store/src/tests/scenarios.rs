@@ -116,7 +116,9 @@ fn long_requests_and_large_commits_run_in_jobs() {
     (0..20_000).for_each(|index| append_message(&mut harness, index));
     let call = harness.build_call(None);
     let run_inline = |harness: &mut Harness, command| {
-        with_request(command, |request| harness.store.execute_request(call, request, &mut Vec::new()) == Outcome::Read)
+        with_request(command, |request| {
+            harness.store.execute_request(call, request, &mut Vec::new()) == Outcome::Read
+        })
     };
     assert!(run_inline(&mut harness, "ZCOUNT inbox 0 999"));
     assert!(!run_inline(&mut harness, "ZCOUNT inbox 1 +inf"));

@@ -18,7 +18,10 @@ pub(super) fn configure_allocators(memory_bytes: u64) {
     let uses_huge_pages = memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES;
     // SAFETY: these calls take only integers, and no other thread exists.
     unsafe {
-        mimalloc::mi_option_set(mimalloc::mi_option_purge_delay, PURGE_DELAYS_MS[usize::from(uses_huge_pages)]);
+        mimalloc::mi_option_set(
+            mimalloc::mi_option_purge_delay,
+            PURGE_DELAYS_MS[usize::from(uses_huge_pages)],
+        );
         if !uses_huge_pages {
             libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64);
             mimalloc::mi_option_set(mimalloc::mi_option_allow_thp, 0);

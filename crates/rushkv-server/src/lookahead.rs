@@ -1,0 +1,50 @@
+//! Looks ahead in a connection's input, so that the data of the next requests is fetched from memory in
+//! parallel. Nothing here validates input or affects a result.
+
+use rushkv_commands::{Key, build_session_name};
+use rushkv_resp::native::{ClientFrame, parse_client_frame};
+use rushkv_resp::peek_request;
+use rushkv_store::PREFETCH_KEYS;
+use rushkv_types::{compute_slot, get_partition};
+use smallvec::SmallVec;
+
+use crate::Server;
+
+/// A native write has two keys: the user's and that of its session slot.
+const LOOKAHEAD_REQUESTS: usize = PREFETCH_KEYS / 2;
+/// Bounds the cost of looking at a large request.
+const LOOKAHEAD_BYTES: usize = 8 << 10;
+
+impl Server {
+    /// Prefetches for the first requests of `input`, and returns the number of bytes that they cover.
+    pub(crate) fn prefetch_requests(&self, input: &[u8], is_native: bool) -> usize {
+        let partition_count = self.replicator.get_map().partitions.len() as u32;
+        let window = &input[..input.len().min(LOOKAHEAD_BYTES)];
+        let (mut requests, mut offset) = (SmallVec::<[_; LOOKAHEAD_REQUESTS]>::new(), 0);
+        while requests.len() < LOOKAHEAD_REQUESTS {
+            let request = match is_native {
+                false => peek_request(&window[offset..]).map(|(key, length)| (key, length, None)),
+                true => match parse_client_frame(&window[offset..]) {
+                    Ok(Some((ClientFrame::Call(call), length))) => {
+                        peek_request(call.commands).map(|(key, _)| (key, length, call.envelope))
+                    }
+                    _ => None,
+                },
+            };
+            let Some((key, length, envelope)) = request else { break };
+            offset += length;
+            // A single request has nothing to overlap with.
+            if requests.is_empty() && offset == input.len() {
+                return offset;
+            }
+            let partition = get_partition(compute_slot(key), partition_count);
+            self.replicator.prefetch_replica(partition);
+            requests.push((partition, key, envelope.map(build_session_name)));
+        }
+        self.store.prefetch_objects(requests.iter().flat_map(|(partition, key, session_name)| {
+            let session_key = session_name.as_ref().map(|name| Key::from_hidden(name));
+            std::iter::once(Key::from_user(key)).chain(session_key).map(|key| (*partition, key))
+        }));
+        offset
+    }
+}

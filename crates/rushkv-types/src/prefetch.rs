@@ -1,0 +1,24 @@
+//! Hints that let the processor overlap the cache misses of independent requests.
+
+const CACHE_LINE_BYTES: usize = 64;
+
+/// Starts loading `value` into the processor's cache. It has no effect on the program's behavior.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let misalignment = start.addr() % CACHE_LINE_BYTES;
+    for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline]
+fn prefetch_line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: a prefetch never faults, whatever the address.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_address: *const i8) {}
