@@ -8,8 +8,11 @@ within a few milliseconds of each other.
 A freeze "between reading the clock and using it" seems to need coroutines or a thread per node. Both were rejected
 without measurement: they put a context switch on every event. Instead a turn runs to completion while a cursor advances,
 and each effect carries the cursor's time. A freeze inside `read_clock` only advances the cursor. A kill discards the
-effects with a later time, which also yields a crash in the middle of a turn at no cost. This is sound because a node
-receives no input during a turn.
+effects with a later time, which also yields a crash in the middle of a turn at no cost.
+
+The first version assumed that a node receives no input during a turn. That is wrong: the runtime reads each socket when
+it gets to it, so a freeze lets newer requests into the same turn. A turn that was frozen now ends its step without
+`finish_turn`, and continues with whatever has arrived.
 
 The price is that a node's state can be ahead of global time. The lease oracle therefore asks two servers about the
 later of their two turn ends.
@@ -43,3 +46,8 @@ shrinker tries each candidate with up to 8 latency seeds for the same reason.
 
 The release profile aborts on panic, and a second profile would rebuild RocksDB. Workers are processes that receive
 plans over a pipe. This also reports stack overflows and endless loops with their seed.
+
+## The fleet scenarios skip the per-turn replica oracles
+
+In a profile of `fleet`, inspecting about 20 replicas after every turn took 32% of the samples, mostly as cache misses.
+The fleet scenarios therefore keep only the manager oracles, the validation of every reply, and a small checked history.

@@ -52,8 +52,9 @@ def apply_substitution(name: str, substitution: Substitution) -> None:
 
 def build_simulator(bugs: dict[str, list[Substitution]]) -> Path:
     """Returns the path of a simulator that contains all of `bugs`."""
-    shutil.rmtree(COPY_DIRECTORY / "crates", ignore_errors=True)
-    shutil.copytree(WORKSPACE_DIRECTORY / "crates", COPY_DIRECTORY / "crates", copy_function=shutil.copy)
+    for name in ["crates", "workloads"]:
+        shutil.rmtree(COPY_DIRECTORY / name, ignore_errors=True)
+        shutil.copytree(WORKSPACE_DIRECTORY / name, COPY_DIRECTORY / name, copy_function=shutil.copy)
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(WORKSPACE_DIRECTORY / name, COPY_DIRECTORY)
     with open(COPY_DIRECTORY / "crates/rushkv-types/src/lib.rs", "a") as file:

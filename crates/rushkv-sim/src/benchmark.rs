@@ -66,6 +66,7 @@ impl Simulation {
         benchmark: &Benchmark,
     ) -> Result<BenchmarkReport, Violation> {
         let founding_machine_count = self.world.machines.len() - benchmark.joining_server_count;
+        self.start_nodes(founding_machine_count)?;
         self.create_cluster(plan, founding_machine_count)?;
         let initial = self.wait_for_health()?.counters;
         let start_time = self.world.now + WARM_UP_DURATION;

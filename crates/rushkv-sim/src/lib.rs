@@ -22,6 +22,7 @@ mod oracles;
 mod phases;
 pub mod plan;
 pub mod report;
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it runs outside the simulation")]
 mod runner;
 pub mod scenarios;
 mod simulation;

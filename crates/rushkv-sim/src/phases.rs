@@ -51,12 +51,21 @@ impl ServiceProbe {
 impl Simulation {
     /// Runs all phases of `plan`.
     pub fn run_phases(&mut self, plan: &Plan) -> Result<(), Violation> {
-        self.create_cluster(plan, self.world.machines.len())?;
+        let machine_count = self.world.machines.len();
+        self.start_nodes(machine_count)?;
+        if !plan.has_faults_during_init {
+            self.create_cluster(plan, machine_count)?;
+        }
         let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
         self.clients.set_load_enabled(&mut self.world, true);
         self.injector.begin_fault_phase(&mut self.world, end_time);
+        let is_created =
+            !plan.has_faults_during_init || self.repeat_init(plan, machine_count, end_time)?.is_ok();
         self.run_until(end_time)?;
         self.injector.end_fault_phase(&mut self.world);
+        if !is_created {
+            self.create_cluster(plan, machine_count)?;
+        }
         if !plan.outages.is_empty() {
             let (injector, mut scope) = self.get_injector();
             injector.begin_outages(&mut scope, &plan.outages);
@@ -74,21 +83,39 @@ impl Simulation {
         self.check_client_history(plan)
     }
 
-    /// Starts the first `machine_count` nodes, and repeats `admin init` until it succeeds.
+    /// Requires `admin init` for the first `machine_count` machines to succeed within [`SERVICE_DEADLINE`].
     pub fn create_cluster(&mut self, plan: &Plan, machine_count: usize) -> Result<(), Violation> {
-        self.start_nodes(machine_count)?;
-        let (partition_count, server_count) =
-            (plan.topology.partition_count, (machine_count - plan.topology.manager_count) as u32);
+        self.repeat_init(plan, machine_count, self.world.now + SERVICE_DEADLINE)?.map_err(|result| {
+            let message = format!("admin init did not finish; the last result is {result}");
+            Violation::new(ViolationKind::Availability, None, message)
+        })
+    }
+
+    /// Repeats `admin init` until it succeeds. At `deadline`, the inner error describes the last result.
+    fn repeat_init(
+        &mut self,
+        plan: &Plan,
+        machine_count: usize,
+        deadline: Time,
+    ) -> Result<Result<(), String>, Violation> {
+        let server_count = (machine_count - plan.topology.manager_count) as u32;
+        let request = AdminRequest::Init { partition_count: plan.topology.partition_count, server_count };
         loop {
-            match self.execute_admin_request(&AdminRequest::Init { partition_count, server_count })? {
-                Ok(AdminReply::Done { .. }) => return Ok(()),
-                result if self.world.now > SERVICE_DEADLINE => {
-                    let message = format!("admin init did not finish; the last result is {result:?}");
-                    return Err(Violation::new(ViolationKind::Availability, None, message));
-                }
+            self.end_forgotten_drain()?;
+            match self.execute_admin_request(&request)? {
+                Ok(AdminReply::Done { .. }) => return Ok(Ok(())),
+                result if self.world.now >= deadline => return Ok(Err(format!("{result:?}"))),
                 _ => self.run_until(self.world.now + ADMIN_RETRY_INTERVAL)?,
             }
         }
+    }
+
+    /// Activates one draining server. A drain request can overtake the request that ends it.
+    fn end_forgotten_drain(&mut self) -> Result<(), Violation> {
+        let mut records = self.cluster.map.stores.values();
+        let Some(record) = records.find(|record| record.state == StoreState::Draining) else { return Ok(()) };
+        let request = AdminRequest::Activate { server: record.member.store.to_string() };
+        self.execute_admin_request(&request).map(drop)
     }
 
     /// Requires every recoverable partition to complete a write and a read within [`SERVICE_DEADLINE`].
@@ -117,13 +144,8 @@ impl Simulation {
     pub fn wait_for_health(&mut self) -> Result<Box<ClusterStatus>, Violation> {
         let deadline = self.world.now + CONVERGENCE_DEADLINE;
         loop {
-            // A drain request can overtake the request that ends it.
-            let draining =
-                self.cluster.map.stores.values().find(|record| record.state == StoreState::Draining);
-            let request = draining.map_or(AdminRequest::Status, |record| AdminRequest::Activate {
-                server: record.member.store.to_string(),
-            });
-            let result = self.execute_admin_request(&request)?;
+            self.end_forgotten_drain()?;
+            let result = self.execute_admin_request(&AdminRequest::Status)?;
             let is_voting =
                 |machine| self.cluster.get_manager(machine).is_some_and(|manager| manager.is_voting());
             let are_managers_voting = self.cluster.get_managers().all(is_voting);
@@ -148,7 +170,7 @@ impl Simulation {
                         format!("{moves} pending moves, {managers:?}, {unhealthy:?}{replicas}"),
                     )
                 }
-                result => (None, format!("{request:?} returned {result:?}")),
+                result => (None, format!("admin status returned {result:?}")),
             };
             let message = format!(
                 "the cluster is not healthy {} s after the last fault: ",

@@ -32,6 +32,9 @@ pub struct Plan {
     pub benchmark: Option<Benchmark>,
     /// The length of the fault phase. Every fault in `faults` ends by then.
     pub fault_phase_ms: u64,
+    /// Starts the fault phase before the cluster exists, so that faults hit `admin init` and the placement.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_faults_during_init: bool,
     /// The fault schedule.
     pub faults: Vec<Fault>,
     /// Faults that start when the fault phase ends, and last until every recoverable partition serves.

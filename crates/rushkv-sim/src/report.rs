@@ -34,6 +34,8 @@ pub enum ViolationKind {
     UnexpectedStop,
     /// A server sent a client something that the protocol does not allow.
     ClientProtocol,
+    /// A node counted an event that only a bug can cause in the simulator.
+    ForbiddenEvent,
     /// A node keeps requesting turns without letting time pass.
     BusyLoop,
     /// The process panicked, crashed or exceeded its wall time limit.

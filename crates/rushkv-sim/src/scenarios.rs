@@ -101,6 +101,7 @@ fn create_fleet_plan(seed: u64) -> Plan {
         },
         benchmark: Some(Benchmark { rate_ops_per_s: 850_000, client_count: 16, joining_server_count: 0 }),
         fault_phase_ms: 4_500,
+        has_faults_during_init: false,
         faults: Vec::new(),
         outages: Vec::new(),
     }

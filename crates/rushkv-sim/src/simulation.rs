@@ -21,6 +21,14 @@ const ADMIN_TIMEOUT: Time = SECOND;
 /// The number of consecutive turns without input and without idle time that counts as a busy loop.
 const MAX_SPIN_COUNT: u32 = 10_000;
 
+const FORBIDDEN_PROBES: [&str; 5] = [
+    "manager_data_loss_accepted",
+    "manager_frame_invalid",
+    "replication_digest_mismatch",
+    "replication_invalid_frame",
+    "server_protocol_error",
+];
+
 /// A running simulation. Scenarios drive it with [`Simulation::run_until`] and inspect its parts.
 pub struct Simulation {
     /// The hardware.
@@ -128,10 +136,20 @@ impl Simulation {
                 }
             }
             if !self.world.probe_hits.is_empty() {
+                self.check_probe_hits()?;
                 self.injector.handle_probe_hits(&mut self.world);
             }
         }
         Ok(())
+    }
+
+    /// Turns the product's own reports of corruption into violations. No injected fault can cause them.
+    fn check_probe_hits(&self) -> Result<(), Violation> {
+        let Some(hit) = self.world.probe_hits.iter().find(|hit| FORBIDDEN_PROBES.contains(&hit.name)) else {
+            return Ok(());
+        };
+        let message = format!("{} counted the event {}", self.world.get_name(hit.machine), hit.name);
+        Err(Violation::new(ViolationKind::ForbiddenEvent, None, message))
     }
 
     fn run_turn(&mut self, machine: Endpoint) -> Result<(), Violation> {

@@ -85,6 +85,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         topology,
         fault_phase_ms: choose_value(&mut random, &[2_000, 4_000, 6_000, 10_000]),
         benchmark: None,
+        has_faults_during_init: seed.is_multiple_of(8),
         faults: Vec::new(),
         outages: Vec::new(),
     };

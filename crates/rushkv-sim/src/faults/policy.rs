@@ -58,7 +58,9 @@ impl Injector {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
         let managers = cluster.get_managers();
         if managers.contains(&machine) {
+            // Until the placement, the group may still consist of its founder alone.
             return managers.len() > 1
+                && !cluster.map.partitions.is_empty()
                 && self.machines[managers].iter().all(|state| state.unrepaired_loss.is_none());
         }
         let mut losses =

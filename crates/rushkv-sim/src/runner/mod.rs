@@ -155,6 +155,9 @@ fn run_seeds(
         if arguments.check_determinism && report.violation.is_none() {
             report.violation = check_determinism(&plan, &report);
         }
+        if let Some(violation) = report.violation.as_ref().filter(|_| arguments.seeds > 1) {
+            eprintln!("\rseed {} failed: {:?}", plan.seed, violation.kind);
+        }
         summary.add_report(index, plan.seed, report, || arguments.format_replay_command(index));
         if shows_progress && (summary.run_count.is_multiple_of(16) || summary.run_count == arguments.seeds) {
             eprint!(

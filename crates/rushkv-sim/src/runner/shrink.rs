@@ -56,6 +56,7 @@ fn list_reductions(plan: &Plan) -> Vec<Plan> {
         plan.fault_phase_ms =
             plan.fault_phase_ms.min(plan.faults.iter().map(get_end_ms).max().unwrap_or(500));
     });
+    add_reduction(&|plan| plan.has_faults_during_init = false);
     add_reduction(&|plan| plan.topology.partition_count = 1);
     add_reduction(&|plan| plan.topology.server_count = 3.max(plan.topology.server_count - 1));
     add_reduction(&|plan| plan.topology.manager_count = 1.max(plan.topology.manager_count.saturating_sub(2)));
