@@ -76,6 +76,10 @@ pub struct BenchArguments {
     /// Additional operations per second on a few contended keys, recorded and checked for linearizability.
     #[arg(long, value_name = "N", conflicts_with = "stock")]
     history_rate: Option<NonZeroU64>,
+    /// Replaces the progress lines with a line in this file every 5 ms: the Unix time, the totals of succeeded,
+    /// failed and slow requests, and the longest read and write since the previous line, in milliseconds.
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
     #[command(flatten)]
     report: ReportOptions,
     #[command(flatten, next_help_heading = "Plain Redis protocol")]
@@ -270,6 +274,10 @@ impl Run<'_> {
         task: impl Fn(&mut Worker<'w, C>, u64, &progress::Counters) -> anyhow::Result<T> + Sync,
     ) -> anyhow::Result<Vec<T>> {
         let (task, unused_counters) = (&task, progress::Counters::default());
+        let create_file = |path: &PathBuf| {
+            std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))
+        };
+        let trace_file = self.arguments.trace.as_ref().map(create_file).transpose()?;
         thread::scope(|scope| {
             let (running_sender, running_receiver) = std::sync::mpsc::channel();
             let mut threads = Vec::new();
@@ -282,8 +290,12 @@ impl Run<'_> {
                 }));
             }
             drop(running_sender);
-            if let Some(progress) = progress {
-                progress.print_until_disconnected(self.clock, &running_receiver);
+            match (progress, trace_file) {
+                (Some(progress), Some(file)) => progress
+                    .trace_until_disconnected(self.clock, &running_receiver, file)
+                    .context("cannot write the --trace file")?,
+                (Some(progress), None) => progress.print_until_disconnected(self.clock, &running_receiver),
+                (None, _) => {}
             }
             threads.into_iter().map(|thread| thread.join().expect("a worker thread panicked")).collect()
         })

@@ -1,12 +1,17 @@
-//! The progress lines on standard error.
+//! The progress lines on standard error, and the `--trace` file.
 
+use std::fs::File;
+use std::io::Write;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 
+use rushkv_check::report::SLOW_LATENCY;
 use rushkv_types::{Duration, Instant};
 
 use super::Clock;
+
+const TRACE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What one worker thread publishes. The alignment gives each thread its own cache lines.
 #[derive(Default)]
@@ -14,6 +19,7 @@ use super::Clock;
 pub struct Counters {
     succeeded_count: AtomicU64,
     failed_count: AtomicU64,
+    slow_count: AtomicU64,
     waiting_count: AtomicU64,
     /// The largest read and write latencies since the last line.
     max_latencies_ns: [AtomicU64; 2],
@@ -25,6 +31,9 @@ impl Counters {
     pub fn count_request(&self, has_succeeded: bool, is_write: bool, latency: Duration) {
         let counter = if has_succeeded { &self.succeeded_count } else { &self.failed_count };
         counter.store(counter.load(Relaxed) + 1, Relaxed);
+        if latency > SLOW_LATENCY {
+            self.slow_count.store(self.slow_count.load(Relaxed) + 1, Relaxed);
+        }
         let (maximum, latency_ns) =
             (&self.max_latencies_ns[usize::from(is_write)], latency.as_nanos() as u64);
         if latency_ns > maximum.load(Relaxed) {
@@ -93,6 +102,27 @@ impl Progress {
                 }
             }
         }
+    }
+
+    /// Appends one line to `file` per [`TRACE_INTERVAL`] until every sender of `running` is dropped.
+    pub fn trace_until_disconnected(
+        &self,
+        clock: Clock,
+        running: &Receiver<()>,
+        mut file: File,
+    ) -> std::io::Result<()> {
+        while running.recv_timeout(TRACE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let [read_ms, write_ms] = [0, 1].map(|kind_index| self.take_max_latency_ms(kind_index));
+            let line = format!(
+                "{:.4} {} {} {} {read_ms:.2} {write_ms:.2}\n",
+                (clock.read_time() - Instant::ZERO).as_secs_f64(),
+                self.sum_counter(|thread| &thread.succeeded_count),
+                self.sum_counter(|thread| &thread.failed_count),
+                self.sum_counter(|thread| &thread.slow_count),
+            );
+            file.write_all(line.as_bytes())?;
+        }
+        Ok(())
     }
 
     fn sum_counter(&self, select_counter: impl Fn(&Counters) -> &AtomicU64) -> u64 {

@@ -1,0 +1,412 @@
+#!/usr/bin/env python3
+"""Injects faults into a cluster under load, and prints the worst figures of each scenario's trials.
+
+docs/outages.md defines the scenarios and the figures.
+"""
+
+import argparse
+import json
+import os
+import signal
+import socket
+import statistics
+import sys
+import time
+from binascii import crc_hqx
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from clusters import REPOSITORY, add_cluster_arguments, run_bench, start_rushkv
+from fault_harness import Harness, Node, Status, is_replicated, list_stalls
+
+Figures = dict[str, float]
+
+SLOT_COUNT = 16_384
+# Twelve servers then hold one replica each, so a drain copies exactly one partition.
+LARGE_CLUSTER_PARTITIONS = 4
+LARGE_PARTITION_BYTES = 1_500_000_000
+LARGE_HASH_TAG = b"large"
+LARGE_PARTITION = crc_hqx(LARGE_HASH_TAG, 0) % SLOT_COUNT * LARGE_CLUSTER_PARTITIONS // SLOT_COUNT
+FILLER_VALUE_BYTES = 1000
+FILLER_BATCH_SIZE = 2000
+# For these figures, the lowest value is the worst.
+MINIMIZED_FIGURES = {"successors", "mb_per_s", "goodput_percent", "peak_ops_per_s"}
+
+
+def remove_primaries(harness: Harness, victim: Node) -> None:
+    """Leaves `victim` with backups only. The balancer must be paused."""
+    with harness.freeze_node(victim):
+        time.sleep(0.5)
+    harness.wait_until_healthy()
+
+
+@contextmanager
+def observe_backup(harness: Harness) -> Iterator[Node]:
+    with harness.pause_balancer():
+        victim = harness.select_victim()
+        remove_primaries(harness, victim)
+        time.sleep(1)
+        yield victim
+
+
+def measure_backup_freeze(harness: Harness) -> Figures:
+    with observe_backup(harness) as victim, harness.observe_cluster() as figures:
+        with harness.freeze_node(victim):
+            time.sleep(3)
+        figures["rejoin_s"] = harness.wait_for_status(is_replicated, "readmission")
+    return figures
+
+
+def measure_backup_disk_stall(harness: Harness) -> Figures:
+    with observe_backup(harness) as victim, harness.observe_cluster() as figures:
+        with harness.inject_fault(victim, "stall-disk"):
+            time.sleep(3)
+        figures["rejoin_s"] = harness.wait_for_status(is_replicated, "readmission")
+    return figures
+
+
+def count_successors(before: Status, after: Status, victim: Node) -> int:
+    pairs = zip(before["partitions"], after["partitions"], strict=True)
+    return len({new["primary"] for old, new in pairs if old["primary"] == victim["address"]})
+
+
+def measure_primary_freeze(harness: Harness) -> Figures:
+    victim, before = harness.select_victim(), harness.fetch_status()
+    with harness.observe_cluster() as figures:
+        with harness.freeze_node(victim):
+            time.sleep(1.5)
+            figures["successors"] = count_successors(before, harness.fetch_status(), victim)
+        figures["rejoin_s"] = harness.wait_for_status(is_replicated, "readmission")
+    return figures
+
+
+def measure_primary_kill(harness: Harness) -> Figures:
+    victim, before = harness.select_victim(), harness.fetch_status()
+    with harness.observe_cluster() as figures, harness.stop_nodes([victim]):
+        time.sleep(1.5)
+        figures["successors"] = count_successors(before, harness.fetch_status(), victim)
+    return figures
+
+
+def measure_primary_disk_stall(harness: Harness) -> Figures:
+    with harness.observe_cluster() as figures:
+        with harness.inject_fault(harness.select_victim(), "stall-disk"):
+            time.sleep(1.5)
+        figures["rejoin_s"] = harness.wait_for_status(is_replicated, "readmission")
+    return figures
+
+
+def measure_role_swaps(harness: Harness) -> Figures:
+    """One server has lost all its primaries, and the balancer returns its share."""
+    with harness.pause_balancer():
+        remove_primaries(harness, harness.select_victim())
+        time.sleep(4.5)
+    with harness.observe_cluster() as figures:
+        figures["settle_s"] = harness.wait_until_balanced()
+    return figures
+
+
+def measure_drain(harness: Harness) -> Figures:
+    victim = harness.select_victim()
+    with harness.observe_cluster() as figures:
+        start_time = time.monotonic()
+        harness.run_admin("drain", victim["address"])
+        figures["drain_s"] = time.monotonic() - start_time
+    harness.run_admin("drain", "--cancel", victim["address"])
+    harness.wait_until_balanced()
+    return figures
+
+
+def measure_join(harness: Harness) -> Figures:
+    """An emptied server joins again."""
+    victim = harness.select_victim()
+    harness.run_admin("drain", victim["address"])
+    with harness.observe_cluster() as figures:
+        harness.run_admin("drain", "--cancel", victim["address"])
+        figures["settle_s"] = harness.wait_until_balanced()
+    figures["minimum_copies"] = 3 * len(harness.fetch_status()["partitions"]) // harness.arguments.servers
+    return figures
+
+
+def measure_restart(harness: Harness) -> Figures:
+    """One step of a rolling restart."""
+    with harness.observe_cluster() as figures, harness.stop_nodes([harness.select_victim()], signal.SIGTERM):
+        pass
+    return figures
+
+
+def measure_manager_outage(harness: Harness) -> Figures:
+    with harness.observe_cluster() as figures, harness.stop_nodes(harness.list_nodes("manager")):
+        time.sleep(harness.arguments.duration or 60)
+    return figures
+
+
+def measure_leader_and_server_kill(harness: Harness) -> Figures:
+    harness.wait_for_status(
+        lambda status: all(manager["state"] in ("leader", "follower") for manager in status["managers"]),
+        "complete manager group",
+    )
+    victims = [harness.find_node(harness.fetch_status()["manager_leader"]), harness.select_victim()]
+    with harness.observe_cluster() as figures, harness.stop_nodes(victims):
+        time.sleep(1.5)
+    return figures
+
+
+def measure_steady_load(harness: Harness) -> Figures:
+    """No fault. Also reports the busiest server relative to the lower bound of its load."""
+    harness.wait_until_balanced()
+    with harness.observe_cluster() as figures:
+        time.sleep(harness.arguments.duration or 600)
+    status = harness.fetch_status()
+    rates = [server["operation_rate"] for server in status["servers"]]
+    hottest_rate = max(partition["operation_rate"] for partition in status["partitions"])
+    return figures | {"busiest_percent": 100 * max(rates) / max(statistics.mean(rates), hottest_rate)}
+
+
+def measure_flapping_server(harness: Harness) -> Figures:
+    """A server freezes for 0.3 s of every second."""
+    victim, start_time = harness.select_victim(), time.time()
+    with harness.observe_cluster() as figures:
+        for _ in range(harness.arguments.duration or 30):
+            with harness.freeze_node(victim):
+                time.sleep(0.3)
+            time.sleep(0.7)
+    return figures | count_long_stalls(harness, start_time)
+
+
+def measure_slow_server(harness: Harness) -> Figures:
+    """Each log write of a server takes 50 ms longer."""
+    start_time = time.time()
+    with harness.observe_cluster() as figures, harness.inject_fault(harness.select_victim(), "delay-disk 50"):
+        time.sleep(harness.arguments.duration or 30)
+    return figures | count_long_stalls(harness, start_time)
+
+
+def count_long_stalls(harness: Harness, start_time: float) -> Figures:
+    durations = [end - start for start, end in list_stalls(harness.read_samples(start_time))]
+    long_durations = [duration for duration in durations if duration > 0.025]
+    return {"stalls": len(long_durations), "total_stall_s": sum(long_durations)}
+
+
+def measure_zone_loss(harness: Harness) -> Figures:
+    """One of three zones is down for longer than the replacement timeout."""
+    servers = harness.list_nodes("server")
+    for index, server in enumerate(servers):
+        if "--zone" not in server["command"]:
+            with harness.stop_nodes([server], signal.SIGTERM):
+                server["command"] += ["--zone", f"zone-{index % 3}"]
+    time.sleep(5)
+    harness.wait_until_balanced()
+    with harness.observe_cluster() as figures, harness.stop_nodes(servers[::3]):
+        time.sleep(harness.arguments.duration or 70)
+    return figures
+
+
+def run_load(harness: Harness, rate: int, duration_s: int, *options: object) -> dict[str, Any]:
+    options += ("--workload", harness.arguments.workload, "--rate", rate, "--duration", duration_s)
+    return run_bench(harness.arguments, harness.cluster, [*options, "--seed", time.time_ns()])
+
+
+def read_memory_mib(harness: Harness) -> float:
+    """Returns the largest resident size that any server has had."""
+    texts = (Path(f"/proc/{node['pid']}/status").read_text() for node in harness.list_nodes("server"))
+    return max(int(text.split("VmHWM:")[1].split()[0]) for text in texts) / 1024
+
+
+def measure_overload(harness: Harness) -> Figures:
+    """Finds the peak rate, then offers three times as much. The `--rate` load continues throughout."""
+    base_rate, added_rate, peak_rate = harness.arguments.rate, harness.arguments.rate, 0.0
+    while peak_rate < (achieved_rate := run_load(harness, added_rate, 2)["achieved_ops_per_s"]):
+        peak_rate, added_rate = achieved_rate, added_rate * 3 // 2
+    peak_rate += base_rate
+    duration_s = harness.arguments.duration or 30
+    with harness.observe_cluster() as figures:
+        start_time = time.time()
+        result = run_load(harness, int(3 * peak_rate) - base_rate, duration_s)
+        end_time = result["start_time_ms"] / 1000 + duration_s
+        time.sleep(4)
+    samples = harness.read_samples(start_time)
+    loaded = [sample for sample in samples if sample.time <= end_time]
+    base_goodput = (loaded[-1].succeeded_count - loaded[0].succeeded_count) / (end_time - start_time)
+    overlapping_ends = [end for start, end in list_stalls(samples) if start < end_time]
+    return figures | {
+        "peak_ops_per_s": peak_rate,
+        "goodput_percent": 100 * (result["achieved_ops_per_s"] + base_goodput) / peak_rate,
+        "recovery_s": max([end_time, *overlapping_ends]) - end_time,
+        "memory_mib": read_memory_mib(harness),
+    }
+
+
+def fill_large_partition(harness: Harness) -> None:
+    """Writes incompressible values, with one hash tag, to the primary of `LARGE_PARTITION`."""
+    template = b"*3\r\n$3\r\nSET\r\n$%d\r\n{%b}%%08d\r\n$%d\r\n%%b\r\n"
+    template %= (len(LARGE_HASH_TAG) + 10, LARGE_HASH_TAG, FILLER_VALUE_BYTES)
+    key_index = 0
+    while key_index * FILLER_VALUE_BYTES < LARGE_PARTITION_BYTES:
+        host, port = harness.fetch_status()["partitions"][LARGE_PARTITION]["primary"].split(":")
+        with socket.create_connection((host, port)) as connection, connection.makefile("rb") as replies:
+            while key_index * FILLER_VALUE_BYTES < LARGE_PARTITION_BYTES:
+                indexes = range(key_index, key_index + FILLER_BATCH_SIZE)
+                connection.sendall(b"".join(template % (i, os.urandom(FILLER_VALUE_BYTES)) for i in indexes))
+                if any(replies.readline() != b"+OK\r\n" for _ in indexes):
+                    break
+                key_index += FILLER_BATCH_SIZE
+
+
+def list_large_members(harness: Harness) -> list[Node]:
+    partition = harness.fetch_status()["partitions"][LARGE_PARTITION]
+    return [harness.find_node(address) for address in [partition["primary"], *partition["backups"]]]
+
+
+def measure_two_member_kill(harness: Harness) -> Figures:
+    harness.wait_until_balanced()
+    with harness.observe_cluster() as figures, harness.stop_nodes(list_large_members(harness)[:2]):
+        time.sleep(2)
+        harness.wait_for_status(lambda status: status["partitions"][LARGE_PARTITION]["is_serving"], "service")
+    harness.run_admin("verify", "--partitions", LARGE_PARTITION)
+    return figures
+
+
+def compute_p99_ms(measurement: dict[str, Any], kind_index: int, start_time: float, end_time: float) -> float:
+    """Returns the 99th percentile of the reads (0) or writes (1) of a period in a `bench --output` file."""
+    counts: Counter[int] = Counter()
+    for index, interval in enumerate(measurement["timeline"]):
+        if start_time <= (measurement["start_time"] + index * measurement["interval_ms"]) / 1000 < end_time:
+            counts.update(dict(interval["latencies"][kind_index]["buckets"]))
+    remaining_count = counts.total() / 100
+    for microseconds in sorted(counts, reverse=True):
+        remaining_count -= counts[microseconds]
+        if remaining_count < 0:
+            return microseconds / 1000
+    raise ValueError(f"no request between {start_time} and {end_time}")
+
+
+def measure_copy(harness: Harness) -> Figures:
+    """Drains a backup of the large partition. The percentiles cover at most `--duration` of the copy."""
+    harness.wait_until_balanced()
+    victim, output_path = list_large_members(harness)[-1], harness.cluster.directory / "copy.json"
+    baseline_s, duration_s = 5, harness.arguments.duration or 10
+    with ThreadPoolExecutor() as executor, harness.observe_cluster() as figures:
+        probe_rate = harness.arguments.rate // 10
+        probe = executor.submit(
+            run_load, harness, probe_rate, baseline_s + duration_s, "--output", output_path
+        )
+        time.sleep(baseline_s)
+        size_bytes = harness.fetch_status()["partitions"][LARGE_PARTITION]["size_bytes"]
+        start_time = time.time()
+        harness.run_admin("drain", victim["address"])
+        end_time = time.time()
+        probe.result()
+    harness.run_admin("drain", "--cancel", victim["address"])
+    harness.run_admin("verify", "--partitions", LARGE_PARTITION)
+    measurement = json.loads(output_path.read_text())["measurement"]
+    for kind_index, kind in enumerate(["read", "write"]):
+        p99_ms = compute_p99_ms(measurement, kind_index, start_time, end_time)
+        figures[f"{kind}_p99_ms"] = p99_ms
+        figures[f"{kind}_p99_ratio"] = p99_ms / compute_p99_ms(measurement, kind_index, 0, start_time)
+    return figures | {"mb_per_s": size_bytes / 1e6 / (end_time - start_time)}
+
+
+class Scenario(NamedTuple):
+    measure_trial: Callable[[Harness], Figures]
+    default_trial_count: int
+    has_large_partition: bool = False
+
+
+SCENARIOS = {
+    "backup-freeze": Scenario(measure_backup_freeze, 20),
+    "backup-disk-stall": Scenario(measure_backup_disk_stall, 20),
+    "primary-freeze": Scenario(measure_primary_freeze, 20),
+    "primary-kill": Scenario(measure_primary_kill, 20),
+    "primary-disk-stall": Scenario(measure_primary_disk_stall, 20),
+    "role-swap": Scenario(measure_role_swaps, 20),
+    "drain": Scenario(measure_drain, 3),
+    "rolling-restart": Scenario(measure_restart, 20),
+    "managers-down": Scenario(measure_manager_outage, 1),
+    "leader-and-server-kill": Scenario(measure_leader_and_server_kill, 20),
+    "two-members-kill": Scenario(measure_two_member_kill, 3, has_large_partition=True),
+    "copy": Scenario(measure_copy, 3, has_large_partition=True),
+    "join": Scenario(measure_join, 3),
+    "overload": Scenario(measure_overload, 1),
+    "steady": Scenario(measure_steady_load, 1),
+    "flapping-server": Scenario(measure_flapping_server, 1),
+    "slow-server": Scenario(measure_slow_server, 1),
+    "zone-loss": Scenario(measure_zone_loss, 1),
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_arguments(parser)
+    parser.add_argument(
+        "scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=" ".join(SCENARIOS)
+    )
+    parser.add_argument("--servers", type=int, default=12)
+    parser.add_argument("--workload", default=str(REPOSITORY / "workloads/peak.json"))
+    parser.add_argument("--rate", type=int, default=100_000, help="operations per second")
+    parser.add_argument("--trials", type=int, help="trials per scenario [default: 20, or fewer long ones]")
+    parser.add_argument("--duration", type=int, help="seconds of a long fault [default: by scenario]")
+    parser.add_argument("--warmup", type=int, default=3, help="seconds of load before the first trial")
+    parser.add_argument("--dev-options", default="", help="more options for `rushkv dev`")
+    return parser.parse_args()
+
+
+def format_figures(figures: Figures) -> str:
+    return " ".join(
+        f"{name}={value:.{0 if value >= 20 or value % 1 == 0 else 2}f}" for name, value in figures.items()
+    )
+
+
+def format_result(name: str, trials: list[Figures]) -> str:
+    columns = {figure: [trial[figure] for trial in trials] for figure in trials[0]}
+    worst = {
+        figure: (min if figure in MINIMIZED_FIGURES else max)(values) for figure, values in columns.items()
+    }
+    medians = {figure: statistics.median(columns[figure]) for figure in ("read_ms", "write_ms", "stall_ms")}
+    return f"{name}, worst of {len(trials)}: {format_figures(worst)}; median: {format_figures(medians)}"
+
+
+@contextmanager
+def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) -> Iterator[Harness]:
+    options = ["--servers", arguments.servers, "--faults", *arguments.dev_options.split()]
+    options += ["--partitions", LARGE_CLUSTER_PARTITIONS] if has_large_partition else []
+    with start_rushkv(arguments, options) as cluster, ExitStack() as stack:
+        harness = Harness(arguments, cluster, stack)
+        run_load(harness, 1000, 1, "--preload")
+        if has_large_partition:
+            fill_large_partition(harness)
+        print("preload:", format_figures(harness.fetch_status()["counters"]), file=sys.stderr)
+        with harness.generate_load():
+            yield harness
+            harness.wait_until_healthy()
+            harness.run_admin("verify")
+
+
+def run_scenario(harness: Harness, name: str) -> str:
+    scenario, trials = SCENARIOS[name], []
+    for index in range(harness.arguments.trials or scenario.default_trial_count):
+        harness.wait_until_healthy()
+        trials.append(scenario.measure_trial(harness))
+        print(f"{name} {index + 1}: {format_figures(trials[-1])}", file=sys.stderr)
+    return format_result(name, trials)
+
+
+def main() -> None:
+    arguments, results = parse_arguments(), []
+    try:
+        for is_large in (False, True):
+            names = [name for name in arguments.scenarios if SCENARIOS[name].has_large_partition == is_large]
+            if names:
+                with prepare_cluster(arguments, is_large) as harness:
+                    for name in names:
+                        results.append(run_scenario(harness, name))
+    finally:
+        print("\n".join(results))
+
+
+if __name__ == "__main__":
+    main()
