@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -179,6 +180,11 @@ class Harness:
             yield
             if process.poll() is not None:
                 raise RuntimeError(f"rushkv bench exited with status {process.returncode}")
+
+    def copy_logs(self, output_directory: Path) -> None:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for path in [*self.cluster.directory.glob("*.log"), *self.cluster.directory.glob("trace")]:
+            shutil.copy(path, output_directory)
 
     def read_samples(self, start_time: float) -> list[Sample]:
         """Returns the trace of `generate_load` from the Unix time `start_time` on."""

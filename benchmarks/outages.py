@@ -351,6 +351,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--trials", type=int, help="trials per scenario [default: 20, or fewer long ones]")
     parser.add_argument("--duration", type=int, help="seconds of a long fault [default: by scenario]")
     parser.add_argument("--warmup", type=int, default=3, help="seconds of load before the first trial")
+    parser.add_argument("--log-directory", type=Path, help="receives the nodes' logs and the trace")
     parser.add_argument("--dev-options", default="", help="more options for `rushkv dev`")
     return parser.parse_args()
 
@@ -376,6 +377,8 @@ def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) ->
     options += ["--partitions", LARGE_CLUSTER_PARTITIONS] if has_large_partition else []
     with start_rushkv(arguments, options) as cluster, ExitStack() as stack:
         harness = Harness(arguments, cluster, stack)
+        if arguments.log_directory:
+            stack.callback(harness.copy_logs, arguments.log_directory)
         run_load(harness, 1000, 1, "--preload")
         if has_large_partition:
             fill_large_partition(harness)
