@@ -1,7 +1,7 @@
 # What the simulator found
 
 Each product bug has a plan in `crates/rushkv-sim/tests/regressions/`. The first runs of the whole system, 3,000 seeds,
-had 13 failures. All bugs so far break liveness; no run has shown a safety violation in the unmodified product.
+had 13 failures. All of them broke liveness. The only safety violation so far came with a later change to the store.
 
 ## Product bugs
 
@@ -14,6 +14,8 @@ had 13 failures. All bugs so far break liveness; no run has shown a safety viola
 | `stalled_manager_leader`, `stalled_manager_leader_after_restart` | The leader's disk stalls while it has nothing to log | It stepped down only after a late log write, but did not recover the partition either |
 | `restarted_managers_elect_nobody` | All three managers restart, and one restarts again during their verification. 1 of 15,000 seeds | No election succeeded. The plan has passed since restarted managers answer pre-votes from an older term |
 | `old_manager_disk_stays_unverified` | A manager returns with a disk from before another manager was replaced. 1 of 15,000 seeds | It never finished its verification. The plan has passed since verification uses the latest voter list |
+| `transaction_continues_after_work_limit` | A transaction reaches the event loop's work limit. Found within 5 seeds of the change that added the limit | `ZADD NX` added a member that existed, which the history check reported as not linearizable |
+| `offloaded_read_of_expired_key_never_ends` | A read that runs in a job meets an expired key. 3 of 32 seeds | The read becomes a write. Its result was discarded with the request for a version, so it was offloaded again, forever |
 
 Three of these share a pattern: a failure detector that watches only the work that the failure itself prevents. They were
 found by the phase that leaves one machine broken and still demands service. Healing everything first hides all three.
