@@ -130,7 +130,6 @@ class StockClientTest(unittest.TestCase):
                 self.cluster.stop_server(address, signal.SIGTERM)
                 self.cluster.start_server(address)
                 self.cluster.wait_until_healthy()
-                self.cluster.run_admin("balance", "wait")
                 wait_for_progress()
         self.assertEqual({load.name: load.errors for load in self.loads if load.errors}, {})
 

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
-use common::{BINARY, ClusterSettings, TIMEOUT, TestCluster, wait_until};
+use common::{BINARY, ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
 use rushkv_client::{Client, ClientConfig, Transaction};
 use rushkv_resp::Reply;
 use rushkv_types::{compute_slot, get_partition};
@@ -58,6 +58,16 @@ impl Database {
             }
             self.execute_command(&arguments);
         }
+    }
+
+    fn find_primary(&self, key: &str) -> String {
+        let partitions = self.cluster.fetch_status().unwrap().partitions;
+        partitions[get_partition(compute_slot(key.as_bytes()), partitions.len() as u32) as usize].primary.clone()
+    }
+
+    fn kill_primary(&mut self, key: &str) {
+        let name = self.cluster.find_node(&self.find_primary(key)).unwrap();
+        self.cluster.kill_nodes(&[name]).unwrap();
     }
 
     fn run_admin(&self, subcommand: &str, directory: &Path) -> anyhow::Result<String> {
@@ -137,7 +147,7 @@ fn omits_keys_that_expire_before_the_restore() {
 }
 
 #[test]
-fn stays_consistent_under_writes_when_the_primary_is_killed_during_the_transfer() {
+fn stays_consistent_under_writes_when_a_primary_is_killed_during_backup_and_restore() {
     const MEMBER_COUNT: usize = 100_000;
     let (mut source, directory) = (Database::start(4, 4), tempfile::tempdir().unwrap());
     source.fill_collection("ZADD", INBOX, MEMBER_COUNT);
@@ -162,9 +172,7 @@ fn stays_consistent_under_writes_when_the_primary_is_killed_during_the_transfer(
         Ok(())
     })
     .unwrap();
-    let status = source.cluster.fetch_status().unwrap();
-    let primary = source.cluster.find_node(&status.partitions[partition as usize].primary).unwrap();
-    source.cluster.kill_nodes(&[primary]).unwrap();
+    source.kill_primary(INBOX);
     let output = backup.wait_with_output().unwrap();
     is_finished.store(true, Ordering::Relaxed);
     source.runtime.block_on(writer).unwrap();
@@ -172,8 +180,16 @@ fn stays_consistent_under_writes_when_the_primary_is_killed_during_the_transfer(
     assert!(output.status.success() && log.contains(&format!("restarting partition {partition}")), "{log}");
     assert!(log.contains("backing up: "), "no progress was shown: {log}");
 
-    let target = Database::start(3, 2);
-    target.run_admin("restore", directory.path()).unwrap();
+    let mut target = Database::start(3, 2);
+    let mut command = target.cluster.create_tool_command("admin");
+    let mut restore = command.args(["restore", "--max-rate=2MiB"]).arg(directory.path()).spawn().unwrap();
+    wait_until(TIMEOUT, || {
+        ensure!(target.execute_command(&["EXISTS", INBOX]) == Reply::Integer(1), "the restore has not started");
+        Ok(())
+    })
+    .unwrap();
+    target.kill_primary(INBOX);
+    assert!(restore.wait().unwrap().success());
     let member_count = target.execute_command(&["ZCARD", INBOX]).as_integer().unwrap();
     assert!(
         member_count >= acknowledged_count,
@@ -222,4 +238,16 @@ fn refuses_a_damaged_or_incomplete_backup_before_writing() {
     assert!(check_backup().unwrap().status.success());
     database.run_admin("restore", directory).unwrap();
     assert_eq!(database.execute_command(&["EXISTS", "b"]), Reply::Integer(1));
+}
+
+#[test]
+fn export_command_refuses_invalid_requests() {
+    let database = Database::start(3, 1);
+    PlainClient::connect(&database.find_primary("key")).assert_replies(&[
+        ("RKV.EXPORT VERSION 1", "-ERR partition 1 is outside"),
+        ("RKV.EXPORT OPEN 0 -1", "-ERR value is negative"),
+        ("RKV.EXPORT OPEN 0 1000000", "-ERR partition 0 has not committed version 1000000"),
+        ("RKV.EXPORT READ 1 0", "-TRYAGAIN export 1 is not open"),
+        ("RKV.EXPORT READ 1", "-ERR wrong number of arguments"),
+    ]);
 }

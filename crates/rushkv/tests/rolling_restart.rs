@@ -18,7 +18,6 @@ fn restarting_every_node_with_sigterm_fails_no_request() {
         cluster.stop_node(&name).unwrap();
         cluster.restart_nodes(&[&name]).unwrap();
         cluster.wait_until_healthy(TIMEOUT).unwrap();
-        cluster.run_admin(&["balance", "wait"]).unwrap();
         assert!(recorder.count_operations() > operation_count, "there was no load while {name} restarted");
     }
     let (recording, mut report) = (recorder.finish_recording(), ChaosReport::default());

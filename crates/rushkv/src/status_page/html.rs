@@ -66,7 +66,7 @@ fn render_totals(status: &ClusterStatus) -> Markup {
         ("Servers up", format!("{up_count} of {}", servers.len())),
         ("Partitions serving", format!("{serving_count} of {}", partitions.len())),
         (
-            "Operations per second",
+            "Operations/s",
             format_count(partitions.iter().map(|partition| partition.operation_rate).sum()),
         ),
         ("Data, one copy", format_bytes(partitions.iter().map(|partition| partition.size_bytes).sum())),
@@ -105,7 +105,7 @@ fn render_problems(status: &ClusterStatus) -> Markup {
 
 fn render_partitions(partitions: &[PartitionStatus]) -> Markup {
     const STATES: [(&str, &str); 4] =
-        [("good", "healthy"), ("copying", "copying"), ("warning", "degraded"), ("bad", "not serving")];
+        [("good", "healthy"), ("moving", "healthy and moving"), ("warning", "degraded"), ("bad", "not serving")];
     let get_state = |partition: &PartitionStatus| match partition {
         PartitionStatus { is_serving: false, .. } => STATES[3],
         PartitionStatus { problem: Some(_), .. } => STATES[2],
@@ -142,10 +142,11 @@ fn render_copies(status: &ClusterStatus) -> Markup {
             h2 { "Copies in progress (" (copies.len()) ")" }
             @if !copies.is_empty() {
                 div.scrolling { table {
-                    thead { tr { th.number { "Partition" } th { "From" } th { "To" } th.number { "Sent" } th.number { "Stored size" } } }
+                    thead { tr { th.number { "Partition" } th.number { "Sent" } th { "Receiver" } } }
                     tbody { @for (partition, copy) in copies { tr {
-                        td.number { (partition.id) } td { (partition.primary) } td { (copy.receiver) }
-                        td.number { (format_bytes(copy.sent_bytes)) } td.number { (format_bytes(partition.size_bytes)) }
+                        td.number { (partition.id) }
+                        td.number { (format_bytes(copy.sent_bytes)) " of about " (format_bytes(partition.size_bytes)) }
+                        td.name title={ "From " (partition.primary) " to " (copy.receiver) } { (copy.receiver) }
                     } } }
                 } }
             }
@@ -185,21 +186,25 @@ fn render_servers(status: &ClusterStatus) -> Markup {
     let mut servers: Vec<_> = status.servers.iter().collect();
     servers.sort_by_key(|server| (server.state == "up", Reverse(server.operation_rate)));
     let max_rate = servers.iter().map(|server| server.operation_rate).max().unwrap_or(0).max(1);
+    let get_load_percent = |rate: u64| rate.saturating_mul(100) / max_rate;
     html! {
         section #servers {
             h2 { "Servers " span.note { "not up first, then by load" } }
             div.scrolling { table {
                 thead { tr {
-                    th { "Address" } th { "State" } th { "Host" } th { "Zone" }
-                    @for title in ["Primaries", "Replicas", "Size", "Ops/s"] { th.number { (title) } }
+                    th { "Address" } th { "State" }
+                    @for title in ["Ops/s", "Primaries", "Replicas", "Size"] { th.number { (title) } }
+                    th { "Host, zone" }
                 } }
                 tbody { @for server in servers { tr {
-                    td { (server.address) } td { (render_state(&server.state)) } td { (server.host) } td { (server.zone) }
-                    td.number { (server.primary_count) } td.number { (server.replica_count) }
-                    td.number { (format_bytes(server.size_bytes)) }
-                    td.number.load style={ "background-size:" (server.operation_rate.saturating_mul(100) / max_rate) "% 70%" } {
+                    td.name title=(server.address) { (server.address) } td.name.short { (render_state(&server.state)) }
+                    td.number.load style={ "background-size:" (get_load_percent(server.operation_rate)) "% 70%" } {
                         (format_count(server.operation_rate))
                     }
+                    td.number { (server.primary_count) } td.number { (server.replica_count) }
+                    td.number { (format_bytes(server.size_bytes)) }
+                    @let domains = format!("{}, {}", server.host, server.zone);
+                    td.name.short title=(domains) { (domains) }
                 } } }
             } }
         }
