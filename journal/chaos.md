@@ -40,3 +40,18 @@ window is left to the simulator.
 
 - A manager started on the data directory of another cluster ignored `--managers`, and rejoined the group stored in the
   directory. `crates/rushkv/tests/data_directory.rs` covers it.
+
+## First runs
+
+Measured on one shared 32-core machine, at times with a load average of 50, on several early commits. None had a
+violation. The longest outage includes faults such as `kill-all`, during which no partition can serve for up to 3 s.
+
+| Servers, managers, partitions | Options | Duration | Faults | Requests checked | Check time | Longest outage |
+|---|---|---|---|---|---|---|
+| 5, 3, 64 | | 70 s | 29 | 223,396 | 0.7 s | 2.7 s |
+| 5, 3, 64 | | 600 s | 230 | 1,849,587 | 14.8 s | 4.0 s |
+| 3, 3, 2,048 | `--rate 10000` | 200 s | 21 | 1,363,725 | 6.4 s | 3.3 s |
+| 4, 5, 8 | 64 MiB per server | 420 s | 158 | 1,237,185 | 9.1 s | 3.2 s |
+| 5, 3, 64 | 32 MiB per server | 480 s | 183 | 1,554,627 | 5.3 s | 4.3 s |
+
+Only the last run had the pinned readers and the separate two-way split.
