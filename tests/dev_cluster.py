@@ -21,6 +21,7 @@ TIMEOUT_SECONDS = 90
 
 def is_port_free(port: int) -> bool:
     with socket.socket() as listener, contextlib.suppress(OSError):
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # Accepts ports in TIME_WAIT.
         listener.bind(("127.0.0.1", port))
         return True
     return False

@@ -197,7 +197,7 @@ impl Server {
                 // The incarnation keeps an id of an earlier run from naming an export of this run.
                 self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
                 let incarnation = self.replicator.get_member().incarnation;
-                let id = u64::from(incarnation) << 32 | u64::from(self.exports.opened_count);
+                let id = incarnation << 32 | u64::from(self.exports.opened_count);
                 let export =
                     Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
                 self.exports.idle.insert(id, (export, deadline));

@@ -62,7 +62,9 @@ impl Database {
 
     fn find_primary(&self, key: &str) -> String {
         let partitions = self.cluster.fetch_status().unwrap().partitions;
-        partitions[get_partition(compute_slot(key.as_bytes()), partitions.len() as u32) as usize].primary.clone()
+        partitions[get_partition(compute_slot(key.as_bytes()), partitions.len() as u32) as usize]
+            .primary
+            .clone()
     }
 
     fn kill_primary(&mut self, key: &str) {
@@ -184,7 +186,10 @@ fn stays_consistent_under_writes_when_a_primary_is_killed_during_backup_and_rest
     let mut command = target.cluster.create_tool_command("admin");
     let mut restore = command.args(["restore", "--max-rate=2MiB"]).arg(directory.path()).spawn().unwrap();
     wait_until(TIMEOUT, || {
-        ensure!(target.execute_command(&["EXISTS", INBOX]) == Reply::Integer(1), "the restore has not started");
+        ensure!(
+            target.execute_command(&["EXISTS", INBOX]) == Reply::Integer(1),
+            "the restore has not started"
+        );
         Ok(())
     })
     .unwrap();

@@ -65,10 +65,7 @@ fn render_totals(status: &ClusterStatus) -> Markup {
     let totals = [
         ("Servers up", format!("{up_count} of {}", servers.len())),
         ("Partitions serving", format!("{serving_count} of {}", partitions.len())),
-        (
-            "Operations/s",
-            format_count(partitions.iter().map(|partition| partition.operation_rate).sum()),
-        ),
+        ("Operations/s", format_count(partitions.iter().map(|partition| partition.operation_rate).sum())),
         ("Data, one copy", format_bytes(partitions.iter().map(|partition| partition.size_bytes).sum())),
         (
             if status.is_balance_paused { "Pending moves (paused)" } else { "Pending moves" },
@@ -104,8 +101,12 @@ fn render_problems(status: &ClusterStatus) -> Markup {
 }
 
 fn render_partitions(partitions: &[PartitionStatus]) -> Markup {
-    const STATES: [(&str, &str); 4] =
-        [("good", "healthy"), ("moving", "healthy and moving"), ("warning", "degraded"), ("bad", "not serving")];
+    const STATES: [(&str, &str); 4] = [
+        ("good", "healthy"),
+        ("moving", "healthy and moving"),
+        ("warning", "degraded"),
+        ("bad", "not serving"),
+    ];
     let get_state = |partition: &PartitionStatus| match partition {
         PartitionStatus { is_serving: false, .. } => STATES[3],
         PartitionStatus { problem: Some(_), .. } => STATES[2],
