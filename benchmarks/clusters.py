@@ -6,6 +6,8 @@ import os
 import subprocess
 import tempfile
 import time
+import urllib.request
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -23,6 +25,10 @@ class Cluster:
     address: str
     directory: Path
     nodes: list[dict[str, Any]]
+
+    def list_servers(self) -> list[dict[str, Any]]:
+        """Returns the nodes of a RushKV cluster that are not managers."""
+        return [node for node in self.nodes if node["role"] == "server"]
 
     def read_cpu_seconds(self) -> float:
         """Returns the CPU time that all processes have used."""
@@ -115,7 +121,7 @@ def start_valkey(arguments: argparse.Namespace, primary_count: int, is_durable: 
 
 
 def run_bench(arguments: argparse.Namespace, cluster: Cluster, options: Sequence[object]) -> dict[str, Any]:
-    """Runs `rushkv bench` with `options` and returns its JSON result."""
+    """Runs `rushkv bench` with `options` and returns its JSON result, which is empty if it only preloads."""
     command = [arguments.bench_binary or arguments.binary, "bench", "--address", cluster.address, "--json"]
     process = subprocess.run(
         ["taskset", "-c", arguments.load_cpus, *command, *map(str, options)],
@@ -125,7 +131,7 @@ def run_bench(arguments: argparse.Namespace, cluster: Cluster, options: Sequence
     )
     if process.returncode != 0:
         raise RuntimeError(f"rushkv bench failed: {process.stdout[-1000:]}{process.stderr[-1000:]}")
-    result: dict[str, Any] = json.loads(process.stdout.splitlines()[-1])
+    result: dict[str, Any] = json.loads(process.stdout.splitlines()[-1]) if process.stdout else {}
     return result
 
 
@@ -134,3 +140,40 @@ def fetch_status(arguments: argparse.Namespace, cluster: Cluster) -> dict[str, A
     command = [arguments.binary, "admin", "--address", cluster.address, "status", "--json"]
     status: dict[str, Any] = json.loads(subprocess.check_output(command).splitlines()[-1])
     return status
+
+
+def read_memory_bytes(node: dict[str, Any], field: str) -> int:
+    """Returns a memory field of a process, such as VmRSS, or VmHWM for its peak."""
+    lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) << 10 for line in lines if line.startswith(field + ":"))
+
+
+def read_thread_seconds(nodes: Sequence[dict[str, Any]]) -> dict[str, float]:
+    """Returns the CPU time of the threads of `nodes`, by thread name."""
+    seconds: defaultdict[str, float] = defaultdict(float)
+    for node in nodes:
+        for task in Path(f"/proc/{node['pid']}/task").iterdir():
+            seconds[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0]) / 1e9
+    return seconds
+
+
+def fetch_metrics(nodes: Sequence[dict[str, Any]]) -> dict[str, float]:
+    """Returns the sum of each Prometheus sample over `nodes`, without the `rushkv_` prefix."""
+    totals: defaultdict[str, float] = defaultdict(float)
+    for node in nodes:
+        with urllib.request.urlopen(f"http://{node['metrics_address']}/metrics") as response:
+            for line in response.read().decode().splitlines():
+                if not line.startswith("#"):
+                    name, value = line.removeprefix("rushkv_").rsplit(" ", 1)
+                    totals[name] += float(value)
+    return totals
+
+
+def format_latency(result: dict[str, Any]) -> str:
+    """Summarizes a result of `run_bench`."""
+    parts = [f"{result['achieved_ops_per_s']:.0f} ops/s"]
+    for kind in ["reads", "writes"]:
+        if result[kind]["count"]:
+            percentiles = " / ".join(f"{result[kind][name]:.2f}" for name in ["p50_ms", "p99_ms", "max_ms"])
+            parts.append(f"{kind} p50 / p99 / max {percentiles} ms, {result[kind]['failed_count']} failed")
+    return "; ".join(parts)

@@ -1,21 +1,33 @@
 #!/usr/bin/env python3
-"""Measures the peak resident memory of servers whose data exceeds `--memory`, phase by phase."""
+"""Measures the peak resident memory of three servers whose data exceeds `--memory`, phase by phase."""
 
+import argparse
 import os
 import signal
 import threading
+import time
 from pathlib import Path
 
-from local_cluster import MEBIBYTE, Cluster, create_parser, format_latency, start_cluster
+from clusters import (
+    REPOSITORY,
+    Cluster,
+    add_cluster_arguments,
+    fetch_metrics,
+    format_latency,
+    read_memory_bytes,
+    run_bench,
+    start_rushkv,
+)
 
 
 def summarize_phase(cluster: Cluster, phase: str, detail: str) -> str:
     """Describes the peak since the previous call, and resets it."""
-    peaks = [server.read_status_bytes("VmHWM") // MEBIBYTE for server in cluster.servers]
-    residents = [server.read_status_bytes("VmRSS") // MEBIBYTE for server in cluster.servers]
-    caches = [int(server.fetch_metrics()["cache_bytes"]) // MEBIBYTE for server in cluster.servers]
-    for server in cluster.servers:
-        Path(f"/proc/{server.pid}/clear_refs").write_text("5")
+    servers = cluster.list_servers()
+    peaks = [read_memory_bytes(server, "VmHWM") >> 20 for server in servers]
+    residents = [read_memory_bytes(server, "VmRSS") >> 20 for server in servers]
+    caches = [int(fetch_metrics([server])["cache_bytes"]) >> 20 for server in servers]
+    for server in servers:
+        Path(f"/proc/{server['pid']}/clear_refs").write_text("5")
     return f"{phase}: MiB at the peak {peaks}, at the end {residents}, in the cache {caches}; {detail}"
 
 
@@ -26,20 +38,23 @@ def freeze_process(pid: int, duration_s: float) -> None:
 
 
 def main() -> None:
-    parser = create_parser(__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_arguments(parser)
     parser.add_argument("--memory", default="128MiB")
-    parser.add_argument("--workload", default="flat")
-    parser.add_argument("--duration", type=int, default=10)
+    parser.add_argument("--workload", default=REPOSITORY / "workloads/flat.json")
+    parser.add_argument("--duration", type=int, default=20, help="the seconds of each phase")
     arguments = parser.parse_args()
-    with start_cluster(arguments, f"--servers 3 --partitions 60 --memory {arguments.memory}") as cluster:
-        cluster.run_bench(arguments.workload, "--preload --duration 0")
-        lines = [summarize_phase(cluster, "preload", "")]
-        for phase, rate in [("load", 30_000), ("overload", 600_000), ("catch-up", 60_000)]:
-            if phase == "catch-up":
-                freeze_process(cluster.servers[2].pid, arguments.duration * 0.6)
-            options = f"--preloaded --rate {rate} --duration {arguments.duration} --max-waiting 50000"
-            report = cluster.run_bench(arguments.workload, options)
-            lines.append(summarize_phase(cluster, phase, format_latency(report)))
+    workload = ["--workload", arguments.workload]
+    with start_rushkv(arguments, ["--servers", 3, "--partitions", 60, "--memory", arguments.memory]) as cluster:
+        start = time.monotonic()
+        run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
+        lines = [summarize_phase(cluster, "preload", f"{time.monotonic() - start:.1f} s")]
+        for phase, rate in [("load", 30_000), ("overload", 600_000), ("freeze and catch-up", 60_000)]:
+            if phase == "freeze and catch-up":
+                freeze_process(cluster.list_servers()[2]["pid"], arguments.duration * 0.6)
+            options = ["--preloaded", "--rate", rate, "--duration", arguments.duration, "--max-waiting", 50_000]
+            result = run_bench(arguments, cluster, [*workload, *options])
+            lines.append(summarize_phase(cluster, phase, format_latency(result)))
     print(f"--memory {arguments.memory}", *lines, sep="\n")
 
 

@@ -206,7 +206,7 @@ impl Execution<'_> {
         self.reply.write_array_header(commands.len());
         let mut random = Random::new(self.environment.seed);
         for &command in commands {
-            self.overlay.absorb_mutations(self.mutations);
+            self.overlay.absorb_mutations(self.mutations)?;
             self.environment.seed = random.draw_u64();
             match self.run_command(command) {
                 Err(Abort::Miss) => is_missing = true,
@@ -307,7 +307,7 @@ impl Execution<'_> {
             self.overlay.get_header(key)?.filter(|header| header.is_expired(self.environment.now))
         {
             self.mutations.push_key_deletion(key, &header);
-            self.overlay.absorb_mutations(self.mutations);
+            self.overlay.absorb_mutations(self.mutations)?;
         }
         Ok(())
     }

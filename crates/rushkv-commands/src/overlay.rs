@@ -1,6 +1,7 @@
 //! A view that shows the mutations of a request on top of the partition.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use rushkv_types::Version;
@@ -44,15 +45,17 @@ impl<'a> Overlay<'a> {
     }
 
     /// Makes the mutations that were added since the last call visible.
-    pub(crate) fn absorb_mutations(&mut self, mutations: &mut MutationBuffer) {
+    pub(crate) fn absorb_mutations(&mut self, mutations: &mut MutationBuffer) -> Result<(), Miss> {
         for mutation in mutations.iter_from(self.absorbed_offset) {
             let key = mutation.key;
-            let object = self.objects[key.keyspace as usize].entry(key.name.to_vec()).or_insert_with(|| {
-                // The command that made the mutation has read the header, so this cannot miss.
-                let is_collection =
-                    matches!(self.base.get_header(key), Ok(Some(Header { member_count: 1.., .. })));
-                ChangedObject { hides_base: !is_collection, ..ChangedObject::default() }
-            });
+            let object = match self.objects[key.keyspace as usize].entry(key.name.to_vec()) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    // The command has read this header, so it misses only if the view limits the work.
+                    let is_collection = matches!(self.base.get_header(key)?, Some(Header { member_count: 1.., .. }));
+                    entry.insert(ChangedObject { hides_base: !is_collection, ..ChangedObject::default() })
+                }
+            };
             match mutation.change {
                 Change::PutHeader(header) => {
                     object.header.clear();
@@ -70,6 +73,7 @@ impl<'a> Overlay<'a> {
             }
         }
         self.absorbed_offset = mutations.mark_offset();
+        Ok(())
     }
 
     fn get_object(&self, key: Key<'_>) -> Option<&ChangedObject> {
