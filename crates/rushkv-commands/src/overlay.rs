@@ -52,7 +52,8 @@ impl<'a> Overlay<'a> {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     // The command has read this header, so it misses only if the view limits the work.
-                    let is_collection = matches!(self.base.get_header(key)?, Some(Header { member_count: 1.., .. }));
+                    let is_collection =
+                        matches!(self.base.get_header(key)?, Some(Header { member_count: 1.., .. }));
                     entry.insert(ChangedObject { hides_base: !is_collection, ..ChangedObject::default() })
                 }
             };

@@ -89,9 +89,13 @@ impl Store {
                 return Outcome::Waiting(self.block_request(call));
             }
             let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
-            if let Some(ticket) =
-                call.ticket.filter(|_| waiter.is_some_and(|waiter| waiter.execution.is_some()))
+            if let Some((ticket, execution)) =
+                call.ticket.zip(waiter.and_then(|waiter| waiter.execution.as_ref()))
             {
+                // A read that logs an expiry comes back with a version, and must find its result again.
+                if execution.is_write() && call.next_version.is_none() {
+                    return Outcome::WriteRefused;
+                }
                 match self.take_execution(call, ticket) {
                     Some(execution) => return self.accept_execution(call, execution, reply),
                     None => continue,

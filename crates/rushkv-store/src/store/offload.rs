@@ -51,6 +51,12 @@ pub(crate) struct Execution {
     write: Option<(Version, PreparedWrite)>,
 }
 
+impl Execution {
+    pub fn is_write(&self) -> bool {
+        self.write.is_some()
+    }
+}
+
 impl OffloadedRequest {
     fn execute_request(
         self,
@@ -168,8 +174,7 @@ impl Store {
         let partition = get_partition_mut(&mut self.partitions, call.partition);
         let execution = *partition.waiters.get_mut(&ticket)?.execution.take()?;
         let assumed_version = execution.write.as_ref().map(|(version, _)| *version);
-        let is_version_taken =
-            assumed_version.zip(call.next_version).is_some_and(|(assumed, next)| assumed != next);
+        let is_version_taken = assumed_version.is_some() && assumed_version != call.next_version;
         (execution.written_version == partition.written_version && !is_version_taken).then_some(execution)
     }
 
@@ -181,9 +186,6 @@ impl Store {
         execution: Execution,
         reply: &mut Vec<u8>,
     ) -> Outcome<'_> {
-        if execution.write.is_some() && call.next_version.is_none() {
-            return Outcome::WriteRefused;
-        }
         if reply.is_empty() {
             *reply = execution.reply;
         } else {

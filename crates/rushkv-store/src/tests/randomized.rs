@@ -209,7 +209,13 @@ impl Simulation {
         let expected = run_model(view_version, view_version);
 
         let mut reply = Vec::new();
-        let (dependency, payload) = match self.harness.store.execute_request(call, request, &mut reply) {
+        // Like the server, offer a version to a read only after it has asked for one.
+        let first_call = Call { next_version: call.next_version.filter(|_| request.is_write()), ..call };
+        let outcome = match self.harness.store.execute_request(first_call, request, &mut reply) {
+            Outcome::WriteRefused => self.harness.store.execute_request(call, request, &mut reply),
+            outcome => outcome,
+        };
+        let (dependency, payload) = match outcome {
             Outcome::Waiting(ticket) => {
                 let effects = run_model(last_version, last_version);
                 let mut versions = committed_version..=last_version;
