@@ -234,6 +234,10 @@ impl Replica {
         snapshot: SnapshotId,
         size_bytes: u64,
     ) -> bool {
+        // A checkpoint that failed may still have reached the engine, which is then ahead of `applied_version`.
+        if context.health.failure.is_some() {
+            return false;
+        }
         let applied = self.log.get_id(self.applied_version).expect("the applied entry is in the log");
         let Some((index, copy)) = self.find_copy(attempt) else { return false };
         copy.snapshot = Some((snapshot, applied, size_bytes));

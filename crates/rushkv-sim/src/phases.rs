@@ -72,6 +72,10 @@ impl Simulation {
             self.check_service(plan.topology.partition_count)?;
         }
         self.injector.end_outages(&mut self.world);
+        // A partition with one member cannot serve while all other servers are draining.
+        for _ in self.cluster.get_servers() {
+            self.end_forgotten_drain()?;
+        }
         let is_complete = self.check_service(plan.topology.partition_count)?;
         self.clients.set_load_enabled(&mut self.world, false);
         if is_complete {
@@ -208,6 +212,7 @@ impl Simulation {
         let settings = CheckSettings {
             partition_count: plan.topology.partition_count,
             expiry_tolerance: skew + MAX_TTL / 10,
+            max_search_steps: 200_000_000,
             ..CheckSettings::default()
         };
         let Some(violation) = check_history(&self.clients.history, &settings).violations.into_iter().next()

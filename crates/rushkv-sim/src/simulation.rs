@@ -18,6 +18,8 @@ use crate::trace::{Recorder, Recording, Trace};
 const POLL_INTERVAL: Time = 10 * MILLISECOND;
 /// The time for which the operator waits for one reply.
 const ADMIN_TIMEOUT: Time = SECOND;
+/// A status reply needs hundreds of round trips through the smallest socket buffers.
+const STATUS_TIMEOUT: Time = 5 * SECOND;
 /// The number of consecutive turns without input and without idle time that counts as a busy loop.
 const MAX_SPIN_COUNT: u32 = 10_000;
 
@@ -193,10 +195,9 @@ impl Simulation {
         let Some(&gateway) = running.get(self.random.draw_below(running.len() as u64) as usize) else {
             return Ok(Err("no server is running".to_owned()));
         };
+        let timeout = if *request == AdminRequest::Status { STATUS_TIMEOUT } else { ADMIN_TIMEOUT };
         let ticket = self.operator.send_request(&mut self.world, gateway, request);
-        self.wait_until(self.world.now + ADMIN_TIMEOUT, |simulation| {
-            simulation.operator.is_finished(ticket)
-        })?;
+        self.wait_until(self.world.now + timeout, |simulation| simulation.operator.is_finished(ticket))?;
         Ok(self.operator.take_result(&mut self.world, ticket))
     }
 }
