@@ -148,8 +148,7 @@ impl Replicator {
     pub(crate) fn update_wall_clock(&mut self) {
         let context = &mut self.context;
         let peers = context.peers.linked.iter().map(|&index| &context.peers[index]);
-        let recent_peers =
-            peers.filter(|peer| peer.get_silence(context.clock.run_time) < HOUSEKEEPING_INTERVAL);
+        let recent_peers = peers.filter(|peer| !peer.is_silent(context.clock.run_time, &context.settings));
         // Servers on one host share a clock, and so do the incarnations of one server.
         let get_host = |peer: &Peer| &context.map.stores[&peer.member.store].info.host;
         let samples = recent_peers
