@@ -52,4 +52,5 @@ The first run caught 25 of 30 through a safety check, most of them within 10 see
   reading. The planted bug now uses the reading of the previous turn. That also escaped 4,000 seeds, for two reasons in
   the simulator. A thawed node received its inputs in arrival order, so it always saw its demotion before a newer read;
   and clients reached their limit of unfinished requests before the failover. Requests may now overtake frames, and the
-  limit applies only to writes.
+  limit applies only to writes. It is now caught after 4,919 seeds, by far the most of any planted bug, because only
+  the history check can see it.
