@@ -24,3 +24,13 @@ one checkpoint, which covers all of its partitions. The server keeps no waiting 
 replication crate needed no change.
 
 A failover restarts the partition rather than resuming it, because no other member has a snapshot at the same version.
+
+## Measurements
+
+A backup of 562 MiB took about 9 CPU-seconds on the servers, and 1.3 to 2.7 s. The first backup after a preload took 30
+CPU-seconds and 7.5 s, and once 26.7 s. The probable causes, which were not separated, are the compactions that were still
+running, and the export's one seek per collection, which touches every uncompacted file. One merged scan over the elements
+of a page of headers would remove the seeks.
+
+With 20,000 requests per second and a server frozen in the middle, the backup ended 15 s later, the plain connection's
+timeout, and no request failed.

@@ -128,6 +128,10 @@ class StatusPageTest(unittest.TestCase):
         expect(page.locator("#partitions .grid .bad")).to_have_attribute("title", title)
         expect(page.locator("img, script, form")).to_have_count(0)
         self.assertEqual(requested_urls, {url})
+        expect(page.locator("#servers td.load").first).to_be_in_viewport(ratio=1)
+        page.evaluate("scrollTo(0, 3000)")
+        page.wait_for_event("load")
+        self.assertEqual(page.evaluate("scrollY"), 3000, "the reload lost the scroll position")
         for width in [1440, 400]:
             page.set_viewport_size({"width": width, "height": 900})
             self.assertLessEqual(page.evaluate("document.documentElement.scrollWidth"), width)
