@@ -10,7 +10,7 @@ use rushkv_types::driver::Node;
 use rushkv_types::storage::{Storage, StorageResult};
 use rushkv_types::{Address, ClusterMap, Duration, Member, StoreId, StoreInfo};
 
-use crate::driver::{Endpoint, World};
+use crate::driver::{Endpoint, Padding, World};
 use crate::plan::{Plan, Topology, Tuning};
 
 /// A running node.
@@ -40,6 +40,8 @@ pub struct Cluster {
     pub map: ClusterMap,
     topology: Topology,
     tuning: Tuning,
+    /// Present in a fleet scenario, which uses the default settings instead of `tuning`.
+    padding: Option<Padding>,
 }
 
 impl Cluster {
@@ -52,6 +54,7 @@ impl Cluster {
             map: ClusterMap::default(),
             topology: plan.topology.clone(),
             tuning: plan.tuning.clone(),
+            padding: plan.benchmark.as_ref().map(|benchmark| benchmark.padding),
         }
     }
 
@@ -93,6 +96,15 @@ impl Cluster {
             Some(ClusterNode::Server(server)) => Some(server.get_replicator()),
             _ => None,
         }
+    }
+
+    /// Returns the largest amount of memory that one server uses for its clients' buffers.
+    pub fn compute_max_client_buffer_bytes(&self) -> usize {
+        let get_bytes = |node: &ClusterNode| match node {
+            ClusterNode::Server(server) => server.get_statistics().client_buffer_bytes,
+            ClusterNode::Manager(_) => 0,
+        };
+        self.nodes.iter().flatten().map(get_bytes).max().unwrap_or(0)
     }
 
     /// Returns the machine at which `store` registered.
@@ -153,6 +165,9 @@ impl Cluster {
     }
 
     fn build_manager_settings(&self, address: Address, managers: Vec<Address>) -> ManagerSettings {
+        if self.padding.is_some() {
+            return ManagerSettings::new(address, managers);
+        }
         let tuning = &self.tuning;
         ManagerSettings {
             election_timeout: Duration::from_millis(tuning.election_timeout_ms),
@@ -167,6 +182,13 @@ impl Cluster {
     }
 
     fn build_server_settings(&self, info: StoreInfo, managers: Vec<Address>) -> ServerSettings {
+        if let Some(Padding { scale, .. }) = self.padding {
+            let mut replication = ReplicationSettings::new(info, managers);
+            replication.chunk_bytes /= scale as usize;
+            replication.min_copy_rate /= scale;
+            replication.max_copy_rate /= scale;
+            return ServerSettings::new(replication);
+        }
         let tuning = &self.tuning;
         let mut settings = ServerSettings::new(ReplicationSettings {
             log: self.build_log_settings(),

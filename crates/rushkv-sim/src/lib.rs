@@ -13,11 +13,11 @@
 //! [`driver`] models the hardware and knows no protocol. Only the `runner` module, which implements the
 //! command line, touches the real operating system.
 
-pub mod benchmark;
 pub mod clients;
 pub mod cluster;
 pub mod driver;
 pub mod faults;
+pub mod fleet;
 mod oracles;
 mod phases;
 pub mod plan;
@@ -47,10 +47,12 @@ pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder)
     let mut simulation = Simulation::new(plan, recording, recorder);
     let result = match &plan.benchmark {
         None => simulation.run_phases(plan).map(|()| None),
-        Some(benchmark) => simulation.run_benchmark(plan, benchmark).map(Some),
+        Some(benchmark) => simulation.run_fleet_scenario(plan, benchmark).map(Some),
     };
-    let violation = result.as_ref().err().cloned();
-    let benchmark = result.ok().flatten();
+    let (benchmark, violation) = match result {
+        Ok(Some(report)) => (Some(report.clone()), report.check_targets().err()),
+        result => (None, result.err()),
+    };
     let world = &simulation.world;
     let set_time = |violation: Violation| Violation {
         time: if violation.time == 0 { world.now } else { violation.time },
@@ -60,7 +62,7 @@ pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder)
         trace_hash: world.trace.hash,
         event_count: world.trace.event_count,
         operation_count: simulation.clients.completed_count
-            + benchmark.as_ref().map_or(0, |report| report.operation_count),
+            + simulation.open_loop.as_ref().map_or(0, |load| load.get_completed_count()),
         end_time: world.now,
         probe_counts: world.probe_counts.iter().map(|(&name, &count)| (name.to_owned(), count)).collect(),
         violation: violation.map(set_time),

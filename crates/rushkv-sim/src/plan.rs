@@ -6,7 +6,8 @@
 use rushkv_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
-use crate::driver::{Hardware, LinkEffect};
+use crate::driver::{Hardware, LinkEffect, Padding};
+use crate::scenarios::{FleetSize, Scenario};
 
 /// The version of the JSON form of [`Plan`].
 pub const PLAN_FORMAT_VERSION: u32 = 1;
@@ -27,7 +28,7 @@ pub struct Plan {
     pub tuning: Tuning,
     /// The clients.
     pub load: Load,
-    /// Adds open-loop load, and measures it during the fault phase.
+    /// Runs the script of a fleet scenario with the product's default settings, instead of `tuning` and the faults.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub benchmark: Option<Benchmark>,
     /// The length of the fault phase. Every fault in `faults` ends by then.
@@ -56,7 +57,7 @@ pub struct Topology {
 }
 
 /// The settings of servers and managers. Each field sets the product setting of the same name.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[expect(missing_docs, reason = "the product's settings document these fields")]
 pub struct Tuning {
@@ -109,15 +110,21 @@ pub struct Load {
     pub hash_key_count: u32,
 }
 
-/// The open-loop load of a fleet scenario.
+/// The parameters of a fleet scenario.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Benchmark {
-    /// The total arrival rate.
+    /// The script.
+    pub scenario: Scenario,
+    /// Selects the number of trials and the lengths of the phases.
+    pub size: FleetSize,
+    /// The accounted size of the replicas.
+    pub padding: Padding,
+    /// The total arrival rate, before the script lowers it.
     pub rate_ops_per_s: u64,
     /// The number of native clients that share it.
     pub client_count: usize,
-    /// The number of servers that start only when the measurement does.
+    /// The number of servers that only the script starts.
     pub joining_server_count: usize,
 }
 

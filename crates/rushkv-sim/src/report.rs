@@ -6,8 +6,8 @@ use std::fmt;
 use rushkv_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
-use crate::benchmark::BenchmarkReport;
 use crate::driver::{SECOND, Time};
+use crate::fleet::FleetReport;
 use crate::trace::TraceLine;
 
 /// The check that failed.
@@ -42,6 +42,8 @@ pub enum ViolationKind {
     Panic,
     /// Two runs of one plan differ.
     Nondeterminism,
+    /// A figure of a fleet scenario does not meet its target.
+    MissedTarget,
 }
 
 /// A broken promise or invariant.
@@ -97,7 +99,7 @@ pub struct RunReport {
     /// The violation that ended the run.
     pub violation: Option<Violation>,
     /// The figures of a fleet scenario.
-    pub benchmark: Option<BenchmarkReport>,
+    pub benchmark: Option<FleetReport>,
     /// The recorded lines.
     pub lines: Vec<TraceLine>,
 }

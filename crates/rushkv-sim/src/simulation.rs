@@ -1,7 +1,5 @@
 //! One simulated cluster with its clients, faults and oracles, and the loop that advances it.
 
-use std::ops::Range;
-
 use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_types::Random;
 
@@ -76,7 +74,7 @@ impl Simulation {
             injector: Injector::new(plan, random.fork_stream()),
             operator: Operator::new(machine_count + client_count),
             open_loop: None,
-            oracles: Oracles::new(plan.topology.partition_count, machine_count, plan.benchmark.is_none()),
+            oracles: Oracles::new(plan, machine_count),
             world,
             cluster,
             random,
@@ -97,17 +95,11 @@ impl Simulation {
         (0..machine_count).try_for_each(|machine| injector.start_node(&mut scope, machine))
     }
 
-    /// Starts the load of `benchmark`, which lasts until the end of `measured_period`.
-    pub fn start_open_loop_load(&mut self, plan: &Plan, benchmark: &Benchmark, measured_period: Range<Time>) {
-        let (world, first_endpoint) = (&mut self.world, self.operator.endpoint + 1);
-        let load = OpenLoopLoad::start_load(
-            world,
-            (plan, benchmark),
-            first_endpoint,
-            measured_period,
-            &mut self.random,
-        );
-        self.open_loop = Some(load);
+    /// Creates the idle open-loop clients of `benchmark`.
+    pub fn create_open_loop_load(&mut self, plan: &Plan, benchmark: &Benchmark) {
+        let first_endpoint = self.operator.endpoint + 1;
+        self.open_loop =
+            Some(OpenLoopLoad::new(&self.world, plan, benchmark, first_endpoint, &mut self.random));
     }
 
     /// Processes all events up to `end_time`, or up to the first violation.

@@ -114,6 +114,7 @@ fn draw_hardware(random: &mut Random) -> Hardware {
         event_cost_ns: draw_magnitude(random, 500, 50_000),
         socket_buffer_bytes: choose_value(random, &[64, 1 << 10, 64 << 10, 64 << 10]),
         fragmentation_percent: choose_value(random, &[0, 0, 5, 50]),
+        calibration: None,
     }
 }
 

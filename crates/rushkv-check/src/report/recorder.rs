@@ -61,6 +61,14 @@ impl Recorder {
         }
     }
 
+    /// Ends the period at `end` if that is earlier. No request from `end` on may have begun.
+    pub fn shorten_period(&mut self, end: Instant) {
+        self.end = self.end.min(end.max(self.start));
+        let measurement = &mut self.measurement;
+        measurement.duration_ms = (self.end - self.start).as_nanos().div_ceil(1_000_000) as u64;
+        measurement.timeline.truncate(measurement.duration_ms.div_ceil(measurement.interval_ms) as usize);
+    }
+
     /// Records that a request is waiting. Requests must begin in the order of their scheduled times.
     #[inline]
     pub fn begin_request(&mut self, label: RequestLabel) {

@@ -7,16 +7,18 @@ mod native;
 mod open_loop;
 mod operator;
 mod stock;
+mod window;
 
 use std::collections::BTreeMap;
 
 use native::NativeClient;
-pub use open_loop::OpenLoopLoad;
+pub use open_loop::{OpenLoopLoad, WindowId};
 pub use operator::Operator;
 use rushkv_check::history::{GeneratorSettings, History, Outcome, Request, RequestGenerator};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Random, Slot, get_partition};
 use stock::StockClient;
+pub use window::WindowResult;
 
 use crate::driver::{Endpoint, MICROSECOND, MILLISECOND, Step, StreamEvent, Time, World};
 use crate::plan::{Load, Plan};

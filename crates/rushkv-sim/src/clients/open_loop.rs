@@ -1,55 +1,84 @@
 //! The open-loop load of the fleet scenarios: the traffic of `rushkv bench`, from simulated native clients.
 
-use rushkv_check::report::{Measurement, Recorder, RequestLabel};
+use std::ops::Range;
+
+use rushkv_check::report::RequestLabel;
 use rushkv_check::workload::{Generator, Operation, ReplyError, Workload};
 use rushkv_client::{CallResult, Request};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Instant, Random, get_partition};
+use rushkv_types::{Instant, PartitionId, Random, get_partition};
 
 use super::native::NativeClient;
+use super::window::{Window, WindowResult};
 use crate::driver::{Endpoint, MICROSECOND, Step, StreamEvent, Time, World};
 use crate::plan::{Benchmark, Plan};
 use crate::report::{Violation, ViolationKind};
 
-const WORKLOAD_JSON: &str = include_str!("../../../../workloads/peak.json");
+const MAX_WINDOW_COUNT: usize = 8;
 
-type Token = (Operation, RequestLabel);
+/// Names an open measurement window.
+#[derive(Clone, Copy, Debug)]
+pub struct WindowId(usize);
+
+struct Token {
+    operation: Operation,
+    label: RequestLabel,
+    workload_index: usize,
+    /// One bit for each window that the request belongs to.
+    window_mask: u8,
+}
 
 struct Client {
     native: NativeClient<Token>,
-    generator: Generator,
+    generator: Option<Generator>,
     next_arrival_time: Time,
     wake_time: Time,
 }
 
 /// Validates and records replies.
+#[derive(Default)]
 struct ReplySink {
-    workload: Workload,
-    recorder: Recorder,
-    first_server: Endpoint,
-    pending_count: u64,
+    /// Every workload so far. The last one generates new requests.
+    workloads: Vec<Workload>,
+    windows: [Option<Window>; MAX_WINDOW_COUNT],
     completed_count: u64,
     violation: Option<Violation>,
-    /// The requests that finished in the current step, with the client's index of the answering server.
-    finished: Vec<(RequestLabel, Option<u32>)>,
 }
 
 impl ReplySink {
-    fn accept_result(&mut self, (operation, label): Token, result: CallResult<'_>) {
+    fn begin_request(&mut self, operation: Operation, label: RequestLabel) -> Token {
+        let mut window_mask = 0;
+        for (index, window) in self.windows.iter_mut().enumerate() {
+            window_mask |=
+                u8::from(window.as_mut().is_some_and(|window| window.begin_request(label))) << index;
+        }
+        Token { operation, label, workload_index: self.workloads.len() - 1, window_mask }
+    }
+
+    fn accept_result(&mut self, now: Time, token: Token, result: CallResult<'_>) {
+        let workload = &self.workloads[token.workload_index];
+        // The client numbers its seed addresses in order, and they are all the servers.
         let server =
-            result.ok().and_then(|reply| match self.workload.validate_reply(&operation, reply.bytes) {
+            result.ok().and_then(|reply| match workload.validate_reply(&token.operation, reply.bytes) {
                 Ok(()) => Some(reply.server),
                 Err(error @ ReplyError::Wrong(_)) => {
                     self.violation = Some(Violation::new(
                         ViolationKind::History,
-                        Some(label.partition),
+                        Some(token.label.partition),
                         error.to_string(),
                     ));
                     None
                 }
                 Err(_) => None,
             });
-        self.finished.push((label, server));
+        self.completed_count += u64::from(server.is_some());
+        for index in (0..MAX_WINDOW_COUNT).filter(|index| token.window_mask >> index & 1 == 1) {
+            self.get_window(WindowId(index)).complete_request(token.label, now, server);
+        }
+    }
+
+    fn get_window(&mut self, id: WindowId) -> &mut Window {
+        self.windows[id.0].as_mut().expect("the window is open")
     }
 }
 
@@ -57,71 +86,99 @@ impl ReplySink {
 pub struct OpenLoopLoad {
     clients: Vec<Client>,
     first_endpoint: Endpoint,
+    first_server: Endpoint,
     partition_count: u32,
-    end_time: Time,
     sink: ReplySink,
     buffer: Vec<u8>,
 }
 
 impl OpenLoopLoad {
-    /// Starts the clients, which send until the end of `measured_period`.
-    pub fn start_load(
-        world: &mut World,
-        (plan, benchmark): (&Plan, &Benchmark),
+    /// Creates idle clients at the endpoints from `first_endpoint` on.
+    pub fn new(
+        world: &World,
+        plan: &Plan,
+        benchmark: &Benchmark,
         first_endpoint: Endpoint,
-        measured_period: std::ops::Range<Time>,
         random: &mut Random,
     ) -> Self {
-        let workload = Workload::parse_json(WORKLOAD_JSON).expect("the embedded workload is valid");
         let first_server = plan.topology.manager_count;
         let addresses: Vec<_> =
             world.machines[first_server..].iter().map(|server| server.client_address.clone()).collect();
-        let client_rate = benchmark.rate_ops_per_s as f64 / benchmark.client_count as f64;
-        let create_client = |endpoint| {
-            world.schedule_step(world.now, Step::ClientTimer(endpoint));
-            Client {
-                native: NativeClient::new(
-                    endpoint,
-                    addresses.clone(),
-                    plan.load.call_timeout_ms,
-                    random.draw_u64(),
-                ),
-                generator: Generator::new(&workload, random.draw_u64() >> 32, client_rate, None),
-                next_arrival_time: world.now,
-                wake_time: world.now,
-            }
-        };
-        let clients = (first_endpoint..first_endpoint + benchmark.client_count).map(create_client).collect();
-        let partition_count = plan.topology.partition_count;
-        let duration = Duration::from_nanos(measured_period.end - measured_period.start);
-        let sink = ReplySink {
-            workload,
-            recorder: Recorder::new(partition_count, Instant(measured_period.start), duration),
-            first_server,
-            pending_count: 0,
-            completed_count: 0,
-            violation: None,
-            finished: Vec::new(),
+        let create_client = |endpoint| Client {
+            native: NativeClient::new(
+                endpoint,
+                addresses.clone(),
+                plan.load.call_timeout_ms,
+                random.draw_u64(),
+            ),
+            generator: None,
+            next_arrival_time: Time::MAX,
+            wake_time: Time::MAX,
         };
         Self {
-            clients,
+            clients: (first_endpoint..first_endpoint + benchmark.client_count).map(create_client).collect(),
             first_endpoint,
-            partition_count,
-            end_time: measured_period.end,
-            sink,
+            first_server,
+            partition_count: plan.topology.partition_count,
+            sink: ReplySink::default(),
             buffer: Vec::new(),
         }
     }
 
-    /// Returns the number of unfinished requests.
-    pub fn get_pending_count(&self) -> u64 {
-        self.sink.pending_count
+    /// Sends `workload` at a total of `rate_ops_per_s` from now on.
+    pub fn set_traffic(
+        &mut self,
+        world: &mut World,
+        workload: &Workload,
+        rate_ops_per_s: u64,
+        random: &mut Random,
+    ) {
+        self.sink.workloads.push(workload.clone());
+        let client_rate = rate_ops_per_s as f64 / self.clients.len() as f64;
+        for (endpoint, client) in (self.first_endpoint..).zip(&mut self.clients) {
+            client.generator = Some(Generator::new(workload, random.draw_u64() >> 32, client_rate, None));
+            (client.next_arrival_time, client.wake_time) = (world.now, world.now);
+            world.schedule_step(world.now, Step::ClientTimer(endpoint));
+        }
     }
 
-    /// Returns the measurement and the number of valid replies. No request may be unfinished.
-    pub fn finish_measurement(self, world: &World) -> (Measurement, u64) {
-        let get_name = |index: u32| world.get_name(self.sink.first_server + index as usize);
-        (self.sink.recorder.finish_measurement(get_name), self.sink.completed_count)
+    /// Sends no further request.
+    pub fn stop_arrivals(&mut self) {
+        self.clients.iter_mut().for_each(|client| client.next_arrival_time = Time::MAX);
+    }
+
+    /// Returns the number of valid replies.
+    pub fn get_completed_count(&self) -> u64 {
+        self.sink.completed_count
+    }
+
+    /// Starts to measure the requests of `period`, for all partitions or for none yet.
+    pub fn open_window(&mut self, period: Range<Time>, has_all_partitions: bool) -> WindowId {
+        let index =
+            self.sink.windows.iter().position(Option::is_none).expect("fewer than 8 windows are open");
+        self.sink.windows[index] = Some(Window::new(period, self.partition_count, has_all_partitions));
+        WindowId(index)
+    }
+
+    /// Selects whether later requests of `partition` belong to a window.
+    pub fn set_partition_included(&mut self, id: WindowId, partition: PartitionId, is_included: bool) {
+        self.sink.get_window(id).set_partition_included(partition, is_included);
+    }
+
+    /// Adds no request that is scheduled after `now` to a window.
+    pub fn end_window(&mut self, id: WindowId, now: Time) {
+        self.sink.get_window(id).end_period(now);
+    }
+
+    /// Returns whether all requests of a window have finished.
+    pub fn is_window_drained(&mut self, id: WindowId) -> bool {
+        self.sink.get_window(id).pending_count == 0
+    }
+
+    /// Removes a drained window, and returns its result.
+    pub fn take_window(&mut self, id: WindowId, world: &World) -> WindowResult {
+        let window = self.sink.windows[id.0].take().expect("the window is open");
+        window.finish_window(|index| world.get_name(self.first_server + index as usize))
     }
 
     /// Handles [`Step::Stream`].
@@ -134,50 +191,42 @@ impl OpenLoopLoad {
     ) -> Result<(), Violation> {
         let native = &mut self.clients[endpoint - self.first_endpoint].native;
         native.handle_event(world, connection, event, &mut |token, result| {
-            self.sink.accept_result(token, result)
+            self.sink.accept_result(world.now, token, result)
         });
         self.finish_turn(world, endpoint)
     }
 
     /// Handles [`Step::ClientTimer`].
     pub fn handle_timer(&mut self, world: &mut World, endpoint: Endpoint) -> Result<(), Violation> {
-        let client = &mut self.clients[endpoint - self.first_endpoint];
-        if client.wake_time != world.now {
+        let (client, now) = (&mut self.clients[endpoint - self.first_endpoint], world.now);
+        if client.wake_time != now {
             return Ok(());
         }
         client.wake_time = Time::MAX;
-        while client.next_arrival_time <= world.now {
+        while let Some(generator) = client.generator.as_mut().filter(|_| client.next_arrival_time <= now) {
             self.buffer.clear();
-            let operation = client
-                .generator
-                .generate_operation(world.clocks[endpoint].read_wall(world.now), &mut self.buffer);
+            let operation =
+                generator.generate_operation(world.clocks[endpoint].read_wall(now), &mut self.buffer);
             let (slot, is_write) = (operation.slot, operation.is_write());
             let partition = get_partition(slot, self.partition_count);
-            let label = RequestLabel { partition, is_write, scheduled_at: Instant(world.now) };
-            self.sink.recorder.begin_request(label);
-            self.sink.pending_count += 1;
+            let token = self
+                .sink
+                .begin_request(operation, RequestLabel { partition, is_write, scheduled_at: Instant(now) });
             let request = Request { slot, is_write, commands: &self.buffer, ..Request::default() };
-            if let Err((token, error)) = client.native.submit_call(world, request, (operation, label)) {
-                self.sink.accept_result(token, Err(error));
+            if let Err((token, error)) = client.native.submit_call(world, request, token) {
+                self.sink.accept_result(now, token, Err(error));
             }
-            let arrival_time =
-                client.next_arrival_time + client.generator.draw_interarrival().as_nanos() as u64;
-            client.next_arrival_time = if arrival_time < self.end_time { arrival_time } else { Time::MAX };
+            client.next_arrival_time += generator.draw_interarrival().as_nanos() as u64;
         }
         self.finish_turn(world, endpoint)
     }
 
     fn finish_turn(&mut self, world: &mut World, endpoint: Endpoint) -> Result<(), Violation> {
-        let (client, sink) = (&mut self.clients[endpoint - self.first_endpoint], &mut self.sink);
+        let (client, sink, now) =
+            (&mut self.clients[endpoint - self.first_endpoint], &mut self.sink, world.now);
         let deadline =
-            client.native.flush_output(world, &mut |token, result| sink.accept_result(token, result));
-        for (label, server) in sink.finished.drain(..) {
-            sink.pending_count -= 1;
-            sink.completed_count += u64::from(server.is_some());
-            // The client numbers its seed addresses in order, and they are all the servers.
-            sink.recorder.complete_request(label, Instant(world.now), server);
-        }
-        let wake_time = deadline.max(world.now + MICROSECOND).min(client.next_arrival_time);
+            client.native.flush_output(world, &mut |token, result| sink.accept_result(now, token, result));
+        let wake_time = deadline.max(now + MICROSECOND).min(client.next_arrival_time);
         if wake_time < client.wake_time {
             client.wake_time = wake_time;
             world.schedule_step(wake_time, Step::ClientTimer(endpoint));

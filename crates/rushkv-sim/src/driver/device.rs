@@ -9,6 +9,7 @@ use rushkv_types::storage::{
 };
 
 use super::filesystem::Filesystem;
+use super::padding::{Padding, is_replica_end, remove_padding};
 
 /// The work that a job has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,6 +26,8 @@ pub struct Device {
     /// The log directory.
     pub filesystem: RefCell<Filesystem>,
     engine: MemoryEngine,
+    /// The accounted size of the replicas, if it exceeds the stored size.
+    pub padding: Option<Padding>,
     /// While set, writes that allocate space fail with [`StorageError::NoSpace`].
     pub is_full: Cell<bool>,
     /// Makes the next sync fail.
@@ -133,7 +136,7 @@ impl Disk for Device {
         let filesystem = self.filesystem.borrow();
         let contents = filesystem.get_contents(name).ok_or_else(|| create_missing_file_error(name))?;
         self.add_usage(contents.len(), 0);
-        Ok(contents.to_vec())
+        Ok(contents)
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()> {
@@ -141,7 +144,7 @@ impl Disk for Device {
         self.add_usage(bytes.len(), 0);
         let mut filesystem = self.filesystem.borrow_mut();
         if self.is_full.get() {
-            let allocated_bytes = filesystem.get_contents(name).map_or(0, <[u8]>::len);
+            let allocated_bytes = filesystem.get_contents(name).map_or(0, |contents| contents.len());
             let writable_bytes = allocated_bytes.saturating_sub(offset as usize);
             if writable_bytes < bytes.len() {
                 filesystem.write_at(
@@ -192,6 +195,10 @@ impl Engine for Device {
 
     fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()> {
         self.check_read()?;
+        if let Some(padding) = self.padding.filter(|_| scan.snapshot.is_some() && is_replica_end(scan.end)) {
+            self.add_usage(padding.scan_snapshot(&self.engine, scan, visit)? as usize, 0);
+            return Ok(());
+        }
         self.engine.scan_range(scan, &mut |key, value| {
             self.add_usage(key.len() + value.len(), 0);
             visit(key, value)
@@ -203,7 +210,9 @@ impl Engine for Device {
         if self.is_full.get() {
             return self.inject_error(StorageError::NoSpace);
         }
-        self.add_usage(batch.get_byte_count(), 0);
+        let unpadded = self.padding.and_then(|_| remove_padding(batch));
+        let (batch, padding_bytes) = unpadded.as_ref().map_or((batch, 0), |(batch, bytes)| (batch, *bytes));
+        self.add_usage(batch.get_byte_count() + padding_bytes as usize, 0);
         let result = self.check_sync();
         // A batch whose sync failed may be present or absent. The parity of its size selects the case.
         if result.is_ok() || batch.get_byte_count().is_multiple_of(2) {
@@ -224,6 +233,6 @@ impl Engine for Device {
     }
 
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64 {
-        self.engine.estimate_size(start, end)
+        self.padding.map_or_else(|| self.engine.estimate_size(start, end), |padding| padding.replica_bytes)
     }
 }

@@ -9,12 +9,14 @@ use std::ops::Range;
 
 use rushkv_types::Random;
 
+use super::sparse::SparseBytes;
+
 type Inode = u64;
 
 #[derive(Clone, Default)]
 struct File {
-    cached: Vec<u8>,
-    durable: Vec<u8>,
+    cached: SparseBytes,
+    durable: SparseBytes,
     dirty_ranges: Vec<Range<usize>>,
 }
 
@@ -54,13 +56,14 @@ const MAX_SYNCED_RANGE_COUNT: usize = 64;
 impl Filesystem {
     /// Returns the name and the size of every file.
     pub fn list_files(&self) -> Vec<(String, u64)> {
-        let describe = |(name, inode): (&String, _)| (name.clone(), self.files[inode].cached.len() as u64);
+        let describe =
+            |(name, inode): (&String, _)| (name.clone(), self.files[inode].cached.get_length() as u64);
         self.cached_entries.iter().map(describe).collect()
     }
 
     /// Returns the cached contents of `name`.
-    pub fn get_contents(&self, name: &str) -> Option<&[u8]> {
-        self.cached_entries.get(name).map(|inode| &self.files[inode].cached[..])
+    pub fn get_contents(&self, name: &str) -> Option<Vec<u8>> {
+        self.cached_entries.get(name).map(|inode| self.files[inode].cached.read_all())
     }
 
     /// Writes to the page cache, creating or extending the file if necessary.
@@ -71,12 +74,8 @@ impl Filesystem {
             self.next_inode
         });
         let file = self.files.entry(inode).or_default();
-        let range = offset..offset + bytes.len();
-        if file.cached.len() < range.end {
-            file.cached.resize(range.end, 0);
-        }
-        file.cached[range.clone()].copy_from_slice(bytes);
-        file.dirty_ranges.push(range);
+        file.cached.write_at(offset, bytes);
+        file.dirty_ranges.push(offset..offset + bytes.len());
     }
 
     /// Marks the dirty pages of `name` clean, and makes them durable if `is_successful`. Returns `None` if
@@ -85,9 +84,9 @@ impl Filesystem {
         let inode = *self.cached_entries.get(name)?;
         let file = self.files.get_mut(&inode)?;
         if is_successful {
-            file.durable.resize(file.cached.len(), 0);
+            file.durable.extend_to(file.cached.get_length());
             for range in &file.dirty_ranges {
-                file.durable[range.clone()].copy_from_slice(&file.cached[range.clone()]);
+                file.durable.copy_range(&file.cached, range.clone());
                 self.synced_ranges.push((inode, range.clone()));
             }
             if self.synced_ranges.len() > 2 * MAX_SYNCED_RANGE_COUNT {
@@ -157,10 +156,11 @@ impl Filesystem {
         };
         let file = self.files.get_mut(inode).expect("ranges of removed files were dropped");
         let start = range.start + random.draw_below(range.len() as u64) as usize;
-        for index in start..file.durable.len().min(start + byte_count) {
+        for index in start..file.durable.get_length().min(start + byte_count) {
             let mask = 1 << random.draw_below(8);
-            file.durable[index] ^= mask;
-            file.cached[index] ^= mask;
+            for contents in [&mut file.durable, &mut file.cached] {
+                contents.write_at(index, &[contents.read_range(index..index + 1)[0] ^ mask]);
+            }
         }
         true
     }
@@ -174,8 +174,11 @@ impl Filesystem {
         let mut recent_ranges = self.synced_ranges.iter().rev().take(8);
         recent_ranges.any(|(inode, range)| {
             get_durable_contents(inode)
-                .is_some_and(|contents| finder.find(&contents[range.clone()]).is_some())
-        }) || self.durable_entries.values().any(|inode| finder.find(&self.files[inode].durable).is_some())
+                .is_some_and(|contents| finder.find(&contents.read_range(range.clone())).is_some())
+        }) || self
+            .durable_entries
+            .values()
+            .any(|inode| finder.find(&self.files[inode].durable.read_all()).is_some())
     }
 }
 
@@ -184,22 +187,24 @@ fn tear_dirty_ranges(file: &mut File, random: &mut Random) {
     if file.dirty_ranges.is_empty() {
         return;
     }
-    let (old_length, new_length) = (file.durable.len() as u64, file.cached.len() as u64);
+    let (mut durable, cached) = (file.durable.read_all(), file.cached.read_all());
+    let (old_length, new_length) = (durable.len() as u64, cached.len() as u64);
     let length = [old_length, new_length, random.draw_between(old_length, new_length)];
-    file.durable.resize(length[random.draw_below(3) as usize] as usize, 0);
+    durable.resize(length[random.draw_below(3) as usize] as usize, 0);
     let block_bytes = [16, 512, 4096][random.draw_below(3) as usize];
     let kept_quarters = random.draw_below(5);
     for range in &file.dirty_ranges {
-        let end = range.end.min(file.durable.len());
+        let end = range.end.min(durable.len());
         for block_start in (range.start..end).step_by(block_bytes) {
             let block = block_start..end.min(block_start + block_bytes);
             if random.draw_chance(kept_quarters, 4) {
-                file.durable[block.clone()].copy_from_slice(&file.cached[block]);
+                durable[block.clone()].copy_from_slice(&cached[block]);
             } else if random.draw_chance(1, 8) {
-                file.durable[block].fill_with(|| random.draw_u64() as u8);
+                durable[block].fill_with(|| random.draw_u64() as u8);
             }
         }
     }
+    file.durable.write_at(0, &durable);
 }
 
 #[cfg(test)]
@@ -249,10 +254,10 @@ mod tests {
         filesystem.write_at("a", 0, b"new");
         filesystem.sync_file("a", false);
         filesystem.sync_file("a", true);
-        assert_eq!(filesystem.get_contents("a"), Some(&b"new"[..]));
+        assert_eq!(filesystem.get_contents("a"), Some(b"new".to_vec()));
         assert!(!filesystem.contains_durably(b"new"));
         filesystem.discard_cache();
-        assert_eq!(filesystem.get_contents("a"), Some(&b"old"[..]));
+        assert_eq!(filesystem.get_contents("a"), Some(b"old".to_vec()));
     }
 
     #[test]

@@ -82,7 +82,8 @@ impl World {
         };
         let (delay, delay_end) = machine.disk_delay;
         let mean_latency = mean_latency_us * MICROSECOND + if start_time < delay_end { delay } else { 0 };
-        let run_time = start_time + draw_latency(&mut machine.random, mean_latency);
+        let tail = self.hardware.get_calibration().disk_tail;
+        let run_time = start_time + draw_latency(&mut machine.random, mean_latency, tail);
         self.queue.push_event(run_time, Action::RunJob { machine: index, run, job_id: jobs.next_id });
     }
 
@@ -100,22 +101,33 @@ impl World {
         self.trace.enter_endpoint(self.now, index);
         self.trace.record_event(self.now, index, "job", lane as u64, &[]);
         let output = job(machine.device.get_storage());
-        let mut completion_time = self.charge_usage(index, 1);
+        let mut completion_time =
+            self.charge_usage(index, 1, matches!(lane, JobLane::EngineWrite | JobLane::Bulk));
         if lane == JobLane::Read {
             let latency = self.hardware.read_latency_us * MICROSECOND;
-            completion_time += draw_latency(&mut self.machines[index].random, latency);
+            completion_time += draw_latency(
+                &mut self.machines[index].random,
+                latency,
+                self.hardware.get_calibration().disk_tail,
+            );
         }
         self.queue.push_event(completion_time, Action::CompleteJob { machine: index, run, lane, output });
     }
 
     /// Returns when the device finishes its metered work, of which `paid_sync_count` syncs are already paid.
-    pub(super) fn charge_usage(&mut self, index: Endpoint, paid_sync_count: u64) -> Time {
+    pub(super) fn charge_usage(
+        &mut self,
+        index: Endpoint,
+        paid_sync_count: u64,
+        is_background: bool,
+    ) -> Time {
         let machine = &mut self.machines[index];
         let usage = machine.device.take_usage();
-        let transfer_time = usage.byte_count * MICROSECOND / self.hardware.disk_bytes_per_us;
-        machine.disk_idle_time = machine.disk_idle_time.max(self.now) + transfer_time;
+        let bytes_per_us = self.hardware.disk_bytes_per_us;
+        let end_time =
+            machine.disk_queue.queue_transfer(self.now, usage.byte_count, bytes_per_us, is_background);
         let sync_count = usage.sync_count.saturating_sub(paid_sync_count);
-        machine.disk_idle_time + (sync_count * self.hardware.sync_latency_us + 5) * MICROSECOND
+        end_time + (sync_count * self.hardware.sync_latency_us + 5) * MICROSECOND
     }
 
     pub(super) fn complete_job(

@@ -5,15 +5,16 @@ use std::collections::VecDeque;
 use rushkv_types::driver::{ConnectionId, JobOutput};
 use rushkv_types::{Address, Instant, Random};
 
+use super::bandwidth::BandwidthQueue;
 use super::jobs::JobQueues;
-use super::{Action, Device, Endpoint, SECOND, Step, Time, World};
+use super::{Action, Device, Endpoint, Frame, SECOND, Step, Time, World};
 
 /// The receive buffers of one process. Frames that arrive while they are full are lost.
 const MAX_INBOX_BYTES: usize = 16 << 20;
 
 /// An event that waits for the next turn.
 pub(super) enum Input {
-    Frame(Endpoint, Vec<u8>),
+    Frame(Endpoint, Frame),
     PeerUnreachable(Endpoint),
     JobFinished(JobOutput),
     ClientConnected(ConnectionId),
@@ -72,7 +73,7 @@ pub struct Machine {
     /// The source of the machine's latencies and of its nodes' seeds.
     pub random: Random,
     pub(super) disk_stalled_until: Time,
-    pub(super) disk_idle_time: Time,
+    pub(super) disk_queue: BandwidthQueue,
     pub(super) process: Option<Process>,
     /// The time at which each earlier run ended. Its length is the number of the current or next run.
     kill_times: Vec<Time>,
@@ -90,7 +91,7 @@ impl Machine {
             clock_freeze: None,
             random,
             disk_stalled_until: 0,
-            disk_idle_time: 0,
+            disk_queue: BandwidthQueue::default(),
             process: None,
             kill_times: Vec::new(),
         }
@@ -128,7 +129,7 @@ impl Machine {
 impl World {
     /// Creates the process of a node that has just opened. Its first turn follows the metered recovery work.
     pub fn start_process(&mut self, index: Endpoint) {
-        let busy_until = self.charge_usage(index, 0);
+        let busy_until = self.charge_usage(index, 0, false);
         let machine = &mut self.machines[index];
         assert!(machine.process.is_none(), "{} is already running", machine.name);
         if !machine.is_powered {
@@ -211,7 +212,7 @@ impl World {
     /// Queues `input`, and returns a turn if the process can take one immediately.
     pub(super) fn push_input(&mut self, index: Endpoint, input: Input) -> Option<Step> {
         let process = self.machines[index].process.as_mut()?;
-        if let Input::Frame(_, bytes) = &input {
+        if let Input::Frame(_, Frame { bytes, .. }) = &input {
             if process.inbox_bytes > MAX_INBOX_BYTES {
                 return None;
             }

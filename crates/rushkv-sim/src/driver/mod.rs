@@ -8,13 +8,16 @@
 //! work and with each freeze inside the turn, and every effect is stamped with the cursor. If the process is
 //! killed before an effect's time, the effect is discarded. A crash can therefore split a turn anywhere.
 
+mod bandwidth;
 mod clock;
 mod device;
 mod filesystem;
 mod jobs;
 mod machine;
 mod network;
+mod padding;
 mod queue;
+mod sparse;
 mod stream;
 mod turn;
 
@@ -27,9 +30,10 @@ use hashbrown::HashMap;
 use machine::Input;
 pub use machine::{ClockFreeze, Machine};
 pub use network::{LinkEffect, LinkRule, Network};
+pub use padding::Padding;
 use queue::EventQueue;
 use rushkv_types::Random;
-use rushkv_types::driver::{ConnectionId, JobLane, JobOutput};
+use rushkv_types::driver::{ConnectionId, FrameLane, JobLane, JobOutput};
 use serde::{Deserialize, Serialize};
 pub use stream::StreamEvent;
 use stream::{Connection, Direction};
@@ -58,11 +62,49 @@ pub struct Hardware {
     pub socket_buffer_bytes: usize,
     /// The percentage of stream writes that arrive in two fragments.
     pub fragmentation_percent: u64,
+    /// Refinements that only the calibrated profiles use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub calibration: Option<Calibration>,
+}
+
+/// The parameters that fit [`Hardware`] to measurements.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Calibration {
+    /// The CPU time for each byte of a request, a reply or a control frame. It stands for their execution.
+    pub byte_cost_ns: u64,
+    /// The outliers of the network latency.
+    pub network_tail: LatencyTail,
+    /// The outliers of the disk latencies.
+    pub disk_tail: LatencyTail,
+}
+
+/// The outliers of a latency distribution.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LatencyTail {
+    /// The number of outliers in 1,024 draws.
+    pub frequency: u64,
+    /// The factor by which an outlier's range is wider.
+    pub factor: u64,
+}
+
+impl Hardware {
+    fn get_calibration(&self) -> Calibration {
+        let tail = LatencyTail { frequency: 8, factor: 10 };
+        self.calibration.unwrap_or(Calibration { byte_cost_ns: 0, network_tail: tail, disk_tail: tail })
+    }
+}
+
+/// A frame in transit.
+struct Frame {
+    bytes: Vec<u8>,
+    lane: FrameLane,
 }
 
 /// An internal event.
 enum Action {
-    DeliverFrame { source: Endpoint, destination: Endpoint, run: usize, departure_time: Time, bytes: Vec<u8> },
+    DeliverFrame { source: Endpoint, destination: Endpoint, run: usize, departure_time: Time, frame: Frame },
     NotifyUnreachable { machine: Endpoint, run: usize, peer: Endpoint },
     WakeMachine(Endpoint),
     RunJob { machine: Endpoint, run: usize, job_id: u64 },
@@ -198,14 +240,14 @@ impl World {
 
     fn process_action(&mut self, action: Action) -> Option<Step> {
         match action {
-            Action::DeliverFrame { source, destination, run, departure_time, bytes } => {
+            Action::DeliverFrame { source, destination, run, departure_time, frame } => {
                 if self.machines[source].was_killed_before(run, departure_time) {
                     return None;
                 }
                 match self.network.find_split(source, destination) {
-                    None => self.deliver_frame(source, destination, run, bytes),
+                    None => self.deliver_frame(source, destination, run, frame),
                     Some(&LinkRule { effect: LinkEffect::Hold, end_time, .. }) => {
-                        let action = Action::DeliverFrame { source, destination, run, departure_time, bytes };
+                        let action = Action::DeliverFrame { source, destination, run, departure_time, frame };
                         self.queue.push_event(end_time, action);
                         None
                     }
@@ -238,11 +280,11 @@ impl World {
         source: Endpoint,
         destination: Endpoint,
         run: usize,
-        bytes: Vec<u8>,
+        frame: Frame,
     ) -> Option<Step> {
         let receiver = &self.machines[destination];
         if receiver.is_running() {
-            return self.push_input(destination, Input::Frame(source, bytes));
+            return self.push_input(destination, Input::Frame(source, frame));
         }
         if receiver.is_powered && self.machines[source].get_process(run).is_some() {
             self.notify_unreachable(source, destination);
@@ -259,10 +301,10 @@ impl World {
     }
 }
 
-/// Draws a latency near `mean`. One draw in 128 is up to ten times as long.
+/// Draws a latency between half and one and a half times `mean`, or an outlier of `tail`.
 #[inline]
-fn draw_latency(random: &mut Random, mean: Time) -> Time {
+fn draw_latency(random: &mut Random, mean: Time, tail: LatencyTail) -> Time {
     let bits = random.draw_u64();
-    let spread = if bits & 127 == 0 { 10 * mean } else { mean };
+    let spread = if bits & 1023 < tail.frequency { tail.factor * mean } else { mean };
     mean / 2 + (((bits >> 48) * spread) >> 16)
 }

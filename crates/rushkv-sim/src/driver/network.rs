@@ -4,8 +4,9 @@ use rushkv_types::Random;
 use rushkv_types::driver::FrameLane;
 use serde::{Deserialize, Serialize};
 
+use super::bandwidth::BandwidthQueue;
 use super::clock::{MICROSECOND, MILLISECOND, SECOND, Time};
-use super::{Endpoint, Hardware, draw_latency};
+use super::{Endpoint, Hardware, LatencyTail, draw_latency};
 
 /// A sender drops frames while its egress queue needs longer than this to drain.
 const MAX_EGRESS_BACKLOG: Time = SECOND;
@@ -58,7 +59,8 @@ pub struct Network {
     endpoint_count: usize,
     latency: Time,
     bytes_per_microsecond: u64,
-    egress_idle_times: Vec<Time>,
+    tail: LatencyTail,
+    egress_queues: Vec<BandwidthQueue>,
     /// The arrival time of the latest in-order frame, indexed by source, destination and lane.
     last_arrival_times: Vec<Time>,
     /// The active rules. [`Network::remove_ended_rules`] removes the others.
@@ -73,7 +75,8 @@ impl Network {
             endpoint_count,
             latency: hardware.network_latency_us * MICROSECOND,
             bytes_per_microsecond: hardware.link_bytes_per_us,
-            egress_idle_times: vec![0; endpoint_count],
+            tail: hardware.get_calibration().network_tail,
+            egress_queues: vec![BandwidthQueue::default(); endpoint_count],
             last_arrival_times: vec![0; endpoint_count * endpoint_count * 2],
             rules: Vec::new(),
         }
@@ -86,15 +89,20 @@ impl Network {
 
     /// Draws the one-way latency of a small message.
     pub fn draw_latency(&mut self) -> Time {
-        draw_latency(&mut self.random, self.latency)
+        draw_latency(&mut self.random, self.latency, self.tail)
     }
 
     /// Queues `byte_count` bytes at the egress of `source`, and returns when the last one arrives.
-    fn transmit_bytes(&mut self, source: Endpoint, departure_time: Time, byte_count: usize) -> Time {
-        let idle_time = &mut self.egress_idle_times[source];
-        *idle_time =
-            departure_time.max(*idle_time) + byte_count as u64 * MICROSECOND / self.bytes_per_microsecond;
-        *idle_time + self.draw_latency()
+    fn transmit_bytes(
+        &mut self,
+        source: Endpoint,
+        departure_time: Time,
+        byte_count: usize,
+        is_bulk: bool,
+    ) -> Time {
+        let queue = &mut self.egress_queues[source];
+        queue.queue_transfer(departure_time, byte_count as u64, self.bytes_per_microsecond, is_bulk)
+            + self.draw_latency()
     }
 
     /// Returns the arrival times of a frame and of its duplicate.
@@ -106,10 +114,11 @@ impl Network {
         departure_time: Time,
         byte_count: usize,
     ) -> [Option<Time>; 2] {
-        if self.egress_idle_times[source] > departure_time + MAX_EGRESS_BACKLOG {
+        let is_bulk = lane == FrameLane::Bulk;
+        if self.egress_queues[source].get_idle_time(is_bulk) > departure_time + MAX_EGRESS_BACKLOG {
             return [None, None];
         }
-        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count);
+        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count, is_bulk);
         let (mut reorder_delay, mut duplicate_delay) = (0, None);
         let random = &mut self.random;
         for rule in self.rules.iter().filter(|rule| rule.matches_link(source, destination)) {
@@ -138,7 +147,7 @@ impl Network {
         departure_time: Time,
         byte_count: usize,
     ) -> Time {
-        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count);
+        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count, false);
         for rule in self.rules.iter().filter(|rule| rule.matches_link(source, destination)) {
             match rule.effect {
                 LinkEffect::DelayMs(delay_ms) => arrival_time += delay_ms * MILLISECOND,

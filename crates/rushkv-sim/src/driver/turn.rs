@@ -4,7 +4,7 @@ use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, M
 use rushkv_types::{Instant, WallTime};
 
 use super::machine::{Input, Process};
-use super::{Action, Endpoint, Time, World};
+use super::{Action, Endpoint, Frame, Time, World};
 
 /// The most inputs that one turn delivers.
 const MAX_TURN_INPUT_COUNT: u64 = 64;
@@ -86,7 +86,21 @@ impl TurnHost<'_> {
     }
 
     fn charge_cpu(&mut self, byte_count: usize) {
-        self.cursor += self.world.hardware.event_cost_ns + byte_count as u64 / BYTES_PER_NANOSECOND;
+        let (hardware, byte_count) = (&self.world.hardware, byte_count as u64);
+        let execution_time = byte_count * hardware.get_calibration().byte_cost_ns;
+        self.cursor += hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND + execution_time;
+    }
+
+    /// Charges the CPU for sending or receiving a frame, and returns its accounted size. Snapshot chunks are
+    /// only copied, not executed.
+    fn charge_frame(&mut self, lane: FrameLane, byte_count: usize) -> usize {
+        if lane != FrameLane::Bulk {
+            self.charge_cpu(byte_count);
+            return byte_count;
+        }
+        let scale = self.world.machines[self.index].device.padding.map_or(1, |padding| padding.scale);
+        self.cursor += self.world.hardware.event_cost_ns + byte_count as u64 * scale / BYTES_PER_NANOSECOND;
+        byte_count * scale as usize
     }
 
     fn record_event(&mut self, kind: &'static str, argument: u64, bytes: &[u8]) {
@@ -96,9 +110,10 @@ impl TurnHost<'_> {
 
     fn deliver_input(&mut self, node: &mut dyn Node, input: Input) {
         match input {
-            Input::Frame(source, bytes) => {
+            Input::Frame(source, Frame { bytes, lane }) => {
                 self.get_process().inbox_bytes -= bytes.len();
-                self.record_event("frame", source as u64, &bytes);
+                self.charge_frame(lane, bytes.len());
+                self.world.trace.record_event(self.cursor, self.index, "frame", source as u64, &bytes);
                 node.handle_event(self, Event::Frame(&bytes));
                 if self.world.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
                     self.world.spare_buffers.push(bytes);
@@ -189,16 +204,22 @@ impl Host for TurnHost<'_> {
         assert!(frame.len() <= MAX_FRAME_BYTES, "frame of {} bytes exceeds MAX_FRAME_BYTES", frame.len());
         let destination = self.world.resolve_address(address);
         let destination = destination.unwrap_or_else(|| panic!("frame sent to unknown address {address:?}"));
-        self.charge_cpu(frame.len());
+        let byte_count = self.charge_frame(lane, frame.len());
         let (source, departure_time) = (self.index, self.cursor);
         let run = self.world.machines[source].get_run();
         let arrival_times =
-            self.world.network.route_frame((source, destination), lane, departure_time, frame.len());
+            self.world.network.route_frame((source, destination), lane, departure_time, byte_count);
         for arrival_time in arrival_times.into_iter().flatten() {
             let mut bytes = self.world.spare_buffers.pop().unwrap_or_default();
             bytes.clear();
             bytes.extend_from_slice(frame);
-            let action = Action::DeliverFrame { source, destination, run, departure_time, bytes };
+            let action = Action::DeliverFrame {
+                source,
+                destination,
+                run,
+                departure_time,
+                frame: Frame { bytes, lane },
+            };
             self.world.queue.push_event(arrival_time, action);
         }
     }

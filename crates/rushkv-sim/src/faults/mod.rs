@@ -106,6 +106,12 @@ impl Injector {
         }
     }
 
+    /// Starts `fault` now, regardless of its start time and its trigger.
+    pub fn inject_fault_now(&mut self, scope: &mut Scope<'_>, fault: Fault) {
+        self.faults.push(fault);
+        self.inject_fault(scope, self.faults.len() - 1, None);
+    }
+
     /// Cancels the faults that still wait for a probe, a sync, a read or a clock reading.
     pub fn end_fault_phase(&mut self, world: &mut World) {
         self.armed_faults.clear();

@@ -15,10 +15,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
 use crate::driver::{Endpoint, World};
+use crate::plan::Plan;
 use crate::report::{Violation, ViolationKind};
 
 /// One commit in this many is checked by running recovery, in addition to the search for its bytes.
 const RECOVERY_SAMPLE_INTERVAL: Version = 128;
+/// The same with the default settings, under which recovery reads up to a gigabyte of log.
+const FLEET_RECOVERY_SAMPLE_INTERVAL: Version = 16_384;
 
 /// The part of a replica's state that has been checked.
 #[derive(Clone, Copy, Default)]
@@ -34,13 +37,35 @@ struct PartitionRecord {
     observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
+    recovery_sample_interval: Version,
+}
+
+/// The partitions whose replicas are checked.
+struct WatchList {
+    partitions: Vec<PartitionId>,
+    /// Those of which each machine has ever been a target.
+    partitions_by_machine: Vec<Vec<PartitionId>>,
+}
+
+impl WatchList {
+    fn add_targets(&mut self, world: &World, cluster: &Cluster, partition: PartitionId) {
+        if !self.partitions.contains(&partition) {
+            return;
+        }
+        let targets = &cluster.map.partitions[partition as usize].targets;
+        for machine in targets.iter().filter_map(|&store| cluster.find_store(world, store)) {
+            if !self.partitions_by_machine[machine].contains(&partition) {
+                self.partitions_by_machine[machine].push(partition);
+            }
+        }
+    }
 }
 
 /// The state of all invariant checks.
 pub struct Oracles {
     partitions: Vec<PartitionRecord>,
-    /// Inspecting every replica after every turn would take a third of the time of a fleet scenario.
-    checks_replicas: bool,
+    /// Restricts the checks of replicas in a fleet scenario.
+    watch_list: Option<WatchList>,
     /// The hash of the map at each revision that a manager has applied.
     map_hashes: BTreeMap<u64, u64>,
     /// The latest checked revision of each manager.
@@ -49,15 +74,22 @@ pub struct Oracles {
 
 impl Oracles {
     /// Creates the checks for a cluster that does not exist yet.
-    pub fn new(partition_count: u32, machine_count: usize, checks_replicas: bool) -> Self {
+    pub fn new(plan: &Plan, machine_count: usize) -> Self {
+        let partition_count = plan.topology.partition_count;
+        let recovery_sample_interval =
+            if plan.benchmark.is_some() { FLEET_RECOVERY_SAMPLE_INTERVAL } else { RECOVERY_SAMPLE_INTERVAL };
         let create_record = |_| PartitionRecord {
             reference: ReferenceLog::default(),
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
+            recovery_sample_interval,
         };
         Self {
             partitions: (0..partition_count).map(create_record).collect(),
-            checks_replicas,
+            watch_list: plan.benchmark.as_ref().map(|_| WatchList {
+                partitions: crate::fleet::list_watched_partitions(partition_count),
+                partitions_by_machine: vec![Vec::new(); machine_count],
+            }),
             map_hashes: BTreeMap::new(),
             manager_revisions: vec![0; machine_count],
         }
@@ -74,11 +106,10 @@ impl Oracles {
         let Some(replicator) = cluster.get_replicator(machine) else {
             return self.check_manager(world, cluster, machine);
         };
-        if !self.checks_replicas {
-            return Ok(());
-        }
-        for partition in replicator.iter_partitions() {
-            let status = replicator.inspect_replica(partition).expect("a listed partition has a replica");
+        let watched = self.watch_list.as_ref().map(|list| &list.partitions_by_machine[machine]);
+        let all = watched.is_none().then(|| replicator.iter_partitions());
+        for partition in all.into_iter().flatten().chain(watched.into_iter().flatten().copied()) {
+            let Some(status) = replicator.inspect_replica(partition) else { continue };
             let record = &mut self.partitions[partition as usize];
             let replica = InspectedReplica { world, cluster, replicator, machine, partition, status };
             record.check_commits(&replica)?;
@@ -116,6 +147,9 @@ impl Oracles {
             let old = old_map.partitions.get(partition as usize);
             if old == Some(configuration) {
                 continue;
+            }
+            if let Some(list) = &mut self.watch_list {
+                list.add_targets(world, cluster, partition);
             }
             record_configuration(world, &cluster.map, machine, partition);
             check_transition(old, configuration)
@@ -205,7 +239,7 @@ impl PartitionRecord {
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
             }
-            let is_sampled = entry.version.is_multiple_of(RECOVERY_SAMPLE_INTERVAL);
+            let is_sampled = entry.version.is_multiple_of(self.recovery_sample_interval);
             for member in cluster.map.partitions[partition as usize].iter_members() {
                 if is_sampled
                     || !durability::is_in_synced_log(world, cluster, member, partition, entry, payload)

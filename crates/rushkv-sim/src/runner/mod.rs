@@ -12,14 +12,12 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, bail};
-use clap::ValueEnum;
 use pool::{Task, run_plans, run_task};
-use rushkv_check::report::{Marker, render_html};
 use summary::Summary;
 
-use crate::plan::{Fault, Plan};
+use crate::plan::Plan;
 use crate::report::{RunReport, Violation, ViolationKind};
-use crate::scenarios::Scenario;
+use crate::scenarios::{FleetOptions, Scenario, format_value};
 use crate::trace::{Recording, TraceLine};
 
 /// The number of lines of the timeline that is printed without `--timeline`.
@@ -38,7 +36,7 @@ pub struct SimArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
     /// Runs a saved plan instead of generating one.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["seed", "scenario"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seed", "scenario", "FleetOptions"])]
     plan: Option<PathBuf>,
     /// Saves the first failing plan, after shrinking, or else the first plan.
     #[arg(long, value_name = "FILE")]
@@ -55,9 +53,8 @@ pub struct SimArguments {
     /// Prints the coverage of the probes, and fails if a required one was never hit.
     #[arg(long)]
     check_probes: bool,
-    /// Replaces the arrival rate of a fleet scenario, in operations per second.
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
-    rate: Option<u64>,
+    #[command(flatten)]
+    fleet: FleetOptions,
     /// Writes the latency over time and the load per server of the first run of a fleet scenario.
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
@@ -81,15 +78,15 @@ impl SimArguments {
     }
 
     fn format_replay_command(&self, index: usize) -> String {
-        let scenario = self.scenario.to_possible_value().expect("no scenario is hidden");
         let selection = match &self.plan {
             Some(path) => format!("--plan {} --seeds {}", path.display(), index + 1),
-            None => {
-                format!("--scenario {} --seed {}", scenario.get_name(), self.seed.wrapping_add(index as u64))
-            }
+            None => format!(
+                "--scenario {} --seed {}",
+                format_value(self.scenario),
+                self.seed.wrapping_add(index as u64)
+            ),
         };
-        let rate = self.rate.map(|rate| format!(" --rate {rate}")).unwrap_or_default();
-        format!("rushkv sim {selection}{rate} --timeline")
+        format!("rushkv sim {selection}{} --timeline", self.fleet.format_arguments())
     }
 }
 
@@ -104,25 +101,19 @@ pub fn run_command(arguments: &SimArguments) -> anyhow::Result<()> {
         plan.with_context(|| format!("cannot load the plan {}", path.display()))
     });
     let saved_plan = saved_plan.transpose()?;
-    let create_plan = |index: u64| {
-        let mut plan = match &saved_plan {
-            Some(plan) => Plan { seed: plan.seed.wrapping_add(index), ..plan.clone() },
-            None => arguments.scenario.create_plan(arguments.seed.wrapping_add(index)),
-        };
-        if let (Some(benchmark), Some(rate)) = (&mut plan.benchmark, arguments.rate) {
-            benchmark.rate_ops_per_s = rate;
-        }
-        plan
+    let create_plan = |index: u64| match &saved_plan {
+        Some(plan) => Plan { seed: plan.seed.wrapping_add(index), ..plan.clone() },
+        None => arguments.scenario.create_plan(arguments.seed.wrapping_add(index), &arguments.fleet),
     };
     let summary = run_seeds(arguments, create_plan(0).seed, (0..arguments.seeds).map(create_plan))?;
     let first_failure = summary.failures.first_key_value();
     let plan = create_plan(first_failure.map_or(0, |(&index, _)| index as u64));
     explain_plan(arguments, plan, first_failure.map(|(_, failure)| &failure.violation))?;
+    let missing_probes = if arguments.check_probes { summary.coverage.print_table() } else { Vec::new() };
+    summary.print_totals(arguments.json);
     if let Some(path) = &arguments.html {
         write_html_report(path, &create_plan(0), &summary)?;
     }
-    let missing_probes = if arguments.check_probes { summary.coverage.print_table() } else { Vec::new() };
-    summary.print_totals(arguments.json);
     if !summary.failures.is_empty() {
         bail!("{} of {} runs found a violation", summary.failures.len(), summary.run_count);
     }
@@ -133,13 +124,10 @@ pub fn run_command(arguments: &SimArguments) -> anyhow::Result<()> {
 }
 
 fn write_html_report(path: &Path, plan: &Plan, summary: &Summary) -> anyhow::Result<()> {
-    let (_, report) =
-        summary.benchmarks.get(&0).context("--html needs a fleet scenario whose first run passes")?;
-    let create_marker =
-        |fault: &Fault| Marker { time_s: fault.at_ms as f64 / 1e3, label: format!("{:?}", fault.kind) };
-    let markers: Vec<_> = plan.faults.iter().map(create_marker).collect();
-    let notes = [format!("Simulated, seed {}: {:?}", plan.seed, plan.topology)];
-    let html = render_html("rushkv sim", &notes, &report.measurement, &markers);
+    let (benchmark, (_, report)) = (plan.benchmark.as_ref().zip(summary.benchmarks.get(&0)))
+        .context("--html needs a fleet scenario whose first run finishes")?;
+    let html =
+        report.format_html(&format!("Simulated: {}, seed {}", format_value(benchmark.scenario), plan.seed));
     std::fs::write(path, html).with_context(|| format!("cannot write {}", path.display()))
 }
 

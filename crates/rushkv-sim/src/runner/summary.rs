@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::coverage::Coverage;
-use crate::benchmark::BenchmarkReport;
 use crate::driver::SECOND;
+use crate::fleet::FleetReport;
 use crate::report::{RunReport, Violation};
 
 /// A run that found a violation.
@@ -31,7 +31,7 @@ pub struct Summary {
     /// Keyed by the index of the run.
     pub failures: BTreeMap<usize, Failure>,
     /// The seed and the figures of each run of a fleet scenario, keyed by the index of the run.
-    pub benchmarks: BTreeMap<usize, (u64, BenchmarkReport)>,
+    pub benchmarks: BTreeMap<usize, (u64, FleetReport)>,
     pub coverage: Coverage,
 }
 
@@ -78,14 +78,12 @@ impl Summary {
             );
             return;
         }
-        let describe_benchmark = |(seed, report): &(u64, BenchmarkReport)| {
+        let describe_benchmark = |(seed, report): &(u64, FleetReport)| {
             serde_json::json!({
                 "seed": seed,
                 "summary": report.measurement.compute_summary(),
-                "counters": report.counters,
-                "settle_ms": report.settle_ms,
-                "primary_count_range": report.primary_count_range,
-                "replica_count_range": report.replica_count_range,
+                "notes": report.notes,
+                "figures": report.figures,
             })
         };
         let totals = serde_json::json!({

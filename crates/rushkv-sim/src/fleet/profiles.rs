@@ -1,0 +1,59 @@
+//! The hardware of the fleet scenarios. `docs/scenarios.md` compares each profile with its measurements.
+
+use crate::driver::{Calibration, Hardware, LatencyTail};
+
+/// The factor by which the overload scenario slows the processors, so that a rate that the simulator can
+/// afford saturates them.
+pub(super) const PROCESSOR_SLOWDOWN: u64 = 20;
+
+/// A set of latencies and costs that was fitted to real runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum HardwareProfile {
+    /// Servers on one 32-core machine, over loopback.
+    #[default]
+    Loopback,
+    /// Small virtual machines, with a round trip of 2 ms and expensive system calls.
+    SmallMachines,
+}
+
+impl HardwareProfile {
+    /// Returns the parameters of the profile.
+    pub fn create_hardware(self) -> Hardware {
+        let loopback = Hardware {
+            network_latency_us: 80,
+            link_bytes_per_us: 1_250,
+            sync_latency_us: 450,
+            read_latency_us: 30,
+            disk_bytes_per_us: 1_000,
+            event_cost_ns: 4_000,
+            socket_buffer_bytes: 1 << 20,
+            fragmentation_percent: 0,
+            calibration: Some(Calibration {
+                byte_cost_ns: 6,
+                network_tail: LatencyTail { frequency: 16, factor: 6 },
+                disk_tail: LatencyTail { frequency: 8, factor: 8 },
+            }),
+        };
+        match self {
+            Self::Loopback => loopback,
+            Self::SmallMachines => Hardware {
+                network_latency_us: 1_000,
+                sync_latency_us: 200,
+                event_cost_ns: 50_000,
+                calibration: loopback.calibration.map(|calibration| Calibration {
+                    network_tail: LatencyTail { frequency: 16, factor: 4 },
+                    ..calibration
+                }),
+                ..loopback
+            },
+        }
+    }
+}
+
+/// Multiplies the CPU costs of `hardware` by the slowdown of the overload scenario.
+pub(crate) fn slow_down_processors(hardware: &mut Hardware) {
+    hardware.event_cost_ns *= PROCESSOR_SLOWDOWN;
+    if let Some(calibration) = &mut hardware.calibration {
+        calibration.byte_cost_ns *= PROCESSOR_SLOWDOWN;
+    }
+}

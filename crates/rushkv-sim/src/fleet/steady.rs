@@ -1,0 +1,87 @@
+//! Scenarios without faults.
+
+use super::profiles::PROCESSOR_SLOWDOWN;
+use super::{Fleet, ScriptResult};
+use crate::driver::{MILLISECOND, SECOND, Time};
+
+/// The p99 of the reads above which a rate is beyond the peak.
+const SATURATION_LATENCY_MS: f64 = 5.0;
+
+impl Fleet<'_> {
+    pub(super) fn run_peak(&mut self) -> ScriptResult {
+        self.run_without_faults(5 * SECOND)
+    }
+
+    pub(super) fn run_endurance(&mut self) -> ScriptResult {
+        self.lower_rate(20, "the whole run");
+        self.run_without_faults(self.select_by_size(1_800, 60) * SECOND)
+    }
+
+    fn run_without_faults(&mut self, duration: Time) -> ScriptResult {
+        self.start_load(duration)?;
+        let result = self.measure_for(duration)?;
+        let counters = self.take_counters()?;
+        self.require_low_latency(&result);
+        self.require_at_most("failover_count", counters.failovers as f64, 0.0);
+        self.add_figure("eviction_count", counters.evictions as f64, None);
+        self.add_figure("role_swap_count", counters.role_swaps as f64, None);
+        self.add_figure(
+            "busiest_server_ratio",
+            result.compute_imbalance(self.plan.topology.server_count),
+            None,
+        );
+        Ok(())
+    }
+
+    pub(super) fn run_overload(&mut self) -> ScriptResult {
+        self.report
+            .notes
+            .push(format!("the processors are {PROCESSOR_SLOWDOWN} times slower, which lowers the peak"));
+        self.set_rate(self.benchmark.rate_ops_per_s.div_ceil(20));
+        self.start_load(90 * SECOND)?;
+        let peak_rate = self.find_peak_rate()?;
+        self.set_rate(peak_rate / 2);
+        self.run_for(SECOND)?;
+        let baseline = self.measure_for(2 * SECOND)?.summary;
+        self.take_counters()?;
+        self.add_figure("peak_ops_per_s", peak_rate as f64, None);
+
+        self.add_marker("the overload starts".to_owned());
+        self.set_rate(3 * peak_rate);
+        let (window, mut max_buffer_bytes) = (self.open_window(true), 0);
+        for _ in 0..self.select_by_size(30, 5) {
+            self.run_for(SECOND)?;
+            max_buffer_bytes =
+                max_buffer_bytes.max(self.simulation.cluster.compute_max_client_buffer_bytes());
+        }
+        self.add_marker("the overload ends".to_owned());
+        self.set_rate(peak_rate / 2);
+        let now = self.get_time();
+        self.get_load().end_window(window, now);
+        self.run_for(2 * SECOND)?;
+        let recovery = self.measure_for(2 * SECOND)?.summary;
+        let (overload, counters) = (self.close_window(window)?.summary, self.take_counters()?);
+        self.require_at_least("goodput_to_peak_ratio", overload.achieved_ops_per_s / peak_rate as f64, 0.8);
+        self.require_at_most("failover_count", counters.failovers as f64, 0.0);
+        // One eviction of one server from all its partitions is not a storm.
+        let replica_count = 3 * self.plan.topology.partition_count as usize / self.plan.topology.server_count;
+        self.require_at_most("eviction_count", counters.evictions as f64, replica_count as f64);
+        self.require_at_most("largest_client_buffers_mib", (max_buffer_bytes >> 20) as f64, 256.0);
+        let ratio = recovery.reads.latency.p99_ms / baseline.reads.latency.p99_ms;
+        self.require_at_most("recovered_read_p99_ratio", ratio, 1.5);
+        let ratio = recovery.writes.latency.p99_ms / baseline.writes.latency.p99_ms;
+        self.require_at_most("recovered_write_p99_ratio", ratio, 1.5);
+        Ok(())
+    }
+
+    /// Raises the rate in steps of a quarter, and returns the last one at which the reads are fast.
+    fn find_peak_rate(&mut self) -> ScriptResult<u64> {
+        loop {
+            let rate = self.traffic.1;
+            self.set_rate(rate + rate.div_ceil(4));
+            if self.measure_for(500 * MILLISECOND)?.summary.reads.latency.p99_ms > SATURATION_LATENCY_MS {
+                return Ok(rate.max(2));
+            }
+        }
+    }
+}
