@@ -63,8 +63,10 @@ def list_stalls(samples: Sequence[Sample]) -> list[tuple[float, float]]:
 
 
 def is_running(pid: int) -> bool:
+    """Returns whether any thread remains. The last one releases the lock of the data directory."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rsplit(")")[-1].split()[0] != "Z"
+        status = Path(f"/proc/{pid}/status").read_text()
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
     except OSError:
         return False
 

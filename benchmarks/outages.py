@@ -227,7 +227,9 @@ def measure_overload(harness: Harness) -> Figures:
     with harness.observe_cluster() as figures:
         start_time = time.time()
         result = run_load(harness, int(3 * peak_rate) - base_rate, duration_s)
-        end_time = result["start_time_ms"] / 1000 + duration_s
+        # A generator with too few cores sends its last request late.
+        lag_s = result["scheduling_lag"]["max_ms"] / 1000
+        end_time = result["start_time_ms"] / 1000 + duration_s + lag_s
         time.sleep(4)
     samples = harness.read_samples(start_time)
     loaded = [sample for sample in samples if sample.time <= end_time]
@@ -237,24 +239,29 @@ def measure_overload(harness: Harness) -> Figures:
         "peak_ops_per_s": peak_rate,
         "goodput_percent": 100 * (result["achieved_ops_per_s"] + base_goodput) / peak_rate,
         "recovery_s": max([end_time, *overlapping_ends]) - end_time,
+        "generator_lag_s": lag_s,
         "memory_mib": read_memory_mib(harness),
     }
 
 
+def encode_filler_batch(batch_index: int) -> bytes:
+    words = [b"MSET"]
+    for index in range(FILLER_BATCH_SIZE):
+        words += [b"{%b}%d:%d" % (LARGE_HASH_TAG, batch_index, index), os.urandom(FILLER_VALUE_BYTES)]
+    return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%b\r\n" % (len(word), word) for word in words)
+
+
 def fill_large_partition(harness: Harness) -> None:
     """Writes incompressible values, with one hash tag, to the primary of `LARGE_PARTITION`."""
-    template = b"*3\r\n$3\r\nSET\r\n$%d\r\n{%b}%%08d\r\n$%d\r\n%%b\r\n"
-    template %= (len(LARGE_HASH_TAG) + 10, LARGE_HASH_TAG, FILLER_VALUE_BYTES)
-    key_index = 0
-    while key_index * FILLER_VALUE_BYTES < LARGE_PARTITION_BYTES:
+    batch_index, batch_count = 0, LARGE_PARTITION_BYTES // (FILLER_BATCH_SIZE * FILLER_VALUE_BYTES)
+    while batch_index < batch_count:
         host, port = harness.fetch_status()["partitions"][LARGE_PARTITION]["primary"].split(":")
         with socket.create_connection((host, port)) as connection, connection.makefile("rb") as replies:
-            while key_index * FILLER_VALUE_BYTES < LARGE_PARTITION_BYTES:
-                indexes = range(key_index, key_index + FILLER_BATCH_SIZE)
-                connection.sendall(b"".join(template % (i, os.urandom(FILLER_VALUE_BYTES)) for i in indexes))
-                if any(replies.readline() != b"+OK\r\n" for _ in indexes):
+            while batch_index < batch_count:
+                connection.sendall(encode_filler_batch(batch_index))
+                if replies.readline() != b"+OK\r\n":
                     break
-                key_index += FILLER_BATCH_SIZE
+                batch_index += 1
 
 
 def list_large_members(harness: Harness) -> list[Node]:
