@@ -228,7 +228,7 @@ impl Leader {
         let state = consensus.get_state().clone();
         ClusterView {
             stores: self.liveness.build_views(&state.map, now),
-            loads: self.liveness.loads.list_loads(),
+            loads: self.liveness.loads.publish_loads(now),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
         }

@@ -12,6 +12,8 @@ use crate::load::LoadTable;
 
 /// Reports that follow the previous one sooner than this are not load samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
+/// Reports are not load samples for this long after half of the stores were saturated.
+const SATURATION_HOLD_PERIOD: Duration = Duration::from_secs(2);
 /// Faults within this time of the previous one count as the same fault.
 const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// One fault is forgotten for each period of this length without a fault.
@@ -67,6 +69,7 @@ impl StoreView {
 pub struct Liveness {
     stores: BTreeMap<StoreId, StoreActivity>,
     pub loads: LoadTable,
+    saturated_until: Instant,
     /// The time since which this leader has been listening without interruption.
     listening_since: Instant,
     absence_timeout: Duration,
@@ -80,6 +83,7 @@ impl Liveness {
         Self {
             stores: BTreeMap::new(),
             loads: LoadTable::default(),
+            saturated_until: Instant::ZERO,
             listening_since: now,
             absence_timeout: settings.absence_timeout,
             replacement_timeout: settings.replacement_timeout,
@@ -136,13 +140,14 @@ impl Liveness {
             let report = Arc::new(report);
             activity.report_sent_at = heartbeat.sent_at;
             activity.report = report.clone();
+            let is_sample = !self.detect_saturation(&report, now) && is_full_interval;
             for primary in &report.primaries {
                 if map
                     .partitions
                     .get(primary.partition as usize)
                     .is_some_and(|current| current.primary == sender)
                 {
-                    self.loads.record_report(primary, is_full_interval);
+                    self.loads.record_report(primary, is_sample);
                 }
             }
         }
@@ -150,6 +155,17 @@ impl Liveness {
             self.record_fault(sender.store, now);
         }
         has_positions
+    }
+
+    /// Returns whether the whole cluster is overloaded. The rates then show capacities, which no swap improves.
+    fn detect_saturation(&mut self, report: &StoreReport, now: Instant) -> bool {
+        if report.is_saturated && now + SATURATION_HOLD_PERIOD / 2 >= self.saturated_until {
+            let stores = self.stores.values().filter(|store| now - store.working_at < self.absence_timeout);
+            if 2 * stores.clone().filter(|store| store.report.is_saturated).count() >= stores.count() {
+                self.saturated_until = now + SATURATION_HOLD_PERIOD;
+            }
+        }
+        now < self.saturated_until
     }
 
     /// Records the map revision in a heartbeat, and returns whether the store evidently receives nothing.

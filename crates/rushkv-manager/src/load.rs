@@ -2,21 +2,31 @@
 //!
 //! The planner settles only on constant input. An estimate is therefore the mean of the first samples after
 //! a change, and is then frozen until a moving average leaves the range that Poisson noise can explain.
+//!
+//! Each role swap leaves a cold cache, so the planner must not chase a burst. It receives the estimates of all
+//! partitions together, and only once the load has been steady for several seconds.
 
 use rushkv_placement::PartitionLoad;
-use rushkv_types::Epoch;
 use rushkv_types::control::PrimaryReport;
+use rushkv_types::{Duration, Epoch, Instant};
 
 /// The number of samples after which an estimate is frozen.
 const ESTIMATE_SAMPLE_COUNT: u64 = 16;
 /// The inverse weight of a new sample in the moving average.
 const AVERAGE_WINDOW: u64 = 8;
+/// An estimate is steady once it has this many samples.
+const STEADY_SAMPLE_COUNT: u64 = 8;
+/// The estimates are published while those that are not steady have at most this share of the load.
+const MAX_UNSTEADY_PERCENT: u64 = 10;
+/// A load that never becomes steady is published at this interval.
+const MAX_PUBLICATION_DELAY: Duration = Duration::from_secs(60);
 /// Rates are kept in this fixed-point scale.
 const SCALE: u64 = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Estimator {
     estimate: u64,
+    published_rate: u64,
     moving_average: u64,
     sample_count: u64,
     epoch: Epoch,
@@ -43,12 +53,13 @@ impl Estimator {
 #[derive(Default)]
 pub struct LoadTable {
     estimators: Vec<Estimator>,
+    published_at: Option<Instant>,
 }
 
 impl LoadTable {
-    /// Records the report of a partition's current primary. `is_full_interval` is false for a report that
-    /// covers too short a time to be a sample.
-    pub fn record_report(&mut self, report: &PrimaryReport, is_full_interval: bool) {
+    /// Records the report of a partition's current primary. `is_sample` is false if its rates do not show
+    /// the demand.
+    pub fn record_report(&mut self, report: &PrimaryReport, is_sample: bool) {
         let index = report.partition as usize;
         if self.estimators.len() <= index {
             self.estimators.resize(index + 1, Estimator::default());
@@ -58,16 +69,30 @@ impl LoadTable {
         // The rate across a reconfiguration includes time in which this primary did not serve.
         if std::mem::replace(&mut estimator.epoch, report.epoch) == report.epoch
             && report.is_serving
-            && is_full_interval
+            && is_sample
         {
             estimator.add_sample(u64::from(report.read_rate) + u64::from(report.write_rate));
         }
     }
 
-    /// Returns the load of each partition.
-    pub fn list_loads(&self) -> Vec<PartitionLoad> {
+    fn is_steady(&self) -> bool {
+        let get_weight = |estimator: &Estimator| (estimator.estimate / SCALE).max(estimator.published_rate);
+        let unsteady =
+            self.estimators.iter().filter(|estimator| estimator.sample_count < STEADY_SAMPLE_COUNT);
+        unsteady.map(get_weight).sum::<u64>() * 100
+            <= self.estimators.iter().map(get_weight).sum::<u64>() * MAX_UNSTEADY_PERCENT
+    }
+
+    /// Returns the current size and the latest steady rate of each partition.
+    pub fn publish_loads(&mut self, now: Instant) -> Vec<PartitionLoad> {
+        if now - *self.published_at.get_or_insert(now) >= MAX_PUBLICATION_DELAY || self.is_steady() {
+            self.published_at = Some(now);
+            self.estimators
+                .iter_mut()
+                .for_each(|estimator| estimator.published_rate = estimator.estimate / SCALE);
+        }
         let convert = |estimator: &Estimator| PartitionLoad {
-            operation_rate: estimator.estimate / SCALE,
+            operation_rate: estimator.published_rate,
             size_bytes: estimator.size_bytes,
         };
         self.estimators.iter().map(convert).collect()
@@ -83,6 +108,24 @@ mod tests {
     /// Draws a binomial approximation of a Poisson variable.
     fn draw_rate(random: &mut Random, mean: u64) -> u64 {
         (0..mean * 20).filter(|_| random.draw_chance(1, 20)).count() as u64
+    }
+
+    #[test]
+    fn burst_is_not_published_and_a_lasting_shift_is() {
+        let (mut table, mut now) = (LoadTable::default(), Instant::ZERO);
+        let mut report_rate = |read_rate: u32, second_count: usize| -> Vec<u64> {
+            let report = PrimaryReport { is_serving: true, read_rate, ..PrimaryReport::default() };
+            let mut report_second = || {
+                now += Duration::from_secs(1);
+                table.record_report(&report, true);
+                table.publish_loads(now)[0].operation_rate
+            };
+            (0..second_count).map(|_| report_second()).collect()
+        };
+        assert_eq!(report_rate(1000, 20).last(), Some(&1000));
+        assert_eq!(report_rate(9000, 6), [1000; 6]);
+        assert_eq!(report_rate(1000, 20), [1000; 20]);
+        assert_eq!(report_rate(9000, 10).last(), Some(&9000));
     }
 
     #[test]

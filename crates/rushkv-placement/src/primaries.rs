@@ -23,6 +23,8 @@ const MIN_RELEVANT_RATE: u64 = 1_000;
 
 /// The number of swaps in progress that a cluster with fewer stores allows.
 const MIN_CONCURRENT_SWAP_COUNT: usize = 64;
+/// The swaps in progress toward one store. Each starts with a cold cache, whose loads delay other requests.
+const MAX_INCOMING_SWAP_COUNT: usize = 8;
 /// The bound on the partitions that the searches of one plan examine.
 const MAX_EXAMINED_COUNT: usize = 2_000_000;
 
@@ -41,16 +43,24 @@ struct Balancer<'a> {
     model: &'a mut Model,
     limit: u64,
     free_swap_count: usize,
+    /// The swaps that are in progress or ready, by receiving store.
+    incoming_counts: Vec<usize>,
     examined_count: usize,
 }
 
 /// Plans the swaps that even out load, and then the swaps that even out counts within the load limit.
 pub fn balance_primaries(model: &mut Model) {
     let mut stores = model.list_balanced_stores();
-    let swap_count = model.partitions.iter().filter(|partition| partition.preferred.is_some()).count();
+    let mut incoming_counts = vec![0; model.stores.len()];
+    model
+        .partitions
+        .iter()
+        .filter_map(|partition| partition.preferred)
+        .for_each(|store| incoming_counts[store] += 1);
+    let swap_count = incoming_counts.iter().sum();
     let free_swap_count = stores.len().max(MIN_CONCURRENT_SWAP_COUNT).saturating_sub(swap_count);
     let limit = compute_load_limit(model, &stores);
-    let mut balancer = Balancer { model, limit, free_swap_count, examined_count: 0 };
+    let mut balancer = Balancer { model, limit, free_swap_count, incoming_counts, examined_count: 0 };
     stores.sort_by_key(|store| Reverse(balancer.model.stores[*store].load));
     for &store in &stores {
         if is_overloaded(balancer.model.stores[store].load, limit) {
@@ -144,9 +154,14 @@ impl Balancer<'_> {
     }
 
     fn record_path(&mut self, path: &[Hop], reason: MoveReason) {
+        // Later paths assume that this one finishes, so they wait whenever it does.
+        if path.iter().any(|&(_, receiver)| self.incoming_counts[receiver] >= MAX_INCOMING_SWAP_COUNT) {
+            self.free_swap_count = 0;
+        }
         let is_ready = self.free_swap_count > 0;
         self.free_swap_count = self.free_swap_count.saturating_sub(path.len());
         for &(index, receiver) in path {
+            self.incoming_counts[receiver] += 1;
             let targets = self.model.partitions[index].targets.clone();
             self.model.record_move(index, targets, Some(receiver), reason, is_ready);
         }

@@ -20,6 +20,9 @@ use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
 const NO_SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long the space of a retired replica may stay in use, so that many retirements share one write.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
+/// The least time between two checkpoints for digests. Each checkpoint adds a table to the engine, and writes
+/// wait for compaction when there are many.
+const DIGEST_DELAY: Duration = Duration::from_millis(200);
 
 struct ReplicaUpdate {
     partition: PartitionId,
@@ -57,6 +60,7 @@ pub(crate) struct CheckpointState {
     captured_bytes: u64,
     pub has_changes: bool,
     pub is_requested: bool,
+    pub has_due_digest: bool,
     pub is_out_of_space: bool,
     /// A stored position before which the log has not been trimmed yet.
     stored_position: Option<LogPosition>,
@@ -84,6 +88,7 @@ impl CheckpointState {
     fn is_due(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
         let age = now - self.captured_at;
         self.is_requested
+            || (self.has_due_digest && age >= DIGEST_DELAY)
             || self.logged_bytes >= settings.checkpoint_bytes
             || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
             || ((self.has_changes || self.logged_bytes > 0) && age >= settings.checkpoint_interval)
@@ -177,7 +182,7 @@ impl Replicator {
         state.captured_bytes = std::mem::take(&mut state.logged_bytes);
         state.captured_at = context.clock.run_time;
         state.has_changes = has_changes;
-        state.is_requested = false;
+        (state.is_requested, state.has_due_digest) = (false, false);
         let (store, is_damaged) = (context.member.store, context.health.is_damaged);
         let store_record = StoreRecord { store, cluster: state.cluster, log_position, is_damaged };
         Box::new(Checkpoint { store_record, updates, retired: std::mem::take(&mut state.retired) })

@@ -12,7 +12,9 @@ use crate::copy_pacing::CopyScheduler;
 use crate::copy_receiver::PieceQueue;
 use crate::jobs::Completion;
 use crate::manager_link::ManagerLink;
+use crate::membership::SwapPacer;
 use crate::peers::Peers;
+use crate::saturation::SaturationDetector;
 use crate::shared_log::SharedLog;
 use crate::{Notification, ReplicationSettings};
 
@@ -34,6 +36,7 @@ pub(crate) struct Context {
     pub watched: Vec<PartitionId>,
     /// The log bytes that may still be sent to learners before the next tick.
     pub catch_up_budget: u64,
+    pub swaps: SwapPacer,
     pub notifications: VecDeque<Notification>,
     pub jobs: Vec<(JobLane, Job)>,
     pub events: Vec<&'static str>,
@@ -51,6 +54,7 @@ pub(crate) struct Health {
     pub is_damaged: bool,
     /// When a primary last needed a reconfiguration in order to make progress.
     pub blocked_at: Option<RunTime>,
+    pub saturation: SaturationDetector,
 }
 
 impl Context {
@@ -70,6 +74,7 @@ impl Context {
             health: Health::default(),
             watched: Vec::new(),
             catch_up_budget: 0,
+            swaps: SwapPacer::default(),
             notifications: VecDeque::new(),
             jobs: Vec::new(),
             events: Vec::new(),
@@ -105,8 +110,17 @@ impl Context {
         }
     }
 
+    /// Returns the upper bound of [`Self::compute_lag_timeout`].
+    pub fn get_max_lag_timeout(&self) -> Duration {
+        let is_saturated = self.health.saturation.is_saturated(self.get_run_time());
+        self.settings.max_eviction_timeout * if is_saturated { 4 } else { 1 }
+    }
+
     /// Returns how long a member whose recent latency peaked at `peak` may lag behind all others.
     pub fn compute_lag_timeout(&self, peak: Duration) -> Duration {
+        if self.health.saturation.is_saturated(self.get_run_time()) {
+            return self.get_max_lag_timeout();
+        }
         (peak * 3 / 2).clamp(self.settings.min_eviction_timeout, self.settings.max_eviction_timeout)
     }
 }

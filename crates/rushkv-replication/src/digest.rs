@@ -123,7 +123,7 @@ impl Replica {
             _ if self.applying_version > version => None,
             _ => {
                 self.digest = DigestState::Requested(version);
-                context.checkpoint.is_requested |= self.digest.is_due(self.commit_version);
+                context.checkpoint.has_due_digest |= self.digest.is_due(self.commit_version);
                 return;
             }
         };

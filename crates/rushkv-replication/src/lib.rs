@@ -49,6 +49,7 @@ mod replica;
 mod replicator;
 mod requests;
 mod roles;
+mod saturation;
 mod settings;
 mod shared_log;
 mod timers;

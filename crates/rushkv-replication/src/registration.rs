@@ -165,7 +165,11 @@ impl Replicator {
                 has_digest_mismatch: primary.has_digest_mismatch,
             });
         });
-        StoreReport { primaries, replaced_replica_count: context.copies.replaced_replica_count }
+        StoreReport {
+            primaries,
+            replaced_replica_count: context.copies.replaced_replica_count,
+            is_saturated: context.health.saturation.is_saturated(now),
+        }
     }
 
     fn collect_positions(&mut self) -> Vec<ReplicaPosition> {

@@ -125,7 +125,7 @@ impl Replica {
         self.is_dirty = true;
         context.checkpoint.has_changes = true;
         if self.digest.is_due(version) {
-            context.checkpoint.is_requested = true;
+            context.checkpoint.has_due_digest = true;
         }
         if let Some(entry) = self.unresolved_entry {
             context.notify_server(Notification::RouteChanged(self.partition));
@@ -221,6 +221,10 @@ impl Replicas {
     pub fn remove_replica(&mut self, partition: PartitionId) {
         self.partitions.remove(&partition);
         self.slots[partition as usize] = None;
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.partitions.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {

@@ -68,6 +68,12 @@ impl Replicator {
         }
     }
 
+    /// Records the end of a turn, and whether it left client requests for the next one.
+    #[inline]
+    pub fn record_turn(&mut self, has_backlog: bool) {
+        self.context.health.saturation.record_turn(has_backlog, self.context.clock.run_time);
+    }
+
     /// Returns the version of the next write of a partition whose route is [`Route::Serve`]. Returns
     /// `None` under backpressure, and [`Notification::RouteChanged`] follows when that ends.
     #[inline]

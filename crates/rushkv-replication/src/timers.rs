@@ -26,6 +26,7 @@ impl Replicator {
         self.ticked_at = context.clock.now;
         context.clock.set_local_wall_time(host.read_wall_clock());
         context.catch_up_budget = CATCH_UP_BYTES_PER_TICK;
+        context.swaps.refill_budget(self.replicas.get_count(), now);
         context.copies.refill_balance(now, &context.settings);
         if now >= self.next_housekeeping_at {
             self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
@@ -75,8 +76,9 @@ impl Replicator {
     fn update_health(&mut self) -> bool {
         let context = &mut self.context;
         let (now, settings) = (context.clock.run_time, &context.settings);
+        let stall_timeout = context.get_max_lag_timeout() * 2;
         let is_stalled = context.log.get_oldest_unsynced().is_some_and(|(batch, started_at)| {
-            batch <= context.log.late_batch || now - started_at > settings.max_eviction_timeout * 2
+            batch <= context.log.late_batch || now - started_at > stall_timeout
         });
         let is_unfit = is_stalled
             || context.health.is_stopping

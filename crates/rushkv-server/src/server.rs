@@ -368,6 +368,7 @@ impl Node for Server {
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
         self.flush_clients(host);
 
+        self.replicator.record_turn(!self.has_turn_budget());
         self.turn = TurnUsage::default();
         if has_late_notifications || self.clients.has_scheduled() || self.waiting.has_woken() {
             return self.now;

@@ -68,6 +68,8 @@ pub struct StoreReport {
     pub primaries: Vec<PrimaryReport>,
     /// The number of snapshots that this incarnation has installed over an existing replica.
     pub replaced_replica_count: u64,
+    /// Clients send more than the server can execute, so the rates show its capacity and not the demand.
+    pub is_saturated: bool,
 }
 
 /// The state of one partition, as its primary sees it.

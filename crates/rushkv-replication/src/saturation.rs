@@ -1,0 +1,64 @@
+//! Detects that clients send more requests than the server can execute.
+//!
+//! Under overload every member lags now and then. An eviction would shorten no client's wait, and its catch-up
+//! would add work, so a saturated server tolerates more lag. See `journal/eviction.md`.
+
+use rushkv_types::Duration;
+
+use crate::clock::RunTime;
+
+/// The server is saturated if it has a backlog for half of such a window.
+const WINDOW: Duration = Duration::from_millis(100);
+/// Backpressure makes an overloaded server idle at times, so the state outlasts the window.
+const HOLD_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct SaturationDetector {
+    turn_ended_at: RunTime,
+    window_started_at: RunTime,
+    backlog_duration: Duration,
+    saturated_until: RunTime,
+}
+
+impl SaturationDetector {
+    #[inline]
+    pub fn record_turn(&mut self, has_backlog: bool, now: RunTime) {
+        let duration = now - std::mem::replace(&mut self.turn_ended_at, now);
+        if !has_backlog {
+            return;
+        }
+        if now - self.window_started_at > WINDOW {
+            (self.window_started_at, self.backlog_duration) = (now, Duration::ZERO);
+        }
+        // One long request, or one burst after an idle period, is not saturation.
+        self.backlog_duration += duration.min(WINDOW / 10);
+        if self.backlog_duration >= WINDOW / 2 {
+            self.saturated_until = now + HOLD_PERIOD;
+        }
+    }
+
+    pub fn is_saturated(&self, now: RunTime) -> bool {
+        now < self.saturated_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sustained_backlog_is_saturation_and_bursts_are_not() {
+        let (mut detector, mut now) = (SaturationDetector::default(), RunTime::default());
+        for turn_index in 0..1000 {
+            now = now + Duration::from_millis(1);
+            detector.record_turn(turn_index % 100 < 20, now);
+            assert!(!detector.is_saturated(now));
+        }
+        for _ in 0..100 {
+            now = now + Duration::from_millis(1);
+            detector.record_turn(true, now);
+        }
+        assert!(detector.is_saturated(now));
+        assert!(!detector.is_saturated(now + HOLD_PERIOD));
+    }
+}
