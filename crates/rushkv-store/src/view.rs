@@ -25,6 +25,8 @@ pub(crate) struct ViewLimits {
     page_elements: usize,
     /// The same for scattered elements.
     scattered_page_elements: usize,
+    /// A scan that misses loads the rest of its elements at once, instead of a growing page.
+    loads_whole_scans: bool,
     /// The most loads that one attempt starts. A later attempt finds the remaining misses.
     load_count: usize,
 }
@@ -32,12 +34,24 @@ pub(crate) struct ViewLimits {
 impl ViewLimits {
     #[inline]
     pub fn for_event_loop(page_elements: usize, work_units: u64) -> Self {
-        Self { work_units, page_elements, scattered_page_elements: 1, load_count: 4096 }
+        Self {
+            work_units,
+            page_elements,
+            scattered_page_elements: 1,
+            loads_whole_scans: false,
+            load_count: 4096,
+        }
     }
 
     /// An attempt in a job is expensive, so it loads more in order to be repeated less often.
     pub fn for_job(page_elements: usize) -> Self {
-        Self { work_units: u64::MAX, page_elements, scattered_page_elements: 16, load_count: 65_536 }
+        Self {
+            work_units: u64::MAX,
+            page_elements,
+            scattered_page_elements: 16,
+            loads_whole_scans: true,
+            load_count: 65_536,
+        }
     }
 }
 
@@ -152,7 +166,11 @@ impl View for CacheView<'_> {
         self.charge_work(visit_count as u64)?;
         let ScanEnd::Unknown { start, end } = end else { return Ok(()) };
         // Geometric growth keeps the total cost of the abandoned attempts linear in the length of the scan.
-        let limit = self.limits.page_elements.max((3 * visit_count).min(self.remaining_work.get() as usize));
+        let limit = match self.limits.loads_whole_scans {
+            true => scan.limit as usize - visit_count,
+            false => (3 * visit_count).min(self.remaining_work.get() as usize),
+        };
+        let limit = limit.max(self.limits.page_elements);
         Err(self.record_miss(key, Some(PageRequest { start, end, is_reverse: scan.is_reverse, limit })))
     }
 

@@ -2,8 +2,6 @@
 //!
 //! Both families share one implementation, in which the members of a set have the score 1.
 
-use std::collections::BTreeMap;
-
 use crate::arguments::{Keyword, parse_count, parse_double, parse_i64};
 use crate::collection::{Collection, ScoredMember, encode_score};
 use crate::context::Context;
@@ -66,18 +64,26 @@ fn combine_sources<'a>(
         sources.sort_by_key(|source| source.collection.member_count);
     }
     let mut misses = MissCollector::default();
-    let mut scores = BTreeMap::new();
+    let mut candidates = Vec::new();
     let (scanned_sources, probed_sources) =
         sources.split_at(if operation == Operation::Union { sources.len() } else { 1 });
     for source in scanned_sources {
         misses.defer_miss(source.collection.visit_members(|member| {
-            let score = replace_nan(member.get_score() * source.weight);
-            scores.entry(member.name).and_modify(|total| *total = aggregate(*total, score)).or_insert(score);
+            candidates.push(((member.hash, member.name), replace_nan(member.get_score() * source.weight)));
             Ok(())
         }))?;
     }
+    // Each source is a sorted run, so this is a merge. The probes below then also read their sources in order.
+    candidates.sort_by_key(|&(member, _)| member);
+    candidates.dedup_by(|later, kept| {
+        let is_duplicate = later.0 == kept.0;
+        if is_duplicate {
+            kept.1 = aggregate(kept.1, later.1);
+        }
+        is_duplicate
+    });
     let mut members = Vec::new();
-    for (member, mut total) in scores {
+    for ((_, member), mut total) in candidates {
         let mut is_included = true;
         for source in probed_sources {
             match (misses.defer_miss(source.collection.get_score(member))?, operation) {
