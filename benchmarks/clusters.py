@@ -148,12 +148,14 @@ def read_memory_bytes(node: dict[str, Any], field: str) -> int:
     return next(int(line.split()[1]) << 10 for line in lines if line.startswith(field + ":"))
 
 
-def read_thread_seconds(nodes: Sequence[dict[str, Any]]) -> dict[str, float]:
-    """Returns the CPU time of the threads of `nodes`, by thread name."""
+def read_thread_seconds(nodes: Sequence[dict[str, Any]], is_waiting: bool = False) -> dict[str, float]:
+    """Returns the CPU time of the threads of `nodes`, by thread name, or their time in the run queue."""
     seconds: defaultdict[str, float] = defaultdict(float)
     for node in nodes:
         for task in Path(f"/proc/{node['pid']}/task").iterdir():
-            seconds[(task / "comm").read_text().strip()] += int((task / "schedstat").read_text().split()[0]) / 1e9
+            seconds[(task / "comm").read_text().strip()] += (
+                int((task / "schedstat").read_text().split()[is_waiting]) / 1e9
+            )
     return seconds
 
 

@@ -45,14 +45,24 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=20, help="the seconds of each phase")
     arguments = parser.parse_args()
     workload = ["--workload", arguments.workload]
-    with start_rushkv(arguments, ["--servers", 3, "--partitions", 60, "--memory", arguments.memory]) as cluster:
+    with start_rushkv(
+        arguments, ["--servers", 3, "--partitions", 60, "--memory", arguments.memory]
+    ) as cluster:
         start = time.monotonic()
         run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
         lines = [summarize_phase(cluster, "preload", f"{time.monotonic() - start:.1f} s")]
         for phase, rate in [("load", 30_000), ("overload", 600_000), ("freeze and catch-up", 60_000)]:
             if phase == "freeze and catch-up":
                 freeze_process(cluster.list_servers()[2]["pid"], arguments.duration * 0.6)
-            options = ["--preloaded", "--rate", rate, "--duration", arguments.duration, "--max-waiting", 50_000]
+            options = [
+                "--preloaded",
+                "--rate",
+                rate,
+                "--duration",
+                arguments.duration,
+                "--max-waiting",
+                50_000,
+            ]
             result = run_bench(arguments, cluster, [*workload, *options])
             lines.append(summarize_phase(cluster, phase, format_latency(result)))
     print(f"--memory {arguments.memory}", *lines, sep="\n")
