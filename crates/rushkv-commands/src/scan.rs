@@ -35,15 +35,10 @@ impl<'a> ScanOptions<'a> {
         Self::parse_options(cursor, &arguments[2..], None)
     }
 
-    /// Returns true if a key passes the `MATCH` and `TYPE` filters.
-    pub fn matches_key(&self, name: &[u8], object_type: ObjectType) -> bool {
+    /// Returns true if a key of `object_type` passes the `TYPE` filter.
+    pub fn matches_type(&self, object_type: ObjectType) -> bool {
         self.type_name
             .is_none_or(|type_name| type_name.eq_ignore_ascii_case(object_type.get_name().as_bytes()))
-            && self.matches_name(name)
-    }
-
-    fn matches_name(&self, name: &[u8]) -> bool {
-        self.pattern.is_none_or(|pattern| match_glob(pattern, name))
     }
 
     fn parse_options(
@@ -124,8 +119,8 @@ pub(crate) fn scan_collection(
     if let Some(pattern) = options.pattern {
         let name_bytes: u64 = members.iter().map(|member| member.name.len() as u64).sum();
         context.view.charge_work(name_bytes * pattern.len() as u64 / GLOB_STEPS_PER_WORK_UNIT)?;
+        members.retain(|member| match_glob(pattern, member.name));
     }
-    members.retain(|member| options.matches_name(member.name));
 
     let has_values = object_type != ObjectType::Set && !options.omits_values;
     context.reply.write_array_header(2);

@@ -102,7 +102,9 @@ impl Checkpoint {
         engine: &dyn Engine,
         apply_payloads: ApplyPayloads,
     ) -> StorageResult<Vec<SnapshotId>> {
-        let mut batch = WriteBatch::default();
+        let entries = self.updates.iter().flat_map(|update| update.committed_entries.iter_entries());
+        // Engine keys repeat the name of their object, which a payload holds once.
+        let mut batch = WriteBatch::with_capacity(entries.map(|(_, payload)| 2 * payload.len()).sum());
         let mut records: Vec<(ReplicaId, Option<Vec<u8>>)> = Vec::new();
         for &replica in &self.retired {
             batch.delete_range(get_replica_range(replica));

@@ -329,9 +329,15 @@ impl Server {
 
     fn start_key_scan(&mut self, host: &mut dyn Host, request: &Request<'_>, cursor: u64) -> Wait {
         let partition = request.header.partition;
-        let key_count = crate::tasks::get_scan_options(request).count;
-        let scan =
-            KeyScan { partition, cursor, key_count, wall_time: self.replicator.get_wall_time(self.now) };
+        let options = crate::tasks::get_scan_options(request);
+        let (key_count, pattern) = (options.count, options.pattern.map(<[u8]>::to_vec));
+        let scan = KeyScan {
+            partition,
+            cursor,
+            key_count,
+            pattern,
+            wall_time: self.replicator.get_wall_time(self.now),
+        };
         let status = self.replicator.inspect_replica(partition).expect("a served partition has a replica");
         let payloads =
             create_payload_source(self.replicator.inspect_entries(partition, status.applied_version));

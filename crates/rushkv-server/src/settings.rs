@@ -10,7 +10,7 @@ use crate::User;
 /// The smallest `client_buffer_bytes` at which a request of the maximum size can be received and held.
 const MIN_CLIENT_BUFFER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// The code, the stacks, and the buffers whose size does not depend on the budget.
-const FIXED_MEMORY_BYTES: usize = 40 << 20;
+const FIXED_MEMORY_BYTES: usize = 48 << 20;
 
 /// The settings of a [`crate::Server`].
 #[derive(Clone, Debug)]
@@ -77,9 +77,10 @@ impl ServerSettings {
     /// the client buffers. Returns the share of the engine's block cache. `docs/storage.md` explains the shares.
     pub fn set_memory_budget(&mut self, memory_bytes: usize) -> usize {
         let share = memory_bytes.saturating_sub(FIXED_MEMORY_BYTES) / 64;
-        self.store.memory_bytes = 28 * share;
+        self.store.memory_bytes = 40 * share;
         self.replication.retained_log_bytes = 4 * share as u64;
         self.replication.checkpoint_bytes = self.replication.checkpoint_bytes.min(3 * share as u64);
+        self.replication.chunk_bytes = self.replication.chunk_bytes.min(share / 32);
         self.client_buffer_bytes = (4 * share).max(MIN_CLIENT_BUFFER_BYTES);
         6 * share
     }

@@ -125,6 +125,7 @@ impl ServerStatistics {
             counter("cache_evictions", "Objects and chunks evicted from the cache.", store.eviction_count),
             counter("swept_keys", "Expired keys deleted by the sweep.", store.swept_key_count),
             gauge("cache_bytes", "Memory of the object cache.", store.used_bytes as u64),
+            gauge("cache_budget_bytes", "The current limit of the object cache.", store.budget_bytes as u64),
             gauge("cache_objects", "Objects in the cache.", store.object_count as u64),
             gauge("connections", "Open client connections.", self.connection_count as u64),
             gauge("client_buffer_bytes", "Memory of client connections.", self.client_buffer_bytes as u64),

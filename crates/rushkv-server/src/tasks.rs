@@ -267,7 +267,7 @@ impl Server {
         let (options, identity) =
             (get_scan_options(request), self.get_identity(request.header.origin.connection));
         page.keys.retain(|(key, object_type)| {
-            options.matches_key(key, *object_type) && self.check_key(identity, key).is_ok()
+            options.matches_type(*object_type) && self.check_key(identity, key).is_ok()
         });
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);

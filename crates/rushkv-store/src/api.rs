@@ -1,5 +1,8 @@
 //! The values that a [`crate::Store`] exchanges with the server around it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use rushkv_commands::ObjectType;
 use rushkv_types::storage::StorageError;
 use rushkv_types::{Duration, PartitionId, Version, WallTime};
@@ -15,6 +18,8 @@ pub type PayloadSource = Box<dyn FnOnce(&mut dyn FnMut(Version, &[u8])) + Send>;
 pub struct StoreSettings {
     /// The budget of the object cache.
     pub memory_bytes: usize,
+    /// A lower budget that another thread may change at any time. A deterministic driver leaves it out.
+    pub memory_limit: Option<Arc<AtomicUsize>>,
     /// The largest number of entries in one chunk, which is the unit of eviction inside a collection. At least 2.
     pub chunk_entries: usize,
     /// A collection with at most this many elements is loaded together with its header.
@@ -30,10 +35,20 @@ pub struct StoreSettings {
     pub max_inline_work: u64,
 }
 
+impl StoreSettings {
+    /// Returns the current budget of the object cache.
+    #[inline]
+    pub fn get_budget_bytes(&self) -> usize {
+        let limit = self.memory_limit.as_ref().map_or(usize::MAX, |limit| limit.load(Ordering::Relaxed));
+        self.memory_bytes.min(limit)
+    }
+}
+
 impl Default for StoreSettings {
     fn default() -> Self {
         Self {
             memory_bytes: 512 << 20,
+            memory_limit: None,
             chunk_entries: 128,
             whole_load_elements: 256,
             page_elements: 64,
@@ -76,7 +91,7 @@ pub enum Outcome<'a> {
 }
 
 /// The parameters of [`crate::Store::start_key_scan`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct KeyScan {
     /// A promoted partition.
     pub partition: PartitionId,
@@ -84,6 +99,8 @@ pub struct KeyScan {
     pub cursor: u64,
     /// The approximate number of keys to visit.
     pub key_count: usize,
+    /// Keys that do not match this glob are omitted. Matching can be slow, so it belongs in the job.
+    pub pattern: Option<Vec<u8>>,
     /// Keys that have expired at this time are omitted.
     pub wall_time: WallTime,
 }
@@ -115,6 +132,8 @@ pub enum StoreEvent {
 pub struct StoreStatistics {
     /// The bytes that the cache and the pending writes occupy.
     pub used_bytes: usize,
+    /// The current budget for `used_bytes`.
+    pub budget_bytes: usize,
     /// The number of cached objects, including records of absent keys.
     pub object_count: usize,
     /// The number of request attempts that needed no load.

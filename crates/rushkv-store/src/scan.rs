@@ -51,7 +51,7 @@ fn scan_headers(
 pub(crate) fn scan_keys(
     engine: &dyn Engine,
     replica: ReplicaId,
-    scan: KeyScan,
+    scan: &KeyScan,
     payloads: PayloadSource,
     committed_version: Version,
 ) -> StorageResult<KeyPage> {

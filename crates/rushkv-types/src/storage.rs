@@ -121,6 +121,16 @@ struct Operation {
 }
 
 impl WriteBatch {
+    /// Returns a batch with room for `byte_count` bytes of keys and values. Growing a large batch would copy it,
+    /// whereas unused capacity is never resident.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(byte_count),
+            operations: Vec::with_capacity(byte_count / 64),
+            ..Self::default()
+        }
+    }
+
     /// Deletes the keys that exist in `range` before the batch.
     pub fn delete_range(&mut self, range: Range<Vec<u8>>) {
         self.deleted_ranges.push(range);

@@ -36,7 +36,7 @@ fn invalid_options_are_refused_before_anything_is_created() {
         ),
         ("--listen 0.0.0.0:1 --peer-listen 127.0.0.1:2", "set --advertise"),
         ("--listen 7000 --peer-listen 127.0.0.1:2", "expected HOST:PORT"),
-        (&format!("{loopback} --memory 1MiB"), "expected at least 32MiB"),
+        (&format!("{loopback} --memory 1MiB"), "expected at least 128MiB"),
         (&format!("{loopback} --min-eviction-timeout 9000"), "exceeds max-eviction-timeout"),
         (&format!("{loopback} --credentials absent"), "absent/users.toml"),
     ] {

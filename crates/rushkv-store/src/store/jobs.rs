@@ -1,6 +1,6 @@
 //! The work that a [`Store`] does outside the event loop: promotion, loads, scans and deallocation.
 
-use rushkv_commands::Key;
+use rushkv_commands::{Key, match_glob};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, PartitionId, ReplicaId, Version};
@@ -14,6 +14,8 @@ use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket};
 
 /// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
 const LOAD_JOBS_PER_TURN: usize = 4;
+/// Waking a thread costs about as much as a load from the page cache.
+const MIN_LOADS_PER_JOB: usize = 4;
 const MAX_LOADS_PER_JOB: usize = 32;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.
 const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(5);
@@ -85,7 +87,9 @@ impl Store {
         self.last_ticket += 1;
         let ticket = self.last_ticket;
         submit_job(host, JobLane::Bulk, move |engine| {
-            let page = scan::scan_keys(engine, replica, scan, payloads, committed_version)?;
+            let mut page = scan::scan_keys(engine, replica, &scan, payloads, committed_version)?;
+            page.keys
+                .retain(|(name, _)| scan.pattern.as_ref().is_none_or(|pattern| match_glob(pattern, name)));
             Ok(Completion::KeysScanned(scan.partition, ticket, page))
         });
         ticket
@@ -119,7 +123,8 @@ impl Store {
     }
 
     pub(super) fn submit_loads(&mut self, host: &mut dyn Host) {
-        let job_size = self.queued_loads.len().div_ceil(LOAD_JOBS_PER_TURN).min(MAX_LOADS_PER_JOB);
+        let job_size =
+            self.queued_loads.len().div_ceil(LOAD_JOBS_PER_TURN).clamp(MIN_LOADS_PER_JOB, MAX_LOADS_PER_JOB);
         let whole_load_elements = self.settings.whole_load_elements;
         let mut queued_loads = self.queued_loads.drain(..);
         while queued_loads.len() > 0 {

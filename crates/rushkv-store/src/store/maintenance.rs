@@ -64,7 +64,7 @@ impl Store {
 
     /// Starts a little below the budget, because a revolution may only clear reference bits.
     fn evict_objects(&mut self, host: &mut dyn Host, now: Instant) -> Instant {
-        let target_bytes = self.settings.memory_bytes - self.settings.memory_bytes / 16;
+        let target_bytes = self.settings.get_budget_bytes() / 16 * 15;
         let mut cost = 0;
         while self.statistics.used_bytes > target_bytes {
             if now < self.eviction.paused_until || cost >= EVICTION_COST_PER_TURN {

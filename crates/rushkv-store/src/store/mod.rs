@@ -221,7 +221,7 @@ impl Store {
     /// hold writes and start a checkpoint.
     #[inline]
     pub fn is_write_throttled(&self) -> bool {
-        let budget = self.settings.memory_bytes;
+        let budget = self.settings.get_budget_bytes();
         self.statistics.used_bytes > budget + budget / 4 + MAX_BUFFER_BYTES && self.dirty_partition_count > 0
     }
 
@@ -229,6 +229,7 @@ impl Store {
     pub fn get_statistics(&self) -> StoreStatistics {
         let count_objects = |&id: &PartitionId| get_partition(&self.partitions, id).cache.get_object_count();
         StoreStatistics {
+            budget_bytes: self.settings.get_budget_bytes(),
             object_count: self.promoted_partitions.iter().map(count_objects).sum(),
             ..self.statistics
         }

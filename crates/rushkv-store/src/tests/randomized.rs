@@ -84,6 +84,7 @@ impl Simulation {
             page_elements: random.draw_between(1, 5) as usize,
             sweep_interval: Duration::from_millis(random.draw_below(400)),
             sweep_headers: random.draw_between(1, 20) as usize,
+            memory_limit: None,
             max_inline_work: [0, 30, 60, 1 << 20][random.draw_below(4) as usize],
         };
         let (key_count, member_count) = (random.draw_between(1, 8), random.draw_between(3, 60));
@@ -297,6 +298,7 @@ impl Simulation {
                 partition: PARTITION,
                 cursor,
                 key_count: self.random.draw_below(6) as usize,
+                pattern: None,
                 wall_time,
             };
             let (payloads, harness) = (self.harness.build_payload_source(), &mut self.harness);

@@ -53,7 +53,7 @@ pub struct ChaosArguments {
     #[arg(long, value_delimiter = ',', value_name = "FAULT,...", help_heading = LOCAL_HEADING)]
     #[arg(conflicts_with_all = ["address", "check"])]
     faults: Vec<Fault>,
-    /// An option for every server, such as `memory=64MiB`. May be repeated.
+    /// An option for every server, such as `memory=128MiB`. May be repeated.
     #[arg(long = "server-option", value_name = "NAME=VALUE", help_heading = LOCAL_HEADING)]
     #[arg(conflicts_with_all = ["address", "check"])]
     server_options: Vec<String>,

@@ -1,8 +1,8 @@
 //! The `server` and `manager` subcommands: options, start-up and exit of one node process.
 
-mod allocator;
 pub mod config_file;
 pub mod manager;
+mod memory;
 pub mod server;
 
 use std::net::{SocketAddr, ToSocketAddrs};

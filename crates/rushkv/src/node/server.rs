@@ -9,12 +9,12 @@ use rushkv_runtime::{EngineSettings, Report, RocksEngine};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 
-use super::allocator::configure_allocators;
+use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::credentials::read_users;
 use crate::size::parse_size;
 
-const MIN_MEMORY_BYTES: u64 = 32 << 20;
+const MIN_MEMORY_BYTES: u64 = 128 << 20;
 
 /// The options of `rushkv server`.
 #[derive(clap::Args)]
@@ -37,7 +37,7 @@ pub struct ServerOptions {
     /// The zone failure domain.
     #[arg(long, value_name = "NAME", default_value = "default")]
     zone: String,
-    /// The memory for caches and buffers, such as 512MiB or 8GiB.
+    /// The resident memory of the process, such as 512MiB or 8GiB. At least 128MiB.
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     memory: u64,
     #[command(flatten)]
@@ -106,7 +106,7 @@ fn get_default_host(peers: &Endpoint) -> &str {
 pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     ensure!(
         options.memory >= MIN_MEMORY_BYTES,
-        "memory is {} bytes, expected at least 32MiB",
+        "memory is {} bytes, expected at least 128MiB",
         options.memory
     );
     let clients = Endpoint::resolve(&options.listen, options.advertise.as_deref(), "--advertise")?;
@@ -119,8 +119,10 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
         zone: options.zone.clone(),
     };
     let mut settings = ServerSettings::new(ReplicationSettings::new(info, options.node.managers.clone()));
-    configure_allocators(options.memory);
-    let block_cache_bytes = settings.set_memory_budget(options.memory as usize);
+    let memory_bytes = options.memory as usize;
+    let block_cache_bytes = settings.set_memory_budget(memory_bytes);
+    configure_allocators(memory_bytes);
+    settings.store.memory_limit = Some(start_memory_monitor(memory_bytes, settings.store.memory_bytes)?);
     let engine_settings = EngineSettings { block_cache_bytes, uses_direct_io: options.tuning.direct_io };
     settings.process_id = std::process::id();
     settings.users = options.node.credentials.as_deref().map(read_users).transpose()?.unwrap_or_default();

@@ -1,0 +1,135 @@
+//! Keeps the resident memory of a server within its budget.
+//!
+//! The limits of the cache and of the buffers count requested bytes. Freed pages that the allocator keeps, and
+//! partly used ones, come on top and depend on the workload. So a thread watches the resident size. Near the budget
+//! it returns the free pages, and if that is not enough, it lowers the limit of the object cache, which then rises
+//! again slowly. The measurements are in `journal/resident-memory.md`.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use libmimalloc_sys as mimalloc;
+
+/// The smallest budget with transparent huge pages. They make cache misses cheaper, but the unused parts of the
+/// allocator's pages are then resident too, which costs about 70 MiB.
+const MIN_HUGE_PAGE_BUDGET_BYTES: usize = 1 << 30;
+/// The memory that a burst may need before a lower cache limit takes effect, in addition to a 16th of the budget.
+const BURST_BYTES: usize = 20 << 20;
+/// The next sample is taken before the process can reach the threshold at this rate, in bytes per microsecond.
+const MAX_GROWTH_RATE: usize = 1_000;
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// The time in which the cache limit would rise from zero to its maximum.
+const RECOVERY_TIME: Duration = Duration::from_secs(20);
+
+/// Configures the allocators for a budget of `memory_bytes`. Call it before any thread starts.
+pub(super) fn configure_allocators(memory_bytes: usize) {
+    let uses_huge_pages = memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES;
+    // SAFETY: these calls take only integers, and no other thread exists.
+    unsafe {
+        if !uses_huge_pages {
+            libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64);
+            mimalloc::mi_option_set(mimalloc::mi_option_allow_thp, 0);
+        }
+        // RocksDB uses malloc. Its cached blocks move between threads, and each arena would keep its own peak.
+        #[cfg(target_env = "gnu")]
+        {
+            libc::mallopt(libc::M_ARENA_MAX, if uses_huge_pages { 4 } else { 1 });
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+        }
+    }
+}
+
+/// Derives the limit of the object cache from samples of the resident size.
+struct CacheController {
+    threshold_bytes: usize,
+    max_limit_bytes: usize,
+    limit_bytes: usize,
+}
+
+impl CacheController {
+    fn new(memory_bytes: usize, max_limit_bytes: usize) -> Self {
+        let threshold_bytes = memory_bytes - memory_bytes / 16 - BURST_BYTES;
+        Self { threshold_bytes, max_limit_bytes, limit_bytes: max_limit_bytes }
+    }
+
+    /// Adjusts the limit, and returns the time until the next sample.
+    fn record_sample(&mut self, resident_bytes: usize) -> Duration {
+        let Some(spare_bytes) = self.threshold_bytes.checked_sub(resident_bytes) else {
+            let reduction = (resident_bytes - self.threshold_bytes) / 8;
+            self.limit_bytes = self.limit_bytes.saturating_sub(reduction).max(self.max_limit_bytes / 8);
+            return MIN_SAMPLE_INTERVAL;
+        };
+        let interval = Duration::from_micros((spare_bytes / MAX_GROWTH_RATE) as u64)
+            .clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+        let increment = self.max_limit_bytes as f64 * interval.div_duration_f64(RECOVERY_TIME);
+        self.limit_bytes = (self.limit_bytes + increment as usize).min(self.max_limit_bytes);
+        interval
+    }
+}
+
+/// Returns the resident size of this process. `statm` is the open file `/proc/self/statm`.
+fn read_resident_bytes(statm: &File) -> Option<usize> {
+    let mut buffer = [0; 128];
+    let length = statm.read_at(&mut buffer, 0).ok()?;
+    let page_count: usize = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+    // SAFETY: `sysconf` has no memory effects.
+    Some(page_count * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize)
+}
+
+/// Returns all free pages to the system, also where that splits a huge page.
+fn release_free_pages() {
+    // SAFETY: options are atomic, and any thread may purge the arenas.
+    unsafe {
+        mimalloc::mi_option_set(mimalloc::mi_option_arena_purge_min_size, 4);
+        mimalloc::mi_arenas_purge();
+        mimalloc::mi_option_set(mimalloc::mi_option_arena_purge_min_size, 0);
+    }
+}
+
+/// Starts the thread that watches the resident size. Returns the cache limit, which is at most `cache_bytes`.
+pub(super) fn start_memory_monitor(
+    memory_bytes: usize,
+    cache_bytes: usize,
+) -> anyhow::Result<Arc<AtomicUsize>> {
+    let statm = File::open("/proc/self/statm").context("cannot open /proc/self/statm")?;
+    let mut controller = CacheController::new(memory_bytes, cache_bytes);
+    let shared_limit = Arc::new(AtomicUsize::new(cache_bytes));
+    let cache_limit = shared_limit.clone();
+    let run_monitor = move || {
+        loop {
+            let mut resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
+            if resident_bytes > controller.threshold_bytes {
+                release_free_pages();
+                resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
+            }
+            let interval = controller.record_sample(resident_bytes);
+            shared_limit.store(controller.limit_bytes, Ordering::Relaxed);
+            std::thread::sleep(interval);
+        }
+    };
+    std::thread::Builder::new().name("memory".to_owned()).spawn(run_monitor)?;
+    Ok(cache_limit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_limit_follows_the_overhead() {
+        let (memory_bytes, cache_bytes) = (1 << 30, 600 << 20);
+        let mut controller = CacheController::new(memory_bytes, cache_bytes);
+        for overhead_bytes in [500 << 20, 700 << 20, 100 << 20] {
+            for _ in 0..3_000 {
+                controller.record_sample(controller.limit_bytes + overhead_bytes);
+            }
+            let expected_bytes = cache_bytes.min(controller.threshold_bytes - overhead_bytes);
+            assert!(controller.limit_bytes.abs_diff(expected_bytes) < 1 << 20, "overhead {overhead_bytes}");
+        }
+    }
+}
