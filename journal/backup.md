@@ -20,8 +20,10 @@ Only the last option was built.
 A digest comparison logs an entry and forces a checkpoint for each partition. For 2,048 partitions read 16 at a time, that
 would be at least 128 rounds of checkpoints. A backup needs no exact version, only a lower bound. So the tool first reads
 every commit version under the lease, and then opens snapshots with that bound. The first request on a server triggers
-one checkpoint, which covers all of its partitions. The server keeps no waiting state: it answers `TRYAGAIN`. The
-replication crate needed no change.
+one checkpoint, which covers all of its partitions. The server keeps no waiting state: it answers `TRYAGAIN`.
+
+The first export labelled its snapshot with the applied version by itself, and so repeated a bug that the simulator found in
+snapshot copies: after a failed checkpoint the engine may be ahead of that version. Both now use `get_snapshot_entry`.
 
 A failover restarts the partition rather than resuming it, because no other member has a snapshot at the same version.
 

@@ -226,6 +226,13 @@ impl Replica {
         })
     }
 
+    /// Returns the last entry in a snapshot whose job on [`JobLane::EngineWrite`] has just completed.
+    pub fn get_snapshot_entry(&self, context: &Context) -> Option<EntryId> {
+        // A checkpoint that failed may still have reached the engine, which is then ahead of `applied_version`.
+        let get_applied = || self.log.get_id(self.applied_version).expect("the applied entry is in the log");
+        context.health.failure.is_none().then(get_applied)
+    }
+
     /// Returns whether a copy took ownership of `snapshot`.
     pub fn handle_snapshot_opened(
         &mut self,
@@ -234,11 +241,7 @@ impl Replica {
         snapshot: SnapshotId,
         size_bytes: u64,
     ) -> bool {
-        // A checkpoint that failed may still have reached the engine, which is then ahead of `applied_version`.
-        if context.health.failure.is_some() {
-            return false;
-        }
-        let applied = self.log.get_id(self.applied_version).expect("the applied entry is in the log");
+        let Some(applied) = self.get_snapshot_entry(context) else { return false };
         let Some((index, copy)) = self.find_copy(attempt) else { return false };
         copy.snapshot = Some((snapshot, applied, size_bytes));
         copy.heard_at = context.get_run_time();

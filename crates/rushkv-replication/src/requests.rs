@@ -1,6 +1,6 @@
 //! The calls that the server makes on behalf of client requests.
 
-use rushkv_types::{ClusterMap, EntryId, Instant, Member, PartitionId, Version, WallTime, prefetch_value};
+use rushkv_types::{ClusterMap, EntryId, Instant, Member, PartitionId, ReplicaId, Version, WallTime, prefetch_value};
 
 use crate::replica::Role;
 use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
@@ -138,6 +138,13 @@ impl Replicator {
     pub fn start_verification(&mut self, partition: PartitionId) {
         let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
         replica.start_comparison(&mut self.context);
+    }
+
+    /// Returns the version of `replica` in a snapshot whose job on the engine-write lane has just completed, or
+    /// `None` if the snapshot must not be used.
+    pub fn get_snapshot_version(&self, partition: PartitionId, replica: ReplicaId) -> Option<Version> {
+        let replica = self.replicas.get(partition).filter(|current| current.id == replica)?;
+        Some(replica.get_snapshot_entry(&self.context)?.version)
     }
 
     /// Iterates over the partitions of which this server holds a replica.

@@ -189,10 +189,9 @@ impl Server {
         let deadline = self.now + IDLE_TIMEOUT;
         match completion {
             ExportCompletion::Opened { origin, partition, replica, snapshot } => {
-                let status = self.replicator.inspect_replica(partition);
-                let Some(status) = status.filter(|status| status.replica == replica) else {
+                let Some(version) = self.replicator.get_snapshot_version(partition, replica) else {
                     self.exports.close_snapshot(host, snapshot);
-                    return self.refuse_request(host, origin, partition, "has left this server");
+                    return self.refuse_request(host, origin, partition, "is leaving this server");
                 };
                 // The incarnation keeps an id of an earlier run from naming an export of this run.
                 self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
@@ -201,7 +200,7 @@ impl Server {
                 let export =
                     Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
                 self.exports.idle.insert(id, (export, deadline));
-                let reply = format!("*2\r\n:{id}\r\n:{}\r\n", status.applied_version);
+                let reply = format!("*2\r\n:{id}\r\n:{version}\r\n");
                 self.send_reply(host, origin, 0, reply.as_bytes());
             }
             ExportCompletion::ChunkRead { origin, export, reply: Ok(reply) } => {

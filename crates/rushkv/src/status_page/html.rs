@@ -146,7 +146,7 @@ fn render_copies(status: &ClusterStatus) -> Markup {
                     thead { tr { th.number { "Partition" } th.number { "Sent" } th { "Receiver" } } }
                     tbody { @for (partition, copy) in copies { tr {
                         td.number { (partition.id) }
-                        td.number { (format_bytes(copy.sent_bytes)) " of about " (format_bytes(partition.size_bytes)) }
+                        td.number { (format_bytes(copy.sent_bytes)) " / ~" (format_bytes(partition.size_bytes)) }
                         td.name title={ "From " (partition.primary) " to " (copy.receiver) } { (copy.receiver) }
                     } } }
                 } }
