@@ -1,6 +1,8 @@
 //! The calls that the server makes on behalf of client requests.
 
-use rushkv_types::{ClusterMap, EntryId, Instant, Member, PartitionId, ReplicaId, Version, WallTime, prefetch_value};
+use rushkv_types::{
+    ClusterMap, EntryId, Instant, Member, PartitionId, ReplicaId, Version, WallTime, prefetch_value,
+};
 
 use crate::replica::Role;
 use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
