@@ -11,7 +11,7 @@ use std::ops::{Index, IndexMut};
 
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, append_frame, append_value};
-use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, PartitionId, Version};
+use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, PartitionId, StoreId, Version};
 
 use crate::ReplicationSettings;
 use crate::clock::{Clock, LatencyPeak, RunTime};
@@ -210,6 +210,8 @@ pub(crate) struct Peers {
     indexes: BTreeMap<Member, PeerIndex>,
     free_indexes: Vec<PeerIndex>,
     pub linked: Vec<PeerIndex>,
+    /// The linked peers that are current, sorted. Every received frame is looked up here.
+    current_links: Vec<(StoreId, PeerIndex)>,
     queued: Vec<PeerIndex>,
     bulk_output: Vec<(PeerIndex, Vec<u8>)>,
     last_generation: u64,
@@ -219,6 +221,15 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn find_peer(&self, member: Member) -> Option<PeerIndex> {
         self.indexes.get(&member).copied()
+    }
+
+    /// Returns the peer that sent a frame, or `None` if the map does not name that incarnation as current.
+    #[inline]
+    pub fn resolve_sender(&mut self, sender: Member, map: &ClusterMap, now: RunTime) -> Option<PeerIndex> {
+        let position = self.current_links.binary_search_by_key(&sender.store, |link| link.0).ok();
+        let linked = position.map(|position| self.current_links[position].1);
+        (linked.filter(|&index| self.peers[index].member == sender))
+            .or_else(|| map.is_current(sender).then(|| self.ensure_peer(sender, map, now)))
     }
 
     pub fn ensure_peer(&mut self, member: Member, map: &ClusterMap, now: RunTime) -> PeerIndex {
@@ -267,6 +278,9 @@ impl Peers {
         });
         self.queued.retain(|index| !self.free_indexes.contains(index));
         self.bulk_output.retain(|(index, _)| !self.free_indexes.contains(index));
+        let current = linked.iter().filter(|&&index| self.peers[index].is_current);
+        self.current_links = current.map(|&index| (self.peers[index].member.store, index)).collect();
+        self.current_links.sort_unstable();
         self.linked = linked;
     }
 

@@ -108,10 +108,13 @@ impl Replicator {
     fn handle_peer_frame(&mut self, mut body: &[u8]) -> Result<(), FrameError> {
         let header: FrameHeader = take_value(&mut body)?;
         let context = &mut self.context;
-        if header.receiver != context.member || !context.map.is_current(header.sender) {
+        if header.receiver != context.member {
             return Ok(());
         }
-        let peer = context.peers.ensure_peer(header.sender, &context.map, context.clock.run_time);
+        let Some(peer) = context.peers.resolve_sender(header.sender, &context.map, context.clock.run_time)
+        else {
+            return Ok(());
+        };
         let changes =
             context.peers[peer].handle_header(&header, &context.clock, context.settings.lease_period);
         if changes.has_wall_clock_step {

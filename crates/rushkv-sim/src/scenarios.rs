@@ -147,7 +147,7 @@ impl Scenario {
                 scenario: self,
                 size: options.size,
                 rate_ops_per_s: options.rate.unwrap_or(rate),
-                client_count: if options.size == FleetSize::Full { 16 } else { 4 },
+                client_count: 4,
                 joining_server_count,
                 padding: Padding { replica_bytes, scale },
             }),

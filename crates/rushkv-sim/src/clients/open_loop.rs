@@ -15,6 +15,8 @@ use crate::plan::{Benchmark, Plan};
 use crate::report::{Violation, ViolationKind};
 
 const MAX_WINDOW_COUNT: usize = 8;
+/// A client sends at multiples of this interval. It models the scheduling lag of `rushkv bench`.
+const SEND_INTERVAL: Time = 100 * MICROSECOND;
 
 /// Names an open measurement window.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +35,17 @@ struct Client {
     generator: Option<Generator>,
     next_arrival_time: Time,
     wake_time: Time,
+}
+
+impl Client {
+    /// Ensures that a turn starts at the first send time after `time`.
+    fn schedule_turn(&mut self, world: &mut World, endpoint: Endpoint, time: Time) {
+        let wake_time = (time.max(world.now) / SEND_INTERVAL + 1).saturating_mul(SEND_INTERVAL);
+        if wake_time < self.wake_time {
+            self.wake_time = wake_time;
+            world.schedule_step(wake_time, Step::ClientTimer(endpoint));
+        }
+    }
 }
 
 /// Validates and records replies.
@@ -189,11 +202,12 @@ impl OpenLoopLoad {
         connection: ConnectionId,
         event: StreamEvent,
     ) -> Result<(), Violation> {
-        let native = &mut self.clients[endpoint - self.first_endpoint].native;
-        native.handle_event(world, connection, event, &mut |token, result| {
+        let client = &mut self.clients[endpoint - self.first_endpoint];
+        client.native.handle_event(world, connection, event, &mut |token, result| {
             self.sink.accept_result(world.now, token, result)
         });
-        self.finish_turn(world, endpoint)
+        client.schedule_turn(world, endpoint, world.now);
+        self.sink.violation.take().map_or(Ok(()), Err)
     }
 
     /// Handles [`Step::ClientTimer`].
@@ -209,28 +223,20 @@ impl OpenLoopLoad {
                 generator.generate_operation(world.clocks[endpoint].read_wall(now), &mut self.buffer);
             let (slot, is_write) = (operation.slot, operation.is_write());
             let partition = get_partition(slot, self.partition_count);
-            let token = self
-                .sink
-                .begin_request(operation, RequestLabel { partition, is_write, scheduled_at: Instant(now) });
+            let token = self.sink.begin_request(
+                operation,
+                RequestLabel { partition, is_write, scheduled_at: Instant(client.next_arrival_time) },
+            );
             let request = Request { slot, is_write, commands: &self.buffer, ..Request::default() };
             if let Err((token, error)) = client.native.submit_call(world, request, token) {
                 self.sink.accept_result(now, token, Err(error));
             }
             client.next_arrival_time += generator.draw_interarrival().as_nanos() as u64;
         }
-        self.finish_turn(world, endpoint)
-    }
-
-    fn finish_turn(&mut self, world: &mut World, endpoint: Endpoint) -> Result<(), Violation> {
-        let (client, sink, now) =
-            (&mut self.clients[endpoint - self.first_endpoint], &mut self.sink, world.now);
-        let deadline =
-            client.native.flush_output(world, &mut |token, result| sink.accept_result(now, token, result));
-        let wake_time = deadline.max(now + MICROSECOND).min(client.next_arrival_time);
-        if wake_time < client.wake_time {
-            client.wake_time = wake_time;
-            world.schedule_step(wake_time, Step::ClientTimer(endpoint));
-        }
-        sink.violation.take().map_or(Ok(()), Err)
+        let deadline = client
+            .native
+            .flush_output(world, &mut |token, result| self.sink.accept_result(now, token, result));
+        client.schedule_turn(world, endpoint, deadline.min(client.next_arrival_time));
+        self.sink.violation.take().map_or(Ok(()), Err)
     }
 }

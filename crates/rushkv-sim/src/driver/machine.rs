@@ -7,7 +7,7 @@ use rushkv_types::{Address, Instant, Random};
 
 use super::bandwidth::BandwidthQueue;
 use super::jobs::JobQueues;
-use super::{Action, Device, Endpoint, Frame, SECOND, Step, Time, World};
+use super::{Action, Device, Endpoint, Frame, MICROSECOND, SECOND, Step, Time, World};
 
 /// The receive buffers of one process. Frames that arrive while they are full are lost.
 const MAX_INBOX_BYTES: usize = 16 << 20;
@@ -220,7 +220,13 @@ impl World {
         }
         process.inbox.push_back(input);
         if process.busy_until.max(process.frozen_until) <= self.now {
-            return Some(Step::Turn(index));
+            let wake_latency = self.hardware.get_calibration().wake_latency_us * MICROSECOND;
+            if wake_latency == 0 {
+                return Some(Step::Turn(index));
+            }
+            if process.inbox.len() == 1 {
+                process.frozen_until = self.now + wake_latency;
+            }
         }
         self.schedule_wake(index);
         None

@@ -37,6 +37,7 @@ use rushkv_types::driver::{ConnectionId, FrameLane, JobLane, JobOutput};
 use serde::{Deserialize, Serialize};
 pub use stream::StreamEvent;
 use stream::{Connection, Direction};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::trace::Trace;
 
@@ -73,6 +74,10 @@ pub struct Hardware {
 pub struct Calibration {
     /// The CPU time for each byte of a request, a reply or a control frame. It stands for their execution.
     pub byte_cost_ns: u64,
+    /// The time that an idle event loop needs to start a turn.
+    pub wake_latency_us: u64,
+    /// The most bytes that one turn reads from one client.
+    pub client_read_bytes: usize,
     /// The outliers of the network latency.
     pub network_tail: LatencyTail,
     /// The outliers of the disk latencies.
@@ -92,7 +97,13 @@ pub struct LatencyTail {
 impl Hardware {
     fn get_calibration(&self) -> Calibration {
         let tail = LatencyTail { frequency: 8, factor: 10 };
-        self.calibration.unwrap_or(Calibration { byte_cost_ns: 0, network_tail: tail, disk_tail: tail })
+        self.calibration.unwrap_or(Calibration {
+            byte_cost_ns: 0,
+            wake_latency_us: 0,
+            client_read_bytes: usize::MAX,
+            network_tail: tail,
+            disk_tail: tail,
+        })
     }
 }
 
@@ -156,7 +167,8 @@ pub struct World {
     pub probe_hits: Vec<ProbeHit>,
     hardware: Hardware,
     queue: EventQueue<Action>,
-    addresses: HashMap<String, Endpoint, FixedState>,
+    /// Keyed by the hash of the address, which saves a cache miss per frame.
+    addresses: HashMap<u64, Endpoint, FixedState>,
     connections: HashMap<ConnectionId, Connection, FixedState>,
     next_connection: ConnectionId,
     stream_random: Random,
@@ -177,8 +189,10 @@ impl World {
             machine_names.into_iter().map(|name| Machine::new(name, random.fork_stream())).collect();
         let mut addresses = HashMap::with_hasher(FixedState::with_seed(0));
         for (index, machine) in machines.iter().enumerate() {
-            addresses.insert(machine.client_address.clone(), index);
-            addresses.insert(machine.peer_address.clone(), index);
+            for address in [&machine.client_address, &machine.peer_address] {
+                let previous = addresses.insert(xxh3_64(address.as_bytes()), index);
+                assert_eq!(previous, None, "the hash of the address {address} is not unique");
+            }
         }
         Self {
             now: 0,
@@ -200,7 +214,7 @@ impl World {
 
     /// Returns the machine that has `address` as its client or peer address.
     pub fn resolve_address(&self, address: &str) -> Option<Endpoint> {
-        self.addresses.get(address).copied()
+        self.addresses.get(&xxh3_64(address.as_bytes())).copied()
     }
 
     /// Returns the name of a machine or a client.

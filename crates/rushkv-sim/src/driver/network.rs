@@ -56,13 +56,13 @@ impl LinkRule {
 /// Computes when traffic arrives.
 pub struct Network {
     random: Random,
-    endpoint_count: usize,
     latency: Time,
     bytes_per_microsecond: u64,
     tail: LatencyTail,
     egress_queues: Vec<BandwidthQueue>,
-    /// The arrival time of the latest in-order frame, indexed by source, destination and lane.
-    last_arrival_times: Vec<Time>,
+    /// For each source, the destination, lane and arrival time of the latest frame of each link that has
+    /// one in flight. A later frame must not overtake it.
+    frames_in_flight: Vec<Vec<(Endpoint, FrameLane, Time)>>,
     /// The active rules. [`Network::remove_ended_rules`] removes the others.
     pub rules: Vec<LinkRule>,
 }
@@ -72,12 +72,11 @@ impl Network {
     pub fn new(endpoint_count: usize, hardware: &Hardware, random: Random) -> Self {
         Self {
             random,
-            endpoint_count,
             latency: hardware.network_latency_us * MICROSECOND,
             bytes_per_microsecond: hardware.link_bytes_per_us,
             tail: hardware.get_calibration().network_tail,
             egress_queues: vec![BandwidthQueue::default(); endpoint_count],
-            last_arrival_times: vec![0; endpoint_count * endpoint_count * 2],
+            frames_in_flight: vec![Vec::new(); endpoint_count],
             rules: Vec::new(),
         }
     }
@@ -134,9 +133,12 @@ impl Network {
                 _ => {}
             }
         }
-        let link_index = (source * self.endpoint_count + destination) * 2 + lane as usize;
-        arrival_time = arrival_time.max(self.last_arrival_times[link_index]);
-        self.last_arrival_times[link_index] = arrival_time;
+        self.frames_in_flight[source].retain(|&(other_destination, other_lane, other_time)| {
+            let is_same_link = (other_destination, other_lane) == (destination, lane);
+            arrival_time = arrival_time.max(if is_same_link { other_time } else { 0 });
+            !is_same_link && other_time > departure_time
+        });
+        self.frames_in_flight[source].push((destination, lane, arrival_time));
         [Some(arrival_time + reorder_delay), duplicate_delay.map(|delay| arrival_time + delay)]
     }
 

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use rushkv_types::prefetch_value;
+
 use super::clock::Time;
 
 /// Yields events by time, and events of equal time in insertion order.
@@ -47,6 +49,9 @@ impl<T> EventQueue<T> {
             return None;
         }
         self.heap.pop();
+        if let Some(&Reverse(next_key)) = self.heap.peek() {
+            prefetch_value(&self.slots[next_key as usize & ((1 << SLOT_BITS) - 1)]);
+        }
         let slot = key as usize & ((1 << SLOT_BITS) - 1);
         self.free_slots.push(slot);
         Some((time, self.slots[slot].take().expect("a queued slot holds an event")))

@@ -49,8 +49,8 @@ pub(super) struct Connection {
     is_client_closed: bool,
     /// A running process has accepted the connection and has not closed it.
     pub is_server_open: bool,
-    /// Bytes that have arrived at the server and were not yet read.
-    pub received: Vec<u8>,
+    /// Segments that have arrived at the server and were not yet read.
+    pub received: VecDeque<Vec<u8>>,
     /// The end of the stream follows `received`.
     pub has_received_end: bool,
     pub is_paused: bool,
@@ -59,6 +59,15 @@ pub(super) struct Connection {
 }
 
 impl Connection {
+    /// Removes and joins received segments until they have at least `byte_count` bytes.
+    pub fn take_received(&mut self, byte_count: usize) -> Option<Vec<u8>> {
+        let mut bytes = self.received.pop_front()?;
+        while let Some(segment) = self.received.pop_front_if(|_| bytes.len() < byte_count) {
+            bytes.extend_from_slice(&segment);
+        }
+        Some(bytes)
+    }
+
     fn get_link(&self, direction: Direction) -> (Endpoint, Endpoint) {
         match direction {
             Direction::ToServer => (self.client, self.server),
@@ -208,7 +217,12 @@ impl World {
                 self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Closed);
                 return None;
             }
-            StreamEvent::Data(bytes) => connection.received.extend_from_slice(&bytes),
+            StreamEvent::Data(bytes) => {
+                connection.received.push_back(bytes);
+                if connection.received.len() > 1 {
+                    return None;
+                }
+            }
             StreamEvent::Opened | StreamEvent::Closed => connection.has_received_end = true,
         }
         self.push_input(server, Input::ClientReadable(id))

@@ -1,13 +1,15 @@
 //! Runs one turn of a node, and implements [`Host`] for it.
 
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
-use rushkv_types::{Instant, WallTime};
+use rushkv_types::{Instant, WallTime, prefetch_value};
 
 use super::machine::{Input, Process};
-use super::{Action, Endpoint, Frame, Time, World};
+use super::{Action, Endpoint, Frame, MILLISECOND, Time, World};
 
 /// The most inputs that one turn delivers.
 const MAX_TURN_INPUT_COUNT: u64 = 64;
+/// The time for which a turn on calibrated hardware reads from clients, as in the runtime.
+const CLIENT_TIME_PER_TURN: Time = MILLISECOND;
 const MAX_SPARE_BUFFER_COUNT: usize = 1024;
 /// The CPU cost of copying and parsing.
 const BYTES_PER_NANOSECOND: u64 = 2;
@@ -26,6 +28,8 @@ impl World {
     /// Delivers the waiting inputs of a machine to `node` and finishes the turn. Returns the argument of
     /// `stop_node`, if the node called it; the caller must then end the process.
     pub fn run_turn(&mut self, index: Endpoint, node: &mut dyn Node) -> Option<Result<(), String>> {
+        // With hundreds of nodes, none is in the CPU cache when its turn starts.
+        prefetch_value(node);
         let cursor = self.now;
         self.trace.enter_endpoint(cursor, index);
         let mut host = TurnHost {
@@ -37,10 +41,16 @@ impl World {
             stop_result: None,
         };
         let input_count = host.select_inputs();
+        let client_time =
+            if host.world.hardware.calibration.is_some() { CLIENT_TIME_PER_TURN } else { Time::MAX };
+        let mut client_deadline = Time::MAX;
         for _ in 0..input_count {
             let Some(input) = host.get_process().inbox.pop_front() else { break };
+            if !host.has_client_data {
+                client_deadline = host.cursor.saturating_add(client_time);
+            }
             host.deliver_input(node, input);
-            if host.was_frozen {
+            if host.was_frozen || host.cursor >= client_deadline && host.has_client_data {
                 break;
             }
         }
@@ -69,8 +79,15 @@ impl TurnHost<'_> {
     ///
     /// Sockets become readable in no particular order, so client requests may overtake older frames. A
     /// backlog is split at a random point, so timers may run before frames that are already waiting.
+    /// Calibrated hardware instead has the runtime's usual order: all other inputs, and then the clients.
     fn select_inputs(&mut self) -> u64 {
         let waiting_count = self.get_process().inbox.len() as u64;
+        let is_request =
+            |input: &Input| matches!(input, Input::ClientConnected(_) | Input::ClientReadable(_));
+        if waiting_count > 1 && self.world.hardware.calibration.is_some() {
+            self.get_process().inbox.make_contiguous().sort_by_key(is_request);
+            return waiting_count;
+        }
         if waiting_count <= 2 {
             return waiting_count;
         }
@@ -78,8 +95,6 @@ impl TurnHost<'_> {
         let (input_count, are_clients_first) =
             (random.draw_between(1, MAX_TURN_INPUT_COUNT), random.draw_chance(1, 2));
         if are_clients_first {
-            let is_request =
-                |input: &Input| matches!(input, Input::ClientConnected(_) | Input::ClientReadable(_));
             self.get_process().inbox.make_contiguous().sort_by_key(|input| !is_request(input));
         }
         input_count
@@ -150,11 +165,17 @@ impl TurnHost<'_> {
 
     fn read_connection(&mut self, node: &mut dyn Node, id: ConnectionId) {
         while let Some(connection) = self.world.connections.get_mut(&id).filter(|open| open.is_server_open) {
-            if !connection.is_paused && !connection.received.is_empty() {
-                let bytes = std::mem::take(&mut connection.received);
+            if !connection.is_paused
+                && let Some(bytes) =
+                    connection.take_received(self.world.hardware.get_calibration().client_read_bytes)
+            {
+                let has_more = !connection.received.is_empty();
                 self.has_client_data = true;
                 self.record_event("request", id, &bytes);
                 node.handle_event(self, Event::ClientData(id, &bytes));
+                if has_more {
+                    return self.get_process().inbox.push_back(Input::ClientReadable(id));
+                }
             } else if connection.has_received_end {
                 self.world.close_server_end(id, self.cursor);
                 self.record_event("disconnect", id, &[]);

@@ -43,7 +43,7 @@ impl Fleet<'_> {
     pub(super) fn run_shifting_load(&mut self) -> ScriptResult {
         self.wait_for_sizes()?;
         self.start_load(720 * SECOND)?;
-        self.require_balanced_load("skewed", 4)?;
+        self.require_balanced_load("skewed")?;
         self.add_marker("the hot keys change".to_owned());
         let peak_workload = self.traffic.0.clone();
         for service in &mut self.traffic.0.services {
@@ -51,7 +51,7 @@ impl Fleet<'_> {
             service.zipf_theta = 0.7;
         }
         self.apply_traffic();
-        self.require_balanced_load("shifted", 8)?;
+        self.require_balanced_load("shifted")?;
 
         self.add_marker("the load is steady".to_owned());
         self.traffic.0 = peak_workload;
@@ -70,9 +70,9 @@ impl Fleet<'_> {
         Ok(())
     }
 
-    /// Gives the balancer `settle_s` seconds, and then measures the busiest server.
-    fn require_balanced_load(&mut self, phase: &str, settle_s: u64) -> ScriptResult {
-        self.run_for(settle_s * SECOND)?;
+    /// Gives the balancer 12 s, and then measures the busiest server.
+    fn require_balanced_load(&mut self, phase: &str) -> ScriptResult {
+        self.run_for(12 * SECOND)?;
         let result = self.measure_for(2 * SECOND)?;
         let (imbalance, counters) =
             (result.compute_imbalance(self.plan.topology.server_count), self.take_counters()?);

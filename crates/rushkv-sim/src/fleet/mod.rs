@@ -31,9 +31,6 @@ use crate::simulation::Simulation;
 const WORKLOAD_JSON: &str = include_str!("../../../../workloads/peak.json");
 /// The time that the clients get to connect and to learn the routes.
 const WARM_UP_DURATION: Time = 300 * MILLISECOND;
-/// The largest number of watched partitions, besides the hottest. The oracles cost about as much per
-/// partition as the product does.
-const WATCHED_PARTITION_COUNT: u32 = 64;
 const POLL_INTERVAL: Time = 10 * MILLISECOND;
 const ADMIN_ATTEMPT_COUNT: usize = 20;
 
@@ -44,7 +41,13 @@ fn load_peak_workload() -> Workload {
 }
 
 /// Returns the partitions whose replicas the oracles check. The first is the hottest under the peak workload.
-pub(crate) fn list_watched_partitions(partition_count: u32) -> Vec<PartitionId> {
+pub(crate) fn list_watched_partitions(plan: &Plan) -> Vec<PartitionId> {
+    // The oracles cost about as much per partition as the product does. Trials need a choice of servers.
+    let scenario = plan.benchmark.as_ref().map(|benchmark| benchmark.scenario);
+    let has_no_faults =
+        matches!(scenario, Some(Scenario::Fleet | Scenario::Endurance | Scenario::ShiftingLoad));
+    let (partition_count, watched_count) =
+        (plan.topology.partition_count, if has_no_faults { 16 } else { 64 });
     let (mut generator, mut counts) =
         (Generator::new(&load_peak_workload(), 0, 1.0, None), vec![0; partition_count as usize]);
     for _ in 0..20_000 {
@@ -54,7 +57,7 @@ pub(crate) fn list_watched_partitions(partition_count: u32) -> Vec<PartitionId> 
     let hottest = (0..partition_count)
         .max_by_key(|&partition| counts[partition as usize])
         .expect("a plan has a partition");
-    let others = (0..partition_count).step_by((partition_count / WATCHED_PARTITION_COUNT).max(4) as usize);
+    let others = (0..partition_count).step_by((partition_count / watched_count).max(4) as usize);
     [hottest].into_iter().chain(others.filter(|&partition| partition != hottest)).collect()
 }
 
@@ -95,7 +98,7 @@ impl Simulation {
             simulation: self,
             plan,
             benchmark,
-            watched_partitions: list_watched_partitions(plan.topology.partition_count),
+            watched_partitions: list_watched_partitions(plan),
             random: Random::new(!plan.seed),
             traffic: (load_peak_workload(), benchmark.rate_ops_per_s),
             measurement: None,

@@ -20,9 +20,9 @@ impl HardwareProfile {
     /// Returns the parameters of the profile.
     pub fn create_hardware(self) -> Hardware {
         let loopback = Hardware {
-            network_latency_us: 80,
+            network_latency_us: 35,
             link_bytes_per_us: 1_250,
-            sync_latency_us: 450,
+            sync_latency_us: 400,
             read_latency_us: 30,
             disk_bytes_per_us: 1_000,
             event_cost_ns: 4_000,
@@ -30,8 +30,10 @@ impl HardwareProfile {
             fragmentation_percent: 0,
             calibration: Some(Calibration {
                 byte_cost_ns: 6,
-                network_tail: LatencyTail { frequency: 16, factor: 6 },
-                disk_tail: LatencyTail { frequency: 8, factor: 8 },
+                wake_latency_us: 50,
+                client_read_bytes: 32 << 10,
+                network_tail: LatencyTail { frequency: 16, factor: 16 },
+                disk_tail: LatencyTail { frequency: 8, factor: 9 },
             }),
         };
         match self {
@@ -55,5 +57,6 @@ pub(crate) fn slow_down_processors(hardware: &mut Hardware) {
     hardware.event_cost_ns *= PROCESSOR_SLOWDOWN;
     if let Some(calibration) = &mut hardware.calibration {
         calibration.byte_cost_ns *= PROCESSOR_SLOWDOWN;
+        calibration.client_read_bytes /= PROCESSOR_SLOWDOWN as usize;
     }
 }

@@ -87,7 +87,7 @@ impl Oracles {
         Self {
             partitions: (0..partition_count).map(create_record).collect(),
             watch_list: plan.benchmark.as_ref().map(|_| WatchList {
-                partitions: crate::fleet::list_watched_partitions(partition_count),
+                partitions: crate::fleet::list_watched_partitions(plan),
                 partitions_by_machine: vec![Vec::new(); machine_count],
             }),
             map_hashes: BTreeMap::new(),
