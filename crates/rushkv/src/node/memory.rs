@@ -9,7 +9,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use libmimalloc_sys as mimalloc;
@@ -23,6 +23,9 @@ const BURST_BYTES: usize = 20 << 20;
 const MAX_GROWTH_RATE: usize = 1_000;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// Returning pages to the system takes tens of milliseconds. The allocator does it on whichever thread finds them
+/// 4 s old, which may be the event loop, so the monitor does it sooner. See `journal/eviction.md`.
+const PURGE_INTERVAL: Duration = Duration::from_secs(2);
 /// The time in which the cache limit would rise from zero to its maximum.
 const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
@@ -101,7 +104,13 @@ pub(super) fn start_memory_monitor(
     let shared_limit = Arc::new(AtomicUsize::new(cache_bytes));
     let cache_limit = shared_limit.clone();
     let run_monitor = move || {
+        let mut purged_at = Instant::now();
         loop {
+            if purged_at.elapsed() >= PURGE_INTERVAL {
+                purged_at = Instant::now();
+                // SAFETY: any thread may purge the arenas.
+                unsafe { mimalloc::mi_arenas_purge() };
+            }
             let mut resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
             if resident_bytes > controller.threshold_bytes {
                 release_free_pages();
