@@ -20,6 +20,9 @@ use crate::messages::{Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, Sna
 use crate::replica::{Replica, Role};
 
 const PIECE_CHUNKS: usize = 32;
+/// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
+/// start a compaction.
+const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 struct Piece {
@@ -36,6 +39,7 @@ struct Piece {
 pub(crate) struct PieceQueue {
     pieces: Vec<Piece>,
     is_writing: bool,
+    next_write_at: RunTime,
 }
 
 pub(crate) struct IncomingCopy {
@@ -202,6 +206,9 @@ impl Replica {
             copy.is_piece_pending = true;
             let is_first = copy.chunks.len() as u64 == copy.next_index;
             let chunks = std::mem::take(&mut copy.chunks);
+            if copy.offer.is_urgent || !(is_first && copy.has_last_chunk) {
+                context.pieces.next_write_at = context.clock.run_time;
+            }
             context.pieces.pieces.push(Piece {
                 partition: self.partition,
                 replica: copy.replica,
@@ -250,9 +257,9 @@ impl Replica {
 
 impl Replicator {
     pub(crate) fn submit_pieces(&mut self) {
-        let queue = &mut self.context.pieces;
-        if !queue.is_writing && !queue.pieces.is_empty() {
-            queue.is_writing = true;
+        let (queue, now) = (&mut self.context.pieces, self.context.clock.run_time);
+        if !queue.is_writing && !queue.pieces.is_empty() && now >= queue.next_write_at {
+            (queue.is_writing, queue.next_write_at) = (true, now + SMALL_WRITE_INTERVAL);
             let pieces = std::mem::take(&mut queue.pieces);
             self.context.submit_job(JobLane::EngineWrite, |storage| write_pieces(storage.engine, pieces));
         }

@@ -24,6 +24,8 @@ use crate::replica::{Replica, Role};
 
 /// The number of chunks that may be requested but not yet received.
 pub(crate) const WINDOW_CHUNKS: u64 = 8;
+/// One read is in flight per copy, so it must be long compared with a round trip through the event loop.
+const CHUNKS_PER_READ: usize = 8;
 /// Either side abandons a copy after this long without a message from the other.
 pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const OFFER_INTERVAL: Duration = Duration::from_millis(50);
@@ -80,27 +82,34 @@ impl Context {
     }
 }
 
-fn read_chunk(
+/// Reads the next [`CHUNKS_PER_READ`] chunks, or all that remain.
+fn read_chunks(
     engine: &dyn Engine,
     replica: ReplicaId,
     snapshot: SnapshotId,
     start: &[u8],
     chunk_bytes: usize,
-) -> StorageResult<Chunk> {
-    let (mut bytes, mut next_key) = (Vec::new(), None);
+) -> StorageResult<Vec<Chunk>> {
+    let build_chunk = |bytes: Vec<u8>, next_key| Chunk { checksum: xxh3_64(&bytes), bytes, next_key };
+    let (mut chunks, mut bytes) = (Vec::new(), Vec::new());
     let end = get_replica_range(replica).end;
     engine.scan_range(
         Scan { start, end: &end, is_reverse: false, snapshot: Some(snapshot) },
         &mut |key, value| {
             if bytes.len() >= chunk_bytes {
-                next_key = Some(key.to_vec());
-                return false;
+                chunks.push(build_chunk(std::mem::take(&mut bytes), Some(key.to_vec())));
+                if chunks.len() == CHUNKS_PER_READ {
+                    return false;
+                }
             }
             append_value(&mut bytes, &SnapshotRecord { key_suffix: &key[REPLICA_PREFIX_BYTES..], value });
             true
         },
     )?;
-    Ok(Chunk { checksum: xxh3_64(&bytes), bytes, next_key })
+    if chunks.len() < CHUNKS_PER_READ {
+        chunks.push(build_chunk(bytes, None));
+    }
+    Ok(chunks)
 }
 
 impl Replica {
@@ -207,12 +216,12 @@ impl Replica {
             context.peers.queue_bulk_message(follower.peer, &envelope);
             copy.next_index += 1;
         }
-        if (copy.chunks.len() as u64) < WINDOW_CHUNKS
+        if copy.chunks.len() < WINDOW_CHUNKS as usize + CHUNKS_PER_READ
             && let Some(start) = copy.next_key.take()
         {
             let chunk_bytes = context.settings.chunk_bytes;
             context.submit_job(JobLane::Bulk, move |storage| {
-                let result = read_chunk(storage.engine, replica, snapshot, &start, chunk_bytes);
+                let result = read_chunks(storage.engine, replica, snapshot, &start, chunk_bytes);
                 Completion::ChunkRead { partition, attempt, result }
             });
         }
@@ -249,12 +258,17 @@ impl Replica {
         true
     }
 
-    pub fn handle_chunk_read(&mut self, context: &mut Context, attempt: u64, result: StorageResult<Chunk>) {
+    pub fn handle_chunk_read(
+        &mut self,
+        context: &mut Context,
+        attempt: u64,
+        result: StorageResult<Vec<Chunk>>,
+    ) {
         let Some((index, copy)) = self.find_copy(attempt) else { return };
         match result {
-            Ok(chunk) => {
-                copy.next_key.clone_from(&chunk.next_key);
-                copy.chunks.push_back(chunk);
+            Ok(chunks) => {
+                copy.next_key = chunks.last().and_then(|chunk| chunk.next_key.clone());
+                copy.chunks.extend(chunks);
                 self.advance_copy(context, index);
             }
             Err(error) => context.fail_store(error),

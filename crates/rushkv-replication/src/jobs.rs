@@ -18,7 +18,7 @@ pub(crate) enum Completion {
     ChunkRead {
         partition: PartitionId,
         attempt: u64,
-        result: StorageResult<Chunk>,
+        result: StorageResult<Vec<Chunk>>,
     },
     /// For each piece: its replica, and whether its chunks were valid.
     PiecesWritten(Vec<(PartitionId, ReplicaId, bool)>, StorageResult<()>),

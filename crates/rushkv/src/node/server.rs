@@ -58,6 +58,9 @@ struct TuningOptions {
     /// The upper bound of that timeout.
     #[arg(long, value_name = "MILLISECONDS")]
     max_eviction_timeout: Option<u32>,
+    /// The rate below which snapshot copies do not slow down, in bytes per second.
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    min_copy_rate: Option<u64>,
     /// The highest rate of snapshot copies, in bytes per second.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     max_copy_rate: Option<u64>,
@@ -86,8 +89,10 @@ impl TuningOptions {
             replication.max_eviction_timeout
         );
         ensure!(self.max_copy_rate != Some(0), "max-copy-rate must be above 0");
+        ensure!(self.min_copy_rate != Some(0), "min-copy-rate must be above 0");
         replication.max_copy_rate = self.max_copy_rate.unwrap_or(replication.max_copy_rate);
-        replication.min_copy_rate = replication.min_copy_rate.min(replication.max_copy_rate);
+        replication.min_copy_rate =
+            self.min_copy_rate.unwrap_or(replication.min_copy_rate).min(replication.max_copy_rate);
         if self.fixed_copy_rate {
             replication.copy_pacing = CopyPacing::Fixed;
         }
