@@ -270,7 +270,6 @@ def list_large_members(harness: Harness) -> list[Node]:
 
 
 def measure_two_member_kill(harness: Harness) -> Figures:
-    harness.wait_until_balanced()
     with harness.observe_cluster() as figures, harness.stop_nodes(list_large_members(harness)[:2]):
         time.sleep(2)
         harness.wait_for_status(lambda status: status["partitions"][LARGE_PARTITION]["is_serving"], "service")
@@ -294,7 +293,6 @@ def compute_p99_ms(measurement: dict[str, Any], kind_index: int, start_time: flo
 
 def measure_copy(harness: Harness) -> Figures:
     """Drains a backup of the large partition. The percentiles cover at most `--duration` of the copy."""
-    harness.wait_until_balanced()
     victim, output_path = list_large_members(harness)[-1], harness.cluster.directory / "copy.json"
     baseline_s, duration_s = 5, harness.arguments.duration or 10
     with ThreadPoolExecutor() as executor, harness.observe_cluster() as figures:
@@ -349,6 +347,7 @@ SCENARIOS = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
+    parser.set_defaults(server_cpus="0-11", load_cpus="12-15")
     parser.add_argument(
         "scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=" ".join(SCENARIOS)
     )
@@ -388,6 +387,8 @@ def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) ->
             stack.callback(harness.copy_logs, arguments.log_directory)
         run_load(harness, 1000, 1, "--preload")
         if has_large_partition:
+            # Otherwise it copies other replicas between and during the trials.
+            harness.run_admin("balance", "pause")
             fill_large_partition(harness)
         print("preload:", format_figures(harness.fetch_status()["counters"]), file=sys.stderr)
         with harness.generate_load():
