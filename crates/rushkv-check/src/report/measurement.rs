@@ -38,11 +38,17 @@ pub(super) struct Interval {
     pub latencies: [LatencyHistogram; 2],
     /// The number of requests that succeeded in the interval.
     pub completed_count: u64,
+    /// The longest outage of reads, and of writes, that began in the interval.
+    pub longest_outages_us: [u64; 2],
 }
 
 impl Default for Interval {
     fn default() -> Self {
-        Self { latencies: [1, 1].map(LatencyHistogram::with_precision), completed_count: 0 }
+        Self {
+            latencies: [1, 1].map(LatencyHistogram::with_precision),
+            completed_count: 0,
+            longest_outages_us: [0; 2],
+        }
     }
 }
 
@@ -114,6 +120,10 @@ impl Measurement {
             for (latency, addition) in interval.latencies.iter_mut().zip(&addition.latencies) {
                 latency.merge_histogram(addition);
             }
+            for (outage, addition) in interval.longest_outages_us.iter_mut().zip(addition.longest_outages_us)
+            {
+                *outage = addition.max(*outage);
+            }
         }
         for (totals, addition) in self.totals.iter_mut().zip(other.totals) {
             totals.latency.merge_histogram(&addition.latency);
@@ -129,6 +139,23 @@ impl Measurement {
             *counts = [counts[0] + read_count, counts[1] + write_count];
         }
         Ok(())
+    }
+
+    /// Returns the figures of each interval as CSV. The latencies are accurate to one significant digit.
+    pub fn format_timeline(&self) -> String {
+        let mut text = "time_ms,ops_per_s,read_p50_ms,read_p99_ms,read_max_ms,read_outage_ms,\
+            write_p50_ms,write_p99_ms,write_max_ms,write_outage_ms\n"
+            .to_owned();
+        for (interval, index) in self.timeline.iter().zip(0..) {
+            let time_ms = self.start_time + index * self.interval_ms;
+            text += &format!("{time_ms},{}", interval.completed_count * 1000 / self.interval_ms.max(1));
+            for (latency, outage_us) in interval.latencies.iter().zip(interval.longest_outages_us) {
+                let Percentiles { p50_ms, p99_ms, max_ms, .. } = latency.compute_percentiles();
+                text += &format!(",{p50_ms},{p99_ms},{max_ms},{}", outage_us as f64 / 1000.0);
+            }
+            text.push('\n');
+        }
+        text
     }
 
     /// Returns the figures of the whole period.

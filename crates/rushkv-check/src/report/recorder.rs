@@ -101,6 +101,11 @@ impl Recorder {
         totals.slow_count += u64::from(latency > SLOW_LATENCY);
         let state = &mut self.wait_states[label.partition as usize][kind_index];
         let outage = now - state.waiting_since;
+        let start_index = (state.waiting_since.0 - self.start.0) / (self.measurement.interval_ms * 1_000_000);
+        if let Some(interval) = self.measurement.timeline.get_mut(start_index as usize) {
+            let longest_us = &mut interval.longest_outages_us[kind_index];
+            *longest_us = (outage.as_micros() as u64).max(*longest_us);
+        }
         if outage > self.longest_outages[kind_index] {
             self.longest_outages[kind_index] = outage;
             totals.longest_outage = Outage {

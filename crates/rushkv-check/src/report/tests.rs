@@ -73,3 +73,13 @@ fn html_is_escaped_and_has_finite_coordinates() {
     }
     assert!(!page.contains("NaN") && !page.contains("inf"));
 }
+
+#[test]
+fn timeline_lists_each_outage_in_the_interval_of_its_start() {
+    let mut merged = measure_reads(&[(1000, 1100, true), (3000, 3020, true)]);
+    merged.merge_measurement(measure_reads(&[(3010, 3310, true)])).unwrap();
+    let timeline = merged.format_timeline();
+    let rows = timeline.lines().skip(1).map(|line| line.split(',').collect::<Vec<_>>());
+    let outages: Vec<_> = rows.map(|row| (row[0], row[5])).filter(|(_, outage)| *outage != "0").collect();
+    assert_eq!(outages, [("0", "100"), ("2000", "300")]);
+}

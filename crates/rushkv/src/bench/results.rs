@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::parse_seconds;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// Further distinct error texts are counted, but not listed.
 const MAX_ERROR_TEXT_COUNT: usize = 6;
 
@@ -27,6 +27,9 @@ pub struct ReportOptions {
     /// Writes a self-contained report: latency over time, and load per server.
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Writes throughput, latency and the longest outage of each interval as CSV.
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
     /// Events to mark in the report, one `UNIX_SECONDS text` per line. The file is read after the run.
     #[arg(long, value_name = "FILE", requires = "html")]
     markers: Option<PathBuf>,
@@ -189,6 +192,10 @@ impl RunResult {
             println!("{}", serde_json::to_string(&report)?);
         } else {
             println!("{summary}\n{}", notes.join("\n"));
+        }
+        if let Some(path) = &options.timeline {
+            fs::write(path, self.measurement.format_timeline())
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         if let Some(path) = &options.html {
             let markers =
