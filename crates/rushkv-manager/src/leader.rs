@@ -189,8 +189,12 @@ impl Leader {
     ) -> Instant {
         let state = consensus.get_state();
         effects.involved_stores.iter().for_each(|store| self.publisher.prioritize_store(*store));
+        if effects.has_unannounced_primary {
+            self.publisher.request_sweep();
+        }
         let deadline = self.publisher.send_deltas(host, state, &self.address, now);
         effects.faulty_stores.iter().for_each(|store| self.liveness.record_fault(*store, now));
+        effects.evicted_stores.iter().for_each(|store| self.liveness.record_eviction(*store, now));
         effects.event_names.iter().for_each(|name| host.count_event(name));
         effects.descriptions.iter().for_each(|description| tracing::info!("{description}"));
         self.answer_applied_requests(host, consensus);

@@ -43,6 +43,13 @@ struct StoreActivity {
     positions: Arc<[ReplicaPosition]>,
 }
 
+impl StoreActivity {
+    fn count_recent_faults(&self, now: Instant) -> u32 {
+        let forgotten_count = (now - self.fault_at).as_secs() / FAULT_DECAY_PERIOD.as_secs();
+        self.fault_count.saturating_sub(forgotten_count as u32)
+    }
+}
+
 /// One store, as a background job sees it.
 #[derive(Clone)]
 pub struct StoreView {
@@ -189,14 +196,20 @@ impl Liveness {
     pub fn record_fault(&mut self, store: StoreId, now: Instant) {
         let stability_period = self.stability_period;
         let activity = self.get_activity(store);
-        let quiet_duration = now - activity.fault_at;
-        if activity.fault_count == 0 || quiet_duration >= FAULT_MERGE_WINDOW {
-            let forgotten_count = (quiet_duration.as_secs() / FAULT_DECAY_PERIOD.as_secs()) as u32;
-            activity.fault_count =
-                MAX_FAULT_COUNT.min(activity.fault_count.saturating_sub(forgotten_count) + 1);
+        if activity.fault_count == 0 || now - activity.fault_at >= FAULT_MERGE_WINDOW {
+            activity.fault_count = MAX_FAULT_COUNT.min(activity.count_recent_faults(now) + 1);
         }
         activity.fault_at = now;
         activity.stable_at = now + stability_period * (1 << (activity.fault_count - 1));
+    }
+
+    /// Restarts the current stability period of `store`. An eviction does not lengthen the period: on a noisy
+    /// network every server is evicted now and then, and the balancer would have no stable server left.
+    pub fn record_eviction(&mut self, store: StoreId, now: Instant) {
+        let stability_period = self.stability_period;
+        let activity = self.get_activity(store);
+        let exponent = activity.count_recent_faults(now).saturating_sub(1);
+        activity.stable_at = activity.stable_at.max(now + stability_period * (1 << exponent));
     }
 
     /// Returns how long ago `store` sent a heartbeat, or how long the leader has listened if it sent none.

@@ -1,8 +1,9 @@
 //! Pushes map deltas to servers.
 //!
 //! The stores that a change involves receive it in the same turn. All others receive the accumulated
-//! changes in a periodic sweep, whose interval grows with the cluster. Each turn sends a bounded amount, and
-//! stores at the same revision share one encoded frame.
+//! changes with the reply to their next heartbeat, which costs no further packet. Clients learn of a failover
+//! from arbitrary servers, so a failover also starts a sweep over all stores, at an interval that grows with
+//! the cluster. Each turn sends a bounded amount, and stores at the same revision share one encoded frame.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -48,7 +49,7 @@ pub struct Publisher {
     subscribers: BTreeMap<StoreId, Subscriber>,
     urgent_queue: VecDeque<StoreId>,
     sweep_queue: VecDeque<StoreId>,
-    swept_revision: u64,
+    needs_sweep: bool,
     next_sweep_at: Instant,
     /// The frames that lead to `cached_revision`, by base revision. Emptied when the queues are.
     cached_frames: BTreeMap<u64, Vec<u8>>,
@@ -107,6 +108,11 @@ impl Publisher {
         }
     }
 
+    /// Sends all stores the latest map without waiting for their heartbeats.
+    pub fn request_sweep(&mut self) {
+        self.needs_sweep = true;
+    }
+
     /// Returns whether a running server has not registered yet.
     pub fn has_unregistered_server(&self, state: &ClusterState, now: Instant) -> bool {
         self.subscribers.iter().any(|(store, subscriber)| {
@@ -127,8 +133,8 @@ impl Publisher {
             self.cached_revision = revision;
             self.cached_frames.clear();
         }
-        if self.swept_revision < revision && self.sweep_queue.is_empty() && now >= self.next_sweep_at {
-            self.swept_revision = revision;
+        if self.needs_sweep && self.sweep_queue.is_empty() && now >= self.next_sweep_at {
+            self.needs_sweep = false;
             self.next_sweep_at =
                 now + MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32);
             self.sweep_queue.extend(self.subscribers.keys());
@@ -166,6 +172,6 @@ impl Publisher {
             }
         }
         self.cached_frames.clear();
-        if self.swept_revision < revision { self.next_sweep_at } else { Instant::NEVER }
+        if self.needs_sweep { self.next_sweep_at } else { Instant::NEVER }
     }
 }

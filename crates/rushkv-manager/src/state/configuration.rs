@@ -86,6 +86,7 @@ impl ClusterState {
         }
         let next = self.appoint_primary(&recovery);
         self.counters.failovers += 1;
+        effects.has_unannounced_primary = true;
         effects.event_names.push("manager_partition_recovered");
         let description = format!("recovery: {} has the latest log", self.get_address(next.primary.store));
         self.put_configuration(recovery.partition, next, description, effects);
@@ -191,9 +192,12 @@ impl ClusterState {
             ChangeReason::RoleSwap | ChangeReason::Handover => self.counters.role_swaps += 1,
             ChangeReason::Admission | ChangeReason::Retirement => {}
         }
-        if matches!(reason, ChangeReason::Eviction | ChangeReason::Failover | ChangeReason::Handover) {
-            effects.faulty_stores.extend(stores);
+        match reason {
+            ChangeReason::Eviction => effects.evicted_stores.extend(stores),
+            ChangeReason::Failover | ChangeReason::Handover => effects.faulty_stores.extend(stores),
+            ChangeReason::Admission | ChangeReason::Retirement | ChangeReason::RoleSwap => {}
         }
+        effects.has_unannounced_primary |= matches!(reason, ChangeReason::Failover | ChangeReason::Handover);
         let addresses: Vec<_> = stores.iter().map(|store| self.get_address(*store)).collect();
         format!("{prefix} {}", addresses.join(", "))
     }

@@ -115,8 +115,12 @@ pub enum Command {
 pub struct Effects {
     /// Stores that need the new map at once, in priority order. May contain duplicates.
     pub involved_stores: Vec<StoreId>,
-    /// Stores that were evicted or lost a primary role through a fault.
+    /// A partition has a new primary that its previous primary may not know, so cannot redirect clients to.
+    pub has_unannounced_primary: bool,
+    /// Stores that lost a primary role through a fault.
     pub faulty_stores: Vec<StoreId>,
+    /// Stores that were evicted as backups.
+    pub evicted_stores: Vec<StoreId>,
     /// The names of rare events, for `Host::count_event`.
     pub event_names: Vec<&'static str>,
     /// The descriptions of new entries in the reconfiguration log.
