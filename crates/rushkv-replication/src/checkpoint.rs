@@ -66,6 +66,9 @@ pub(crate) struct CheckpointState {
     stored_position: Option<LogPosition>,
     retired: Vec<ReplicaId>,
     captured_at: RunTime,
+    /// A random part of the interval that the next checkpoint skips. Without it, servers that started
+    /// together would load the disk that they share, and the members of a partition, at the same moment.
+    interval_jitter: Duration,
     stage: Stage,
 }
 
@@ -91,7 +94,8 @@ impl CheckpointState {
             || (self.has_due_digest && age >= DIGEST_DELAY)
             || self.logged_bytes >= settings.checkpoint_bytes
             || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
-            || ((self.has_changes || self.logged_bytes > 0) && age >= settings.checkpoint_interval)
+            || ((self.has_changes || self.logged_bytes > 0)
+                && age + self.interval_jitter >= settings.checkpoint_interval)
     }
 }
 
@@ -183,6 +187,8 @@ impl Replicator {
         let state = &mut context.checkpoint;
         state.captured_bytes = std::mem::take(&mut state.logged_bytes);
         state.captured_at = context.clock.run_time;
+        state.interval_jitter =
+            context.settings.checkpoint_interval * context.random.draw_below(500) as u32 / 1000;
         state.has_changes = has_changes;
         (state.is_requested, state.has_due_digest) = (false, false);
         let (store, is_damaged) = (context.member.store, context.health.is_damaged);

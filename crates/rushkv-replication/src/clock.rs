@@ -103,9 +103,53 @@ impl LatencyPeak {
     }
 }
 
+/// A lower bound of the eviction timeout, learned from evictions that proved needless.
+///
+/// A [`LatencyPeak`] concerns one peer and fades in seconds. It cannot anticipate a network or hypervisor
+/// that stalls a different machine each time. See `journal/fleet.md`.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TimeoutFloor {
+    timeout: Duration,
+    next_increase_at: RunTime,
+}
+
+impl TimeoutFloor {
+    /// The peers on one stalled machine recover together, and count once.
+    const INCREASE_INTERVAL: Duration = Duration::from_millis(250);
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Records that a peer exceeded `timeout` and then caught up by itself.
+    pub fn record_needless_eviction(&mut self, timeout: Duration, now: RunTime) {
+        if now >= self.next_increase_at {
+            self.next_increase_at = now + Self::INCREASE_INTERVAL;
+            self.timeout = self.timeout.max(timeout * 5 / 4);
+        }
+    }
+
+    /// Call it once per second. One increase is undone after about a minute.
+    pub fn decay_timeout(&mut self) {
+        self.timeout -= self.timeout / 256;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn timeout_floor_rises_once_per_stall_and_decays() {
+        let (mut floor, now) = (TimeoutFloor::default(), RunTime::default());
+        floor.record_needless_eviction(Duration::from_millis(32), now);
+        floor.record_needless_eviction(floor.get_timeout(), now + Duration::from_millis(10));
+        assert_eq!(floor.get_timeout(), Duration::from_millis(40));
+        floor.record_needless_eviction(floor.get_timeout(), now + Duration::from_secs(1));
+        assert_eq!(floor.get_timeout(), Duration::from_millis(50));
+        (0..60).for_each(|_| floor.decay_timeout());
+        assert_eq!(floor.get_timeout().as_millis(), 39);
+    }
 
     #[test]
     fn run_time_excludes_a_freeze() {

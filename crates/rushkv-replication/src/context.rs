@@ -7,7 +7,7 @@ use rushkv_types::storage::{Storage, StorageError};
 use rushkv_types::{ClusterMap, Duration, Member, PartitionId, Random};
 
 use crate::checkpoint::CheckpointState;
-use crate::clock::{Clock, RunTime};
+use crate::clock::{Clock, RunTime, TimeoutFloor};
 use crate::copy_pacing::CopyScheduler;
 use crate::copy_receiver::PieceQueue;
 use crate::jobs::Completion;
@@ -32,6 +32,7 @@ pub(crate) struct Context {
     pub copies: CopyScheduler,
     pub pieces: PieceQueue,
     pub health: Health,
+    pub timeout_floor: TimeoutFloor,
     /// The partitions that the next tick visits. All others cost nothing per tick.
     pub watched: Vec<PartitionId>,
     /// The log bytes that may still be sent to learners before the next tick.
@@ -72,6 +73,7 @@ impl Context {
             copies: CopyScheduler::default(),
             pieces: PieceQueue::default(),
             health: Health::default(),
+            timeout_floor: TimeoutFloor::default(),
             watched: Vec::new(),
             catch_up_budget: 0,
             swaps: SwapPacer::default(),
@@ -121,6 +123,19 @@ impl Context {
         if self.health.saturation.is_saturated(self.get_run_time()) {
             return self.get_max_lag_timeout();
         }
-        (peak * 3 / 2).clamp(self.settings.min_eviction_timeout, self.settings.max_eviction_timeout)
+        let timeout = (peak * 3 / 2).max(self.timeout_floor.get_timeout());
+        timeout.clamp(self.settings.min_eviction_timeout, self.settings.max_eviction_timeout)
+    }
+
+    /// Records that a late member has caught up after lagging for `lag_duration`.
+    #[cold]
+    pub fn record_recovery(&mut self, lag_duration: Duration) {
+        // No permitted timeout would have outlasted a longer stall.
+        if lag_duration <= self.settings.max_eviction_timeout {
+            self.count_event("replication_eviction_needless");
+            let timeout = self.timeout_floor.get_timeout().max(self.settings.min_eviction_timeout);
+            let timeout = timeout.min(self.settings.max_eviction_timeout);
+            self.timeout_floor.record_needless_eviction(timeout, self.get_run_time());
+        }
     }
 }

@@ -117,7 +117,10 @@ impl Replica {
                 };
                 if now - lag.since >= timeout {
                     let entry = TimedEntry { partition: self.partition, version: lag.version, time: now };
-                    context.peers[index].late_entry = Some(entry);
+                    let peer = &mut context.peers[index];
+                    if peer.late_entry.replace(entry).is_none() {
+                        peer.lagging_since = lag.since;
+                    }
                 }
             }
             None => {

@@ -69,6 +69,8 @@ pub(crate) struct Peer {
     is_unreachable: bool,
     /// An entry that the peer alone failed to sync in time, and when that was last observed.
     pub late_entry: Option<TimedEntry>,
+    /// When the peer began to lag behind the other members, while there is a `late_entry`.
+    pub lagging_since: RunTime,
     is_unfit: bool,
     is_isolated: bool,
     flap_count: u32,
@@ -121,14 +123,20 @@ impl Peer {
         changes
     }
 
-    /// Notes that the peer has synced `partition` up to `version`.
+    /// Notes that the peer has synced `partition` up to `version`. If it thereby stops being late, returns
+    /// how long it has lagged.
     #[inline]
-    pub fn record_progress(&mut self, partition: PartitionId, version: Version, now: RunTime) {
+    pub fn record_progress(
+        &mut self,
+        partition: PartitionId,
+        version: Version,
+        now: RunTime,
+    ) -> Option<Duration> {
         let is_covered = |entry: &mut TimedEntry| entry.partition == partition && entry.version <= version;
-        self.late_entry.take_if(is_covered);
         if let Some(sample) = self.latency_sample.take_if(is_covered) {
             self.latency_peak.record_latency(now - sample.time, now);
         }
+        self.late_entry.take_if(is_covered).map(|_| now - self.lagging_since)
     }
 
     /// Returns the time since a frame last proved that both directions work.

@@ -262,7 +262,10 @@ impl Replica {
             known.commit_version = known.commit_version.max(received.commit_version);
         }
         follower.confirmed_generation = follower.confirmed_generation.max(generation);
-        context.peers[follower.peer].record_progress(self.partition, known.durable_version, now);
+        let peer = &mut context.peers[follower.peer];
+        if let Some(lag_duration) = peer.record_progress(self.partition, known.durable_version, now) {
+            context.record_recovery(lag_duration);
+        }
         let matched_version = known.matched_version;
         if !matches!(follower.stream, Stream::Replicating)
             && received.matched_version >= self.log.get_base().version

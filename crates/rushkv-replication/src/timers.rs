@@ -132,6 +132,7 @@ impl Replicator {
         self.watch_all_replicas();
         let context = &mut self.context;
         let now = context.get_run_time();
+        context.timeout_floor.decay_timeout();
         for request_id in context.manager.take_expired_admin_requests(now) {
             context.notify_server(Notification::AdminReply { request_id, body: None });
         }
