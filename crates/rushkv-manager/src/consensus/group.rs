@@ -163,7 +163,8 @@ impl Consensus {
     pub fn transfer_to_reachable_manager(&mut self, host: &mut dyn Host, now: Instant) -> bool {
         let successors =
             self.iter_successors(now).filter(|peer| peer.hello.server_count > 2 * self.server_count);
-        let Some(id) = successors.max_by_key(|peer| peer.hello.server_count).map(|peer| peer.id) else {
+        let successor = successors.max_by_key(|peer| peer.hello.server_count).map(|peer| peer.id);
+        let Some(id) = successor.filter(|_| self.node.raft.state == StateRole::Leader) else {
             return false;
         };
         host.count_event("manager_leader_cut_off_from_servers");
