@@ -14,13 +14,17 @@ const FORMAT_VERSION: u8 = 1;
 pub(crate) const REPLICA_KEY_PREFIX: &[u8] = b"\0r";
 pub(crate) const STORE_KEY: &[u8] = b"\0s";
 
+pub(crate) const UNKNOWN_INCARNATION: u64 = u64::MAX;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct StoreRecord {
     pub store: StoreId,
     pub cluster: Option<ClusterId>,
     /// Replay starts here. The replica records include everything logged earlier.
     pub log_position: LogPosition,
-    pub is_damaged: bool,
+    /// Earlier incarnations have lost synced log data. It is [`UNKNOWN_INCARNATION`] from the discovery of the
+    /// damage until the next registration.
+    pub first_intact_incarnation: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,7 +9,9 @@ use rushkv_types::storage::{
 use rushkv_types::{ClusterId, Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
 use serde_bytes::ByteBuf;
 
-use crate::catalog::{ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record};
+use crate::catalog::{
+    ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, build_replica_key, encode_record,
+};
 use crate::clock::RunTime;
 use crate::jobs::Completion;
 use crate::primary::Stream;
@@ -54,6 +56,10 @@ enum Stage {
 pub(crate) struct CheckpointState {
     pub cluster: Option<ClusterId>,
     pub stored_cluster: Option<ClusterId>,
+    /// See [`StoreRecord::first_intact_incarnation`].
+    pub first_intact_incarnation: u64,
+    /// The stored record still marks the current incarnation as damaged, so it must not become a member.
+    pub has_unbounded_damage: bool,
     /// The bytes logged since the last checkpoint was captured.
     pub logged_bytes: u64,
     /// The bytes that the checkpoint in progress covers.
@@ -191,8 +197,9 @@ impl Replicator {
             context.settings.checkpoint_interval * context.random.draw_below(500) as u32 / 1000;
         state.has_changes = has_changes;
         (state.is_requested, state.has_due_digest) = (false, false);
-        let (store, is_damaged) = (context.member.store, context.health.is_damaged);
-        let store_record = StoreRecord { store, cluster: state.cluster, log_position, is_damaged };
+        let (store, first_intact_incarnation) = (context.member.store, state.first_intact_incarnation);
+        let store_record =
+            StoreRecord { store, cluster: state.cluster, log_position, first_intact_incarnation };
         Box::new(Checkpoint { store_record, updates, retired: std::mem::take(&mut state.retired) })
     }
 
@@ -248,6 +255,8 @@ impl Replicator {
         context.checkpoint.stage = Stage::Idle;
         context.checkpoint.captured_bytes = 0;
         context.checkpoint.stored_cluster = checkpoint.store_record.cluster;
+        context.checkpoint.has_unbounded_damage =
+            checkpoint.store_record.first_intact_incarnation == UNKNOWN_INCARNATION;
         context.checkpoint.stored_position = Some(checkpoint.store_record.log_position);
         let mut snapshots = snapshots.into_iter();
         for &ReplicaUpdate { partition, replica: id, applied, needs_digest, .. } in &checkpoint.updates {

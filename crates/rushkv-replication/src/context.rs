@@ -51,8 +51,7 @@ pub(crate) struct Health {
     pub is_stopping: bool,
     /// The error that took the store out of service, and its time.
     pub failure: Option<(StorageError, RunTime)>,
-    /// Recovery found damage, and some partition that it may have affected is still unverified.
-    pub is_damaged: bool,
+
     /// When a primary last needed a reconfiguration in order to make progress.
     pub blocked_at: Option<RunTime>,
     pub saturation: SaturationDetector,

@@ -143,6 +143,9 @@ impl Replica {
     pub fn send_acknowledgement(&mut self, context: &mut Context) {
         let follower = self.role.expect_follower();
         let (Some(matched_version), None) = (follower.matched_version, &self.proposal) else { return };
+        if context.checkpoint.has_unbounded_damage {
+            return;
+        }
         let peer = follower.primary;
         let acknowledgement = Acknowledgement {
             epoch: self.epoch,

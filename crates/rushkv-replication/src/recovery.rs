@@ -9,7 +9,8 @@ use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, V
 
 use crate::EntryRange;
 use crate::catalog::{
-    REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, decode_record, parse_replica_key,
+    REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
+    parse_replica_key,
 };
 use crate::entries::EntryLog;
 use crate::shared_log::LogRecord;
@@ -35,8 +36,8 @@ pub struct RecoveredStore {
     pub store: Option<StoreId>,
     /// The cluster that the store has joined.
     pub cluster: Option<ClusterId>,
-    /// Synced log data was lost, so replicas may lack entries that they acknowledged.
-    pub is_damaged: bool,
+    /// Earlier incarnations have lost synced log data, and may lack entries that they acknowledged.
+    pub(crate) first_intact_incarnation: u64,
     pub(crate) log_position: Option<LogPosition>,
     pub(crate) replicas: BTreeMap<PartitionId, RecoveredReplica>,
     pub(crate) retired: Vec<ReplicaId>,
@@ -115,6 +116,7 @@ pub fn read_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
         }
     })?;
     result?;
-    recovered.is_damaged = record.is_damaged || replay.is_damaged;
+    recovered.first_intact_incarnation =
+        if replay.is_damaged { UNKNOWN_INCARNATION } else { record.first_intact_incarnation };
     Ok(recovered)
 }

@@ -11,6 +11,7 @@ use rushkv_types::control::{
 use rushkv_types::driver::Host;
 use rushkv_types::{MapDelta, PartitionId, StoreState};
 
+use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
 use crate::primary::Stream;
 use crate::replica::Role;
@@ -71,6 +72,11 @@ impl Replicator {
             }
             Some(record) if record.boot_id == self.boot_id && context.map.is_current(record.member) => {
                 context.member = record.member;
+                if context.checkpoint.first_intact_incarnation == UNKNOWN_INCARNATION {
+                    context.checkpoint.first_intact_incarnation = record.member.incarnation;
+                    context.checkpoint.is_requested = true;
+                    context.count_event("replication_damaged_log_registered");
+                }
             }
             _ if was_registered => {
                 host.stop_node(Err(format!(
@@ -172,15 +178,16 @@ impl Replicator {
         }
     }
 
-    fn collect_positions(&mut self) -> Vec<ReplicaPosition> {
+    fn collect_positions(&self) -> Vec<ReplicaPosition> {
         let context = &self.context;
         // A lease that the previous run granted may last for a grace period after this run started.
         if !self.is_registered()
+            || context.checkpoint.has_unbounded_damage
             || context.get_run_time() - RunTime::default() < context.settings.grace_period
         {
             return Vec::new();
         }
-        let (mut positions, mut has_unverified_replica) = (Vec::new(), false);
+        let mut positions = Vec::new();
         for replica in self.replicas.iter() {
             let Some(configuration) = context.map.partitions.get(replica.partition as usize) else {
                 continue;
@@ -188,11 +195,16 @@ impl Replicator {
             if configuration.iter_members().any(|member| member == context.member) {
                 continue;
             }
-            let is_unverified = configuration.contains_store(context.member.store);
-            has_unverified_replica |= is_unverified;
+            let earlier_run =
+                configuration.iter_members().find(|member| member.store == context.member.store);
             let last_entry = replica.log.get_last();
-            if replica.durable_version == last_entry.version && (is_unverified || last_entry.version > 0) {
-                let is_damaged = context.health.is_damaged || replica.is_obsolete(context);
+            if replica.durable_version == last_entry.version
+                && (earlier_run.is_some() || last_entry.version > 0)
+            {
+                let is_damaged = replica.is_obsolete(context)
+                    || earlier_run.is_some_and(|member| {
+                        member.incarnation < context.checkpoint.first_intact_incarnation
+                    });
                 positions.push(ReplicaPosition {
                     partition: replica.partition,
                     epoch: replica.epoch,
@@ -201,9 +213,7 @@ impl Replicator {
                 });
             }
         }
-        if !has_unverified_replica && std::mem::take(&mut self.context.health.is_damaged) {
-            self.context.checkpoint.is_requested = true;
-        }
+
         positions
     }
 }

@@ -6,6 +6,7 @@ use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
 use rushkv_types::{Instant, Member, PartitionId, Random, StoreId};
 
+use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
 use crate::context::Context;
 use crate::jobs::Completion;
@@ -44,7 +45,7 @@ impl Replicator {
         settings.assert_valid();
         let mut random = Random::new(seed);
         let recovered = read_store(storage)?;
-        if recovered.is_damaged {
+        if recovered.first_intact_incarnation == UNKNOWN_INCARNATION {
             tracing::warn!("the log is damaged; replicas will be repaired from other members");
         }
         let (log, log_position) =
@@ -63,7 +64,7 @@ impl Replicator {
             compared_partition: 0,
         };
         let context = &mut replicator.context;
-        context.health.is_damaged = recovered.is_damaged;
+        context.checkpoint.first_intact_incarnation = recovered.first_intact_incarnation;
         context.checkpoint.cluster = recovered.cluster;
         recovered.retired.into_iter().for_each(|replica| context.checkpoint.retire_replica(replica));
         for (partition, state) in recovered.replicas {
