@@ -25,6 +25,10 @@ const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
 /// The least time between two checkpoints for digests. Each checkpoint adds a table to the engine, and writes
 /// wait for compaction when there are many.
 const DIGEST_DELAY: Duration = Duration::from_millis(200);
+/// A new primary replays its unapplied entries before it serves. A replica with more than this many starts a
+/// checkpoint once the previous one is `REPLAY_DELAY` old.
+const MAX_REPLAY_ENTRIES: u64 = 2048;
+const REPLAY_DELAY: Duration = Duration::from_secs(5);
 
 struct ReplicaUpdate {
     partition: PartitionId,
@@ -280,6 +284,14 @@ impl Replicator {
             drop(checkpoint);
             Completion::Released
         });
+    }
+
+    /// Starts a checkpoint if a change of primary would have to replay too many entries.
+    pub(crate) fn limit_replay(&mut self) {
+        let is_long =
+            |replica: &Replica| replica.commit_version - replica.applying_version > MAX_REPLAY_ENTRIES;
+        let (state, now) = (&mut self.context.checkpoint, self.context.clock.run_time);
+        state.is_requested |= now - state.captured_at >= REPLAY_DELAY && self.replicas.iter().any(is_long);
     }
 
     /// Frees applied entries, except those that an absent or lagging replica may still need.

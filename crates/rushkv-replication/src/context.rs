@@ -12,10 +12,10 @@ use crate::copy_pacing::CopyScheduler;
 use crate::copy_receiver::PieceQueue;
 use crate::jobs::Completion;
 use crate::manager_link::ManagerLink;
-use crate::membership::SwapPacer;
 use crate::peers::Peers;
 use crate::saturation::SaturationDetector;
 use crate::shared_log::SharedLog;
+use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
 use crate::{Notification, ReplicationSettings};
 
 pub(crate) struct Context {
@@ -37,7 +37,8 @@ pub(crate) struct Context {
     pub watched: Vec<PartitionId>,
     /// The log bytes that may still be sent to learners before the next tick.
     pub catch_up_budget: u64,
-    pub swaps: SwapPacer,
+    pub swap_pacer: StartPacer,
+    pub copy_pacer: StartPacer,
     pub notifications: VecDeque<Notification>,
     pub jobs: Vec<(JobLane, Job)>,
     pub events: Vec<&'static str>,
@@ -75,7 +76,8 @@ impl Context {
             timeout_floor: TimeoutFloor::default(),
             watched: Vec::new(),
             catch_up_budget: 0,
-            swaps: SwapPacer::default(),
+            swap_pacer: StartPacer::new(SWAP_INTERVAL),
+            copy_pacer: StartPacer::new(COPY_INTERVAL),
             notifications: VecDeque::new(),
             jobs: Vec::new(),
             events: Vec::new(),

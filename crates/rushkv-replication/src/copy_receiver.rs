@@ -22,7 +22,7 @@ use crate::replica::{Replica, Role};
 const PIECE_CHUNKS: usize = 32;
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
-const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(250);
+const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 struct Piece {

@@ -154,7 +154,9 @@ impl Replica {
 
     fn start_copy(&mut self, context: &mut Context, index: usize, is_urgent: bool) {
         let slot_count = compute_slot_count(self.size_bytes);
-        if !acquire_slots(&mut context.copies.used_sender_slots, slot_count, SENDER_SLOTS, is_urgent) {
+        if !(is_urgent || context.copy_pacer.acquire_start())
+            || !acquire_slots(&mut context.copies.used_sender_slots, slot_count, SENDER_SLOTS, is_urgent)
+        {
             return;
         }
         context.copies.last_attempt += 1;

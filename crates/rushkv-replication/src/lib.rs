@@ -52,6 +52,7 @@ mod roles;
 mod saturation;
 mod settings;
 mod shared_log;
+mod start_pacing;
 mod timers;
 
 pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};

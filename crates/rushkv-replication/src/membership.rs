@@ -4,7 +4,6 @@ use rushkv_types::control::{ChangeReason, Proposal};
 use rushkv_types::{Configuration, Duration, Instant, Member};
 use smallvec::SmallVec;
 
-use crate::clock::RunTime;
 use crate::context::Context;
 use crate::peers::{PeerIndex, TimedEntry};
 use crate::primary::{Lag, Progress, Standing, Stream};
@@ -14,30 +13,6 @@ use crate::replica::{Replica, Role};
 pub(crate) const REPLICA_COUNT: usize = 3;
 
 type PeerList = SmallVec<[PeerIndex; 4]>;
-
-/// Spreads out planned changes of primary, because each starts with a replay and a cold cache.
-#[derive(Default)]
-pub(crate) struct SwapPacer {
-    budget: usize,
-    next_refill_at: RunTime,
-}
-
-impl SwapPacer {
-    const INTERVAL: Duration = Duration::from_millis(4);
-    /// One swap per interval for this many replicas passes all primaries on in about a second.
-    const REPLICAS_PER_SWAP: usize = 640;
-
-    pub fn refill_budget(&mut self, replica_count: usize, now: RunTime) {
-        if now >= self.next_refill_at {
-            self.next_refill_at = now + Self::INTERVAL;
-            self.budget = replica_count.div_ceil(Self::REPLICAS_PER_SWAP);
-        }
-    }
-
-    fn acquire_swap(&mut self) -> bool {
-        self.budget.checked_sub(1).map(|budget| self.budget = budget).is_some()
-    }
-}
 
 impl Replica {
     /// Proposes a configuration. Until the epoch changes, commits and leases need every proposed backup.
@@ -231,7 +206,10 @@ impl Replica {
         if (others.is_empty() && !is_permanent) || !context.manager.is_responsive(now, &context.settings) {
             return false;
         }
-        if context.health.is_stopping && context.health.failure.is_none() && !context.swaps.acquire_swap() {
+        if context.health.is_stopping
+            && context.health.failure.is_none()
+            && !context.swap_pacer.acquire_start()
+        {
             return false;
         }
         let mut backups: Vec<Member> = others.iter().map(|&peer| context.peers[peer].member).collect();
@@ -259,7 +237,7 @@ impl Replica {
         if primary.is_reconciled
             && healthy.iter().all(is_prompt)
             && context.manager.is_responsive(now, &context.settings)
-            && context.swaps.acquire_swap()
+            && context.swap_pacer.acquire_start()
         {
             let successor = context.peers[successor.peer].member;
             let backups = configuration.iter_members().filter(|&member| member != successor).collect();

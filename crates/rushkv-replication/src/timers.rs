@@ -26,7 +26,8 @@ impl Replicator {
         self.ticked_at = context.clock.now;
         context.clock.set_local_wall_time(host.read_wall_clock());
         context.catch_up_budget = CATCH_UP_BYTES_PER_TICK;
-        context.swaps.refill_budget(self.replicas.get_count(), now);
+        context.swap_pacer.refill_budget(self.replicas.get_count(), now);
+        context.copy_pacer.refill_budget(self.replicas.get_count(), now);
         context.copies.refill_balance(now, &context.settings);
         if now >= self.next_housekeeping_at {
             self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
@@ -129,6 +130,7 @@ impl Replicator {
     fn run_housekeeping(&mut self) {
         self.update_wall_clock();
         self.trim_entries();
+        self.limit_replay();
         self.watch_all_replicas();
         let context = &mut self.context;
         let now = context.get_run_time();

@@ -15,8 +15,9 @@ use anyhow::Context;
 use libmimalloc_sys as mimalloc;
 
 /// The smallest budget with transparent huge pages. They make cache misses cheaper, but the unused parts of the
-/// allocator's pages are then resident too, which costs about 70 MiB.
-const MIN_HUGE_PAGE_BUDGET_BYTES: usize = 1 << 30;
+/// allocator's pages are then resident too, which costs about 70 MiB. In a virtual machine, the first touch of one
+/// can also stop the event loop for 9 ms (`journal/eviction.md`).
+const MIN_HUGE_PAGE_BUDGET_BYTES: usize = 2 << 30;
 /// The memory that a burst may need before a lower cache limit takes effect, in addition to a 16th of the budget.
 const BURST_BYTES: usize = 20 << 20;
 /// The next sample is taken before the process can reach the threshold at this rate, in bytes per microsecond.
@@ -25,7 +26,7 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Returning pages to the system takes tens of milliseconds. The allocator does it on whichever thread finds them
 /// 4 s old, which may be the event loop, so the monitor does it sooner. See `journal/eviction.md`.
-const PURGE_INTERVAL: Duration = Duration::from_secs(2);
+const PURGE_INTERVAL: Duration = Duration::from_secs(3);
 /// The time in which the cache limit would rise from zero to its maximum.
 const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
