@@ -292,16 +292,18 @@ impl Consensus {
         self.node.raft.tick();
     }
 
-    /// The followers of a leader take distinct timeouts in the order of their ids, so the first election
-    /// has one candidate. Later attempts are random.
+    /// The followers of a leader take distinct timeouts in the cyclic order of their ids after the leader's,
+    /// so the first election has one candidate, and two failing managers do not succeed each other for ever.
+    /// Later attempts are random.
     fn choose_election_ticks(&mut self) -> usize {
         let raft = &self.node.raft;
         let (low, high) = (ELECTION_TICKS + 1, MAX_ELECTION_TICKS - 1);
         if raft.leader_id == raft::INVALID_ID {
             return self.random.draw_between(low as u64, high as u64) as usize;
         }
-        let predecessors = self.get_state().managers.range(..raft.id);
-        let rank = predecessors.filter(|(id, record)| record.is_voter && **id != raft.leader_id).count();
+        let get_distance = |id: ManagerId| id.wrapping_sub(raft.leader_id);
+        let voters = self.get_state().managers.iter().filter(|(_, record)| record.is_voter);
+        let rank = voters.filter(|(id, _)| (1..get_distance(raft.id)).contains(&get_distance(**id))).count();
         high.min(low + 2 * rank)
     }
 
