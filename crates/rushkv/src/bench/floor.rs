@@ -36,7 +36,7 @@ pub struct FloorArguments {
     /// The most samples per second.
     #[arg(long, value_name = "N", default_value = "500")]
     rate: NonZeroU32,
-    /// Prints the result as one JSON object.
+    /// Prints the result as one JSON object, with histograms that can be merged across machines.
     #[arg(long)]
     json: bool,
 }
@@ -107,11 +107,13 @@ pub fn measure_floor(arguments: &FloorArguments) -> anyhow::Result<()> {
         thread::sleep(period.saturating_sub(start.elapsed()));
     }
     let sample_count = write.get_sample_count();
+    let histograms = serde_json::json!({ "round_trip": round_trip, "fsync": fsync, "write_floor": write });
     let [round_trip, fsync, write] =
         [round_trip, fsync, write].map(|histogram| histogram.compute_percentiles());
     if arguments.json {
         let report = serde_json::json!({
             "sample_count": sample_count, "round_trip": round_trip, "fsync": fsync, "write_floor": write,
+            "histograms": histograms,
         });
         println!("{report}");
     } else {
