@@ -55,6 +55,8 @@ pub(crate) struct Health {
 
     /// When a primary last needed a reconfiguration in order to make progress.
     pub blocked_at: Option<RunTime>,
+    /// Most peers have recently been silent at once, so the fault was probably on this server's own link.
+    pub link_suspected_until: RunTime,
     pub saturation: SaturationDetector,
 }
 

@@ -1,7 +1,7 @@
 //! A backup or a learner: accepting entries, acknowledging them, and taking over from a silent primary.
 
 use rushkv_types::control::ChangeReason;
-use rushkv_types::{EntryId, Epoch, Member, Version};
+use rushkv_types::{Duration, EntryId, Epoch, Member, Version};
 
 use crate::clock::RunTime;
 use crate::context::Context;
@@ -35,6 +35,34 @@ impl Follower {
             copy: None,
             last_copy_attempt: 0,
         }
+    }
+}
+
+/// The failovers that one partition has had in quick succession. On a congested network each failover adds
+/// traffic and so causes the next one, unless the delay grows. See `journal/fleet.md`.
+#[derive(Default)]
+pub(crate) struct FailoverBackoff {
+    failover_count: u32,
+    failed_over_at: RunTime,
+}
+
+impl FailoverBackoff {
+    const RESET_PERIOD: Duration = Duration::from_secs(4);
+    const MAX_DELAY: Duration = Duration::from_millis(1500);
+
+    pub fn record_failover(&mut self, now: RunTime) {
+        *self =
+            Self { failover_count: self.count_recent_failovers(now).saturating_add(1), failed_over_at: now };
+    }
+
+    fn count_recent_failovers(&self, now: RunTime) -> u32 {
+        if now - self.failed_over_at < Self::RESET_PERIOD { self.failover_count } else { 0 }
+    }
+
+    /// Returns the addition to `grace_period`, which is zero for the first two failovers.
+    fn compute_delay(&self, now: RunTime, grace_period: Duration) -> Duration {
+        let exponent = self.count_recent_failovers(now).saturating_sub(1).min(4);
+        (grace_period * ((1 << exponent) - 1)).min(Self::MAX_DELAY)
     }
 }
 
@@ -194,7 +222,12 @@ impl Replica {
         let silence = now - context.peers[follower.primary].granted_at.max(follower.following_since);
         // A primary that beacons but never addresses this partition does not know of its appointment.
         let is_ignored = follower.matched_version.is_none() && now - follower.following_since > delay * 5;
-        if is_silent || is_ignored {
+        delay += self.failover_backoff.compute_delay(now, grace_period);
+        // After this server's own link has stalled, the manager may be heard before the primary is.
+        if now < context.health.link_suspected_until {
+            delay += grace_period * 3;
+        }
+        if silence + grace_period / 2 > delay || is_ignored {
             context.manager.request_contact();
         }
         let can_take_over = context.manager.has_answered_within(grace_period / 2, now)
@@ -222,5 +255,22 @@ impl Replica {
             context.count_event("replication_failover_without_backup");
         }
         self.open_proposal(context, context.member, backups, ChangeReason::Failover);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failover_delay_grows_from_the_third_failover_and_resets() {
+        let (mut backoff, mut now) = (FailoverBackoff::default(), RunTime::default());
+        let grace_period = Duration::from_millis(200);
+        for expected_ms in [0, 200, 600, 1400, 1500, 1500] {
+            backoff.record_failover(now);
+            now = now + Duration::from_secs(2);
+            assert_eq!(backoff.compute_delay(now, grace_period).as_millis(), expected_ms);
+        }
+        assert_eq!(backoff.compute_delay(now + Duration::from_secs(2), grace_period), Duration::ZERO);
     }
 }

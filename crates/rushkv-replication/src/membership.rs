@@ -122,7 +122,9 @@ impl Replica {
         if self.proposal.is_some() || self.propose_handover(context, &healthy) {
             return true;
         }
-        let (admitted, has_learner) = self.select_learners(context, !suspects.is_empty());
+        // A handover needs two backups, so an unfit primary also ignores the readmission delay.
+        let is_blocked = !suspects.is_empty() || context.health.unfit_since.is_some();
+        let (admitted, has_learner) = self.select_learners(context, is_blocked);
         let configuration = &context.map.partitions[self.partition as usize];
         let get_member = |&peer: &PeerIndex| context.peers[peer].member;
         let mut backups: Vec<Member> = healthy.iter().chain(&admitted).map(get_member).collect();

@@ -56,7 +56,7 @@ pub(crate) struct Peer {
     ineffective_since: Option<RunTime>,
     is_refusing: bool,
     /// Half of the grace period has passed since `granted_at`.
-    is_lapsing: bool,
+    pub is_lapsing: bool,
 
     /// The peer's latest lease generation for this server.
     pub held_generation: u64,

@@ -407,11 +407,13 @@ impl Replica {
     ) -> Option<Duration> {
         let known = follower.acknowledged;
         if follower.confirmed_generation < context.peers[follower.peer].held_generation
-            || known.durable_version < last.version
             || matches!(follower.stream, Stream::Probing)
             || (!follower.is_required() && known.epoch != epoch)
         {
             Some(context.settings.get_tick_interval() * 2)
+        } else if known.durable_version < last.version {
+            // An acknowledgement is far more often slow than lost, and probes add to the congestion.
+            Some(context.compute_lag_timeout(Duration::ZERO) / 3)
         } else {
             (known.commit_version < commit_version).then_some(context.settings.beacon_interval)
         }

@@ -8,7 +8,7 @@ use crate::Notification;
 use crate::context::Context;
 use crate::digest::DigestState;
 use crate::entries::EntryLog;
-use crate::follower::Follower;
+use crate::follower::{FailoverBackoff, Follower};
 use crate::manager_link::OpenProposal;
 use crate::messages::{Envelope, Message};
 use crate::peers::PeerIndex;
@@ -45,6 +45,7 @@ pub(crate) struct Replica {
     pub epoch: Epoch,
     pub primary_epoch: Epoch,
     pub role: Role,
+    pub failover_backoff: FailoverBackoff,
     pub proposal: Option<Box<OpenProposal>>,
     pub digest: DigestState,
     pub size_bytes: u64,

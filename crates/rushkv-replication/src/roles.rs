@@ -82,6 +82,13 @@ impl Replica {
             && (configuration.backups.contains(&member) || configuration.targets.contains(&member.store));
         let has_left = !is_follower && matches!(self.role, Role::Follower(_));
         if configuration.primary_epoch != self.primary_epoch || has_left {
+            let is_failover = match &self.role {
+                Role::Primary(primary) => !primary.is_resigning,
+                _ => self.is_primary_silent(context),
+            };
+            if is_failover {
+                self.failover_backoff.record_failover(context.get_run_time());
+            }
             self.leave_role(context);
             self.primary_epoch = configuration.primary_epoch;
         }

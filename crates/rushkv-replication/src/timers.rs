@@ -10,6 +10,8 @@ use crate::{Notification, Replicator};
 
 /// The log bytes per tick that all learners of this server may receive together.
 const CATCH_UP_BYTES_PER_TICK: u64 = 512 << 10;
+/// Fewer silent peers than this may all have failed, however few peers there are.
+const MIN_SILENT_PEER_COUNT: usize = 4;
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a failed store keeps running in order to hand over its partitions.
 const FAILURE_EXIT_DELAY: Duration = Duration::from_secs(1);
@@ -92,12 +94,18 @@ impl Replicator {
             context.health.unfit_since = is_unfit.then_some(now);
         }
         let has_manager = context.manager.is_responsive(now, settings);
+        let mut lapsing_count = 0;
         for position in 0..context.peers.linked.len() {
             let index = context.peers.linked[position];
             let peer = &mut context.peers[index];
             peer.update_refusal(now, has_manager, settings);
 
             has_changes |= peer.update_suspicion(now, settings);
+            lapsing_count += usize::from(peer.is_lapsing && peer.is_current);
+        }
+        // The loss of one zone in three silences half of the peers.
+        if lapsing_count >= MIN_SILENT_PEER_COUNT && lapsing_count * 4 > context.peers.linked.len() * 3 {
+            context.health.link_suspected_until = now + settings.grace_period * 3;
         }
         if has_changes {
             self.watch_all_replicas();
