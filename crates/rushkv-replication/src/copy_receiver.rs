@@ -80,7 +80,10 @@ fn write_pieces(engine: &dyn Engine, mut pieces: Vec<Piece>) -> Completion {
 }
 
 fn build_batch<'a>(pieces: impl Iterator<Item = &'a Piece> + Clone) -> StorageResult<WriteBatch> {
-    let mut batch = WriteBatch::default();
+    let chunk_bytes: usize =
+        pieces.clone().flat_map(|piece| &piece.chunks).map(|(bytes, _)| bytes.len()).sum();
+    // Each key also gets its replica prefix.
+    let mut batch = WriteBatch::with_capacity(chunk_bytes + chunk_bytes / 4);
     for piece in pieces.clone().filter(|piece| piece.is_first) {
         batch.push_operation(
             &[&build_replica_key(piece.replica)],
@@ -185,9 +188,12 @@ impl Replica {
         let previous_limit = copy.limit_index;
         // A small snapshot is charged its own size, not a whole window of chunks.
         let chunk_bytes = context.settings.chunk_bytes.min((copy.offer.size_bytes / WINDOW_CHUNKS) as usize);
+        // Each engine write has a fixed cost, so an urgent copy gathers more while the previous piece is written.
+        let urgent_chunks = context.settings.checkpoint_bytes as usize / 2 / context.settings.chunk_bytes;
+        let max_chunks = PIECE_CHUNKS.max(if copy.offer.is_urgent { urgent_chunks } else { 0 });
         while copy.limit_index < copy.next_index + WINDOW_CHUNKS
             && !copy.has_last_chunk
-            && copy.chunks.len() < PIECE_CHUNKS
+            && copy.chunks.len() < max_chunks
             && context.copies.acquire_bandwidth(chunk_bytes, copy.offer.is_urgent)
         {
             copy.limit_index += 1;
