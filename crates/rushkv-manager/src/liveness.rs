@@ -12,8 +12,10 @@ use crate::load::LoadTable;
 
 /// Reports that follow the previous one sooner than this are not load samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
-/// Reports are not load samples for this long after half of the stores were saturated.
+/// Reports are not load samples for this long after a twelfth of the stores were saturated.
 const SATURATION_HOLD_PERIOD: Duration = Duration::from_secs(2);
+/// A longer saturation may be the result of imbalance, so reports count again.
+const MAX_SATURATION_PERIOD: Duration = Duration::from_secs(45);
 /// Faults within this time of the previous one count as the same fault.
 const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// One fault is forgotten for each period of this length without a fault.
@@ -76,6 +78,7 @@ impl StoreView {
 pub struct Liveness {
     stores: BTreeMap<StoreId, StoreActivity>,
     pub loads: LoadTable,
+    saturated_since: Instant,
     saturated_until: Instant,
     /// The time since which this leader has been listening without interruption.
     listening_since: Instant,
@@ -90,6 +93,7 @@ impl Liveness {
         Self {
             stores: BTreeMap::new(),
             loads: LoadTable::default(),
+            saturated_since: Instant::ZERO,
             saturated_until: Instant::ZERO,
             listening_since: now,
             absence_timeout: settings.absence_timeout,
@@ -164,15 +168,19 @@ impl Liveness {
         has_positions
     }
 
-    /// Returns whether the whole cluster is overloaded. The rates then show capacities, which no swap improves.
+    /// Returns whether the cluster is overloaded. The rates then show capacities, not the demand. Only the
+    /// slowest stores may be saturated, because the clients' requests accumulate there.
     fn detect_saturation(&mut self, report: &StoreReport, now: Instant) -> bool {
         if report.is_saturated && now + SATURATION_HOLD_PERIOD / 2 >= self.saturated_until {
             let stores = self.stores.values().filter(|store| now - store.working_at < self.absence_timeout);
-            if 2 * stores.clone().filter(|store| store.report.is_saturated).count() >= stores.count() {
+            if 12 * stores.clone().filter(|store| store.report.is_saturated).count() >= stores.count() {
+                if now >= self.saturated_until {
+                    self.saturated_since = now;
+                }
                 self.saturated_until = now + SATURATION_HOLD_PERIOD;
             }
         }
-        now < self.saturated_until
+        now < self.saturated_until && now - self.saturated_since < MAX_SATURATION_PERIOD
     }
 
     /// Records the map revision in a heartbeat, and returns whether the store evidently receives nothing.
