@@ -32,6 +32,8 @@ LARGE_PARTITION_BYTES = 1_500_000_000
 LARGE_HASH_TAG = b"large"
 LARGE_PARTITION = crc_hqx(LARGE_HASH_TAG, 0) % SLOT_COUNT * LARGE_CLUSTER_PARTITIONS // SLOT_COUNT
 FILLER_VALUE_BYTES = 1000
+# The approximate size of a stored key with its header.
+FILLER_KEY_BYTES = 30
 FILLER_BATCH_SIZE = 2000
 # For these figures, the lowest value is the worst.
 MINIMIZED_FIGURES = {"successors", "mb_per_s", "goodput_percent", "peak_ops_per_s"}
@@ -219,10 +221,11 @@ def read_memory_mib(harness: Harness) -> float:
 
 def measure_overload(harness: Harness) -> Figures:
     """Finds the peak rate, then offers three times as much. The `--rate` load continues throughout."""
-    base_rate, added_rate, peak_rate = harness.arguments.rate, harness.arguments.rate, 0.0
-    while peak_rate < (achieved_rate := run_load(harness, added_rate, 2)["achieved_ops_per_s"]):
-        peak_rate, added_rate = achieved_rate, added_rate * 3 // 2
-    peak_rate += base_rate
+    base_rate, added_rate = harness.arguments.rate, 2 * harness.arguments.rate
+    while (burst_rate := run_load(harness, added_rate, 2)["achieved_ops_per_s"]) > 0.95 * added_rate:
+        added_rate = added_rate * 3 // 2
+    # A burst of 2 s does not pay for its checkpoints and compactions.
+    peak_rate = base_rate + run_load(harness, int(burst_rate), 8)["achieved_ops_per_s"]
     duration_s = harness.arguments.duration or 30
     with harness.observe_cluster() as figures:
         start_time = time.time()
@@ -253,7 +256,13 @@ def encode_filler_batch(batch_index: int) -> bytes:
 
 def fill_large_partition(harness: Harness) -> None:
     """Writes incompressible values, with one hash tag, to the primary of `LARGE_PARTITION`."""
-    batch_index, batch_count = 0, LARGE_PARTITION_BYTES // (FILLER_BATCH_SIZE * FILLER_VALUE_BYTES)
+    missing_bytes = (
+        LARGE_PARTITION_BYTES - harness.fetch_status()["partitions"][LARGE_PARTITION]["size_bytes"]
+    )
+    batch_index, batch_count = (
+        0,
+        missing_bytes // (FILLER_BATCH_SIZE * (FILLER_VALUE_BYTES + FILLER_KEY_BYTES)),
+    )
     while batch_index < batch_count:
         host, port = harness.fetch_status()["partitions"][LARGE_PARTITION]["primary"].split(":")
         with socket.create_connection((host, port)) as connection, connection.makefile("rb") as replies:
@@ -270,9 +279,16 @@ def list_large_members(harness: Harness) -> list[Node]:
 
 
 def measure_two_member_kill(harness: Harness) -> Figures:
-    with harness.observe_cluster() as figures, harness.stop_nodes(list_large_members(harness)[:2]):
-        time.sleep(2)
-        harness.wait_for_status(lambda status: status["partitions"][LARGE_PARTITION]["is_serving"], "service")
+    victims = list_large_members(harness)[:2]
+    with harness.observe_cluster() as figures:
+        figures["size_mb"] = harness.fetch_status()["partitions"][LARGE_PARTITION]["size_bytes"] / 1e6
+        start_time = time.monotonic()
+        with harness.stop_nodes(victims):
+            time.sleep(2)
+            harness.wait_for_status(
+                lambda status: status["partitions"][LARGE_PARTITION]["is_serving"], "service"
+            )
+            figures["serving_s"] = time.monotonic() - start_time
     harness.run_admin("verify", "--partitions", LARGE_PARTITION)
     return figures
 
