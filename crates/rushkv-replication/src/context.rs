@@ -15,6 +15,7 @@ use crate::manager_link::ManagerLink;
 use crate::peers::Peers;
 use crate::saturation::SaturationDetector;
 use crate::shared_log::SharedLog;
+use crate::slow_disk::SlowDiskDetector;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
 use crate::{Notification, ReplicationSettings};
 
@@ -58,6 +59,7 @@ pub(crate) struct Health {
     /// Most peers have recently been silent at once, so the fault was probably on this server's own link.
     pub link_suspected_until: RunTime,
     pub saturation: SaturationDetector,
+    pub disk: SlowDiskDetector,
 }
 
 impl Context {

@@ -52,6 +52,7 @@ mod roles;
 mod saturation;
 mod settings;
 mod shared_log;
+mod slow_disk;
 mod start_pacing;
 mod timers;
 

@@ -20,6 +20,8 @@ pub(crate) struct FrameHeader {
     pub is_unfit: bool,
     /// The sender needs a reconfiguration and reaches no manager.
     pub is_isolated: bool,
+    /// The sender's fastest recent log write, or 0 if unknown.
+    pub disk_latency_ms: u8,
     pub wall_time: WallTime,
 }
 

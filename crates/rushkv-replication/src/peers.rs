@@ -73,6 +73,7 @@ pub(crate) struct Peer {
     pub lagging_since: RunTime,
     is_unfit: bool,
     is_isolated: bool,
+    pub disk_latency_ms: u8,
     flap_count: u32,
     pub readmit_at: RunTime,
     /// One prepare whose acknowledgement is being timed.
@@ -98,6 +99,7 @@ impl Peer {
             changes.has_become_unfit = header.is_unfit && !self.is_unfit;
             self.is_unfit = header.is_unfit;
             self.is_isolated = header.is_isolated;
+            self.disk_latency_ms = header.disk_latency_ms;
             if !self.is_refusing {
                 self.granted_at = clock.run_time;
             }
@@ -210,6 +212,7 @@ pub(crate) struct LocalState {
     pub member: Member,
     pub is_unfit: bool,
     pub is_isolated: bool,
+    pub disk_latency_ms: u8,
 }
 
 #[derive(Debug, Default)]
@@ -337,6 +340,7 @@ impl Peers {
                 is_granting: !peer.is_refusing,
                 is_unfit: local.is_unfit,
                 is_isolated: local.is_isolated,
+                disk_latency_ms: local.disk_latency_ms,
                 wall_time: clock.get_local_wall_time(),
             };
             self.frame.clear();

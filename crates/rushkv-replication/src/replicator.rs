@@ -170,6 +170,7 @@ impl Replicator {
         }
         let now = context.get_run_time();
         while let Some(latency) = context.log.pop_synced_latency(now) {
+            context.health.disk.record_latency(latency);
             if latency <= context.settings.max_eviction_timeout {
                 context.log.latency_peak.record_latency(latency, now);
                 context.copies.record_log_latency(latency);
@@ -233,6 +234,7 @@ impl Replicator {
         let local = LocalState {
             member: context.member,
             is_unfit: context.health.unfit_since.is_some(),
+            disk_latency_ms: context.health.disk.latency_ms,
             is_isolated: !context.manager.has_answered_within(isolation_timeout, now)
                 && context
                     .health

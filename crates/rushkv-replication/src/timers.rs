@@ -84,13 +84,14 @@ impl Replicator {
             batch <= context.log.late_batch || now - started_at > stall_timeout
         });
         let is_unfit = is_stalled
+            || context.health.disk.is_slow
             || context.health.is_stopping
             || context.health.failure.is_some()
             || context.checkpoint.is_out_of_space
             || context.checkpoint.is_overfull(settings);
         let mut has_changes = is_unfit != context.health.unfit_since.is_some();
         if has_changes {
-            tracing::info!(is_unfit, is_stalled, "fitness changed");
+            tracing::info!(is_unfit, is_stalled, is_slow = context.health.disk.is_slow, "fitness changed");
             context.health.unfit_since = is_unfit.then_some(now);
         }
         let has_manager = context.manager.is_responsive(now, settings);
@@ -143,6 +144,12 @@ impl Replicator {
         let context = &mut self.context;
         let now = context.get_run_time();
         context.timeout_floor.decay_timeout();
+        let peer_latencies_ms =
+            context.peers.linked.iter().map(|&index| context.peers[index].disk_latency_ms);
+        context.health.disk.finish_period(peer_latencies_ms, context.settings.min_eviction_timeout / 2);
+        if context.health.disk.is_slow {
+            context.count_event("replication_disk_slow");
+        }
         for request_id in context.manager.take_expired_admin_requests(now) {
             context.notify_server(Notification::AdminReply { request_id, body: None });
         }
