@@ -41,12 +41,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
     parser.add_argument("--memory", default="128MiB")
+    parser.add_argument("--partitions", type=int, default=60, help="with 1, one server caches all data")
     parser.add_argument("--workload", default=REPOSITORY / "workloads/flat.json")
     parser.add_argument("--duration", type=int, default=20, help="the seconds of each phase")
     arguments = parser.parse_args()
     workload = ["--workload", arguments.workload]
     with start_rushkv(
-        arguments, ["--servers", 3, "--partitions", 60, "--memory", arguments.memory]
+        arguments, ["--servers", 3, "--partitions", arguments.partitions, "--memory", arguments.memory]
     ) as cluster:
         start = time.monotonic()
         run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])

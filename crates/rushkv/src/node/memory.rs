@@ -25,8 +25,9 @@ const MAX_GROWTH_RATE: usize = 1_000;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Returning pages to the system takes tens of milliseconds. The allocator does it on whichever thread finds them
-/// 4 s old, which may be the event loop, so the monitor does it sooner. See `journal/eviction.md`.
-const PURGE_INTERVAL: Duration = Duration::from_secs(3);
+/// old enough, which may be the event loop, so the monitor does it sooner. See `journal/eviction.md`. The interval
+/// is long, so that the buffers of one checkpoint usually serve the next without page faults.
+const PURGE_INTERVAL: Duration = Duration::from_secs(30);
 /// The time in which the cache limit would rise from zero to its maximum.
 const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
@@ -35,6 +36,8 @@ pub(super) fn configure_allocators(memory_bytes: usize) {
     let uses_huge_pages = memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES;
     // SAFETY: these calls take only integers, and no other thread exists.
     unsafe {
+        // The allocator multiplies this delay by four.
+        mimalloc::mi_option_set(mimalloc::mi_option_purge_delay, PURGE_INTERVAL.as_millis() as libc::c_long);
         if !uses_huge_pages {
             libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64);
             mimalloc::mi_option_set(mimalloc::mi_option_allow_thp, 0);
