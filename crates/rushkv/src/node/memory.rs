@@ -108,7 +108,6 @@ pub(super) fn start_memory_monitor(
     let shared_limit = Arc::new(AtomicUsize::new(cache_bytes));
     let cache_limit = shared_limit.clone();
     let run_monitor = move || {
-        let mut prefaulter = super::huge_pages::Prefaulter::default();
         let mut purged_at = Instant::now();
         loop {
             if purged_at.elapsed() >= PURGE_INTERVAL {
@@ -123,11 +122,7 @@ pub(super) fn start_memory_monitor(
             }
             let interval = controller.record_sample(resident_bytes);
             shared_limit.store(controller.limit_bytes, Ordering::Relaxed);
-            let should_prefault = resident_bytes > 64 << 20 && memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES;
-            if should_prefault {
-                prefaulter.prefault_chunks(controller.threshold_bytes.saturating_sub(resident_bytes) / 4);
-            }
-            std::thread::sleep(if should_prefault { MIN_SAMPLE_INTERVAL } else { interval });
+            std::thread::sleep(interval);
         }
     };
     std::thread::Builder::new().name("memory".to_owned()).spawn(run_monitor)?;

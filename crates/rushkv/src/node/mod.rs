@@ -1,7 +1,6 @@
 //! The `server` and `manager` subcommands: options, start-up and exit of one node process.
 
 pub mod config_file;
-mod huge_pages;
 pub mod manager;
 mod memory;
 pub mod server;
