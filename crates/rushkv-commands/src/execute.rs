@@ -179,7 +179,9 @@ impl Execution<'_> {
         match result {
             Ok(()) => {}
             Err(Abort::Oversized(error)) => self.refuse_request(error),
-            Err(Abort::Miss) => return Err(Miss),
+            Err(Abort::Miss) => {
+                self.refuse_request(self.overlay.get_base().check_load_limit().err().ok_or(Miss)?)
+            }
         }
         Ok(())
     }

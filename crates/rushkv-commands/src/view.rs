@@ -3,6 +3,7 @@
 //! Each key has a [`Header`]. A collection also has *elements*: an ordered map from bytes to bytes, whose
 //! contents are opaque to the view. A key that is absent, or that holds a string, has no elements.
 
+use rushkv_resp::limits::LimitError;
 use rushkv_types::{Version, WallTime};
 
 /// Separates the keys of users from the records of exactly-once requests.
@@ -142,6 +143,11 @@ pub trait View {
     /// Announces work that the other calls do not reveal, in units of one visited element. A view that limits
     /// the work of a request returns [`Miss`] from any call that exceeds the limit.
     fn charge_work(&self, _work_units: u64) -> Result<(), Miss> {
+        Ok(())
+    }
+
+    /// Is called after a [`Miss`]. An error refuses the request, because no more data can be loaded for it.
+    fn check_load_limit(&self) -> Result<(), LimitError> {
         Ok(())
     }
 }

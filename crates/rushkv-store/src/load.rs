@@ -16,7 +16,7 @@ use crate::object::{OwnedHeader, Workspace};
 
 /// A page ends early once it has this many bytes per requested element, or [`MAX_PAGE_BYTES`].
 const PAGE_BYTES_PER_ELEMENT: usize = 2048;
-const MAX_PAGE_BYTES: usize = 64 << 20;
+const MAX_PAGE_BYTES: usize = 2 << 20;
 
 /// Up to `limit` elements from one end of `start..end`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +60,18 @@ impl Load {
             None => object.get_header().is_ok(),
             Some(page) => !page.is_reverse && object.get_element(&page.start) != Point::Unknown,
         })
+    }
+
+    /// Returns the load of the elements that `loaded` lacks because it reached [`MAX_PAGE_BYTES`].
+    pub fn continue_after(mut self, loaded: Loaded) -> Option<Self> {
+        let (Some(request), Loaded::Page(page)) = (&mut self.page, loaded) else { return None };
+        request.limit = request.limit.checked_sub(page.chunk.get_entry_count()).filter(|&limit| limit > 0)?;
+        if request.is_reverse {
+            request.end = Some(page.start);
+        } else {
+            request.start = page.end?;
+        }
+        request.end.as_ref().is_none_or(|end| request.start < *end).then_some(self)
     }
 
     pub fn read_engine(

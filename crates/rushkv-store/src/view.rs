@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Miss, View};
+use rushkv_resp::limits::LimitError;
 use rushkv_types::Version;
 
 use crate::cache::Cache;
@@ -62,6 +63,8 @@ pub(crate) struct CacheView<'a> {
     limits: ViewLimits,
     /// At 0, every call misses.
     remaining_work: Cell<u64>,
+    /// Set once the request has loaded too much.
+    pub load_error: Option<&'a LimitError>,
     /// The last lookup. A command on a collection reads the header and then the elements of the same key.
     last_object: Cell<Option<(Key<'a>, &'a Object)>>,
     /// The newest pending write that was read, or 0.
@@ -74,7 +77,7 @@ impl<'a> CacheView<'a> {
     pub fn new(cache: &'a Cache, sees_pending: bool, limits: ViewLimits) -> Self {
         let (last_object, dependency, loads) = Default::default();
         let remaining_work = Cell::new(limits.work_units);
-        Self { cache, sees_pending, limits, remaining_work, last_object, dependency, loads }
+        Self { cache, sees_pending, limits, remaining_work, load_error: None, last_object, dependency, loads }
     }
 
     /// Returns whether the attempt has used up the work that its limits allow.
@@ -180,6 +183,10 @@ impl View for CacheView<'_> {
             _ => object.pin.version,
         });
         if write_version > 0 { write_version } else { self.cache.deletion_floor }
+    }
+
+    fn check_load_limit(&self) -> Result<(), LimitError> {
+        self.load_error.copied().map_or(Ok(()), Err)
     }
 
     #[inline]

@@ -6,7 +6,8 @@
 //! A request in a job always sees pending writes. A checkpoint may apply those writes to the engine while the job
 //! reads from it, and the overlays hide exactly the parts that can change.
 
-use rushkv_commands::{Environment, MutationBuffer, OwnedRequest, Request};
+use rushkv_commands::{Environment, Keyspace, MutationBuffer, OwnedRequest, Request};
+use rushkv_resp::limits::check_limit;
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, Instant, PartitionId, Version};
@@ -22,6 +23,8 @@ use crate::{Call, Outcome, StoreSettings, Ticket};
 
 /// The number of elements that a job reads at least when it scans a range that is not cached.
 const JOB_PAGE_FACTOR: usize = 16;
+/// A request may load as much as the cache holds, but at least this much. Beyond that it is refused.
+const MIN_LOAD_LIMIT_BYTES: usize = if cfg!(test) { 4 << 20 } else { 32 << 20 };
 /// The time after which a request in a job counts as a possible symptom of a stalled disk.
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -68,9 +71,16 @@ impl OffloadedRequest {
     ) -> StorageResult<(Ticket, Execution)> {
         let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
         let limits = ViewLimits::for_job(JOB_PAGE_FACTOR * settings.page_elements);
+        let (initial_bytes, max_bytes) =
+            (cache.get_byte_count(), settings.memory_bytes.max(MIN_LOAD_LIMIT_BYTES));
+        let check_loaded_bytes = |cache: &Cache| {
+            check_limit("uncached data", cache.get_byte_count().saturating_sub(initial_bytes), max_bytes)
+        };
         let (outcome, dependency) = self.request.visit_request(|request| {
             loop {
-                let view = CacheView::new(cache, true, limits);
+                let load_error = check_loaded_bytes(cache).err();
+                let mut view = CacheView::new(cache, true, limits);
+                view.load_error = load_error.as_ref();
                 let result = rushkv_commands::execute_request(
                     &view,
                     request,
@@ -85,10 +95,15 @@ impl OffloadedRequest {
                 // In key order, the read-ahead of one load makes the next ones unnecessary.
                 loads.sort();
                 for load in loads {
-                    if !load.is_cached(cache) {
+                    let mut next_load = Some(load).filter(|load| !load.is_cached(cache));
+                    // A refused request still needs its exactly-once record.
+                    while let Some(load) = next_load
+                        .filter(|load| load.keyspace == Keyspace::Hidden || check_loaded_bytes(cache).is_ok())
+                    {
                         let loaded =
                             load.read_engine(engine, promotion.replica, settings.whole_load_elements)?;
                         loaded.merge_into(cache, load.get_key(), self.ticket, workspace);
+                        next_load = load.continue_after(loaded);
                     }
                 }
             }

@@ -134,6 +134,23 @@ fn long_requests_and_large_commits_run_in_jobs() {
 }
 
 #[test]
+fn a_request_that_would_load_more_than_the_cache_holds_is_refused() {
+    let mut harness = Harness::new(
+        StoreSettings { memory_bytes: 8 << 20, max_inline_work: 100, ..StoreSettings::default() },
+        1,
+    );
+    for index in 0..20_000 {
+        harness.run_command(&format!("ZADD inbox {index} {index:01000}"));
+    }
+    restart_cold(&mut harness);
+    assert_eq!(harness.run_command("ZCOUNT inbox 0 5999"), ":6000\r\n");
+    assert_eq!(harness.run_command("ZRANGE inbox 6000 11999 BYSCORE").matches("$1000").count(), 6_000);
+    restart_cold(&mut harness);
+    assert!(harness.run_command("ZCOUNT inbox 1 +inf").starts_with("-ERR uncached data size of"));
+    assert!(get_used_bytes(&harness) < 12 << 20);
+}
+
+#[test]
 fn a_trimmed_inbox_accumulates_nothing() {
     let mut harness = open_harness(1 << 30);
     (0..1_000).for_each(|index| append_message(&mut harness, index));
