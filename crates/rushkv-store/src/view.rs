@@ -24,8 +24,7 @@ pub(crate) struct ViewLimits {
     work_units: u64,
     /// The number of elements that a load reads from the first missing one on.
     page_elements: usize,
-    /// The same for the first few named elements of a request, and for its later ones.
-    named_page_elements: usize,
+    /// The same for scattered elements.
     scattered_page_elements: usize,
     /// A scan that misses loads the rest of its elements at once, instead of a growing page.
     loads_whole_scans: bool,
@@ -34,11 +33,9 @@ pub(crate) struct ViewLimits {
 }
 
 impl ViewLimits {
-    /// The neighbors of a named element are unrelated to it, so they are loaded only if `has_spare_memory`.
     #[inline]
-    pub fn for_event_loop(page_elements: usize, work_units: u64, has_spare_memory: bool) -> Self {
+    pub fn for_event_loop(page_elements: usize, work_units: u64) -> Self {
         Self {
-            named_page_elements: if has_spare_memory { page_elements } else { 1 },
             work_units,
             page_elements,
             scattered_page_elements: 1,
@@ -51,7 +48,6 @@ impl ViewLimits {
     pub fn for_job(page_elements: usize) -> Self {
         Self {
             work_units: u64::MAX,
-            named_page_elements: page_elements,
             page_elements,
             scattered_page_elements: 16,
             loads_whole_scans: true,
@@ -144,7 +140,7 @@ impl View for CacheView<'_> {
                 let limit = if is_scattered {
                     self.limits.scattered_page_elements
                 } else {
-                    self.limits.named_page_elements
+                    self.limits.page_elements
                 };
                 let end = (limit == 1).then(|| build_successor(element));
                 let page = PageRequest { start: element.to_vec(), end, is_reverse: false, limit };

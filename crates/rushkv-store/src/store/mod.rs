@@ -111,9 +111,7 @@ impl Store {
             let doubling_count =
                 waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
             let page_elements = self.settings.page_elements << doubling_count;
-            let has_spare_memory = self.statistics.used_bytes < self.settings.get_budget_bytes() / 4 * 3;
-            let limits =
-                ViewLimits::for_event_loop(page_elements, self.settings.max_inline_work, has_spare_memory);
+            let limits = ViewLimits::for_event_loop(page_elements, self.settings.max_inline_work);
             let view = CacheView::new(&partition.cache, sees_pending, limits);
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
