@@ -33,7 +33,7 @@ flushes, and progress with a budget of zero. A ticket that is not used again end
   chunks until it is small.
 - Each attempt of a request drew a new seed, so `SPOP` on a cold set chose another member after every load.
 - Turns of 20 ms during the preload looked like rehashing. Their share, over 1% of turns, fits the turns that consist of
-  200 `ZADD`s of 30 members each instead. This was not confirmed by a profile.
+  200 `ZADD`s of 30 members each instead. `long-requests.md` has the profile.
 
 ## Measurements
 
@@ -63,6 +63,7 @@ Not tried: prefetching the objects of a whole batch of requests before running t
 cache, but one had 202 MiB resident in mimalloc and 43 MiB in RocksDB and stacks. Without transparent huge pages, with a
 purge delay of 100 ms and with one malloc arena, it was 147 and 39 MiB. One run each. The accounting is close while the
 cache only grows, so the suspects are pages left partly filled by eviction, and the buffers of checkpoints.
+`resident-memory.md` continues from there.
 
 **The model test** caught each of four planted bugs: evicting under a load in flight (seed 4), losing the version of a
 deletion (seed 7), waiting for the wrong pending write (seed 0), and not pinning a loaded object (seed 284).

@@ -1,0 +1,58 @@
+# Long requests
+
+## Problem
+
+One command on a million members blocked the event loop for up to 5 s. The server lost its leases, and the client got a
+redirect to a server on which the command would do the same.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Refuse large commands | Valkey runs them |
+| Make every handler resumable | It doubles the command code, and the key must be locked between steps anyway |
+| Copy-on-write collections, read by a job | A pointer more on every access, and no help for large writes |
+| Hand the partition's whole cache to a job (chosen) | Requests already wait for a partition that is opening. It delays the other keys of one partition |
+
+The view counts visited elements. At the limit it reports a miss, so no handler changed. A large write gets no overlays:
+later writes wait for its commit, and a job applies that too.
+
+## Measurements
+
+`benchmarks/large_collections.py`, one run per column, on 16 cores with a load average of 50 to 75. The figure is the
+slowest `PING` in milliseconds. Before, every command caused an eviction or a failover, so the later ones ran on a cold
+cache. After, only the last one caused an eviction.
+
+| Command | Before | After |
+|---|---|---|
+| `ZRANK` of the middle member | 91 | 4 |
+| `ZCOUNT` | 73 | 5 |
+| `SINTERCARD` | 5,027 | 3 |
+| `SUNION` | 801 | 9 |
+| `SSCAN` with a pathological pattern | 253 | 1 |
+| `HGETALL` | 330 | 52 |
+| `RENAME` | 829 | 46 |
+| `SUNIONSTORE` | 291 | 40 |
+| `ZREMRANGEBYRANK` of a quarter | 755 | 56 |
+
+What remains is copying a reply or a log entry of 20 to 30 MB on the event loop. With `--memory 128MiB`, where those copies
+also fault in their pages, the three writes took 108 to 150 ms and caused evictions.
+
+Set algebra collected its members in a B-tree by name, which made every step a cache miss. Merging the sources in hash
+order, together with loading a scan's range at once, cut `SINTERCARD` from 2,721 to 375 ms. The first run was cold.
+
+## Bugs
+
+- The overlay of a transaction assumed that rereading a header cannot miss. With a work limit it can, and a later command
+  saw an empty collection. The model test found it.
+- The server offers a version to a read only on request. A read that met an expired key in a job lost its result in the
+  attempt without a version, forever. The simulator found it; the model test now makes both attempts too.
+
+## Many members in one command
+
+A turn of 200 `ZADD`s with 30 members each is 12,000 elements. Each got two allocations and a B-tree entry in the overlay,
+and two lookups of its object. Most overlays are committed before anything reads them, so the first write to a key now
+keeps its encoded mutations and indexes them on demand, and consecutive mutations share a lookup. The median turn fell
+from 4.4 to 2.8 ms of CPU (`examples/microbenchmark.rs`, both versions at the same time). The slowest turns, 10.8 and
+9.3 ms, hardly changed; clearing new huge pages is the largest item of the profile. Append and trim with 200 writes
+pending, which always builds the index, rose from 4.1 to 4.9 µs in the same run.

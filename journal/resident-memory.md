@@ -1,0 +1,55 @@
+# Resident memory
+
+## Problem
+
+With `--memory 128MiB` the cache accounted for 55 MiB, and the process had up to 358 MiB resident.
+
+All figures are from `benchmarks/resident_memory.py`: the highest peak of three servers, one run each, on 16 shared cores
+with a load average of 30 to 90. The runs with 40% of the keys of `flat.json` are marked *small*.
+
+| Version, each including the previous ones | Peak, MiB | Object cache, MiB |
+|---|---|---|
+| Start | 358 | 55 |
+| No huge pages, purge delay 10 ms | 320 | 55 |
+| One malloc arena, smaller shares, 256 KiB of compaction read-ahead | 209; *small* 221 | 20 to 36 |
+| A monitor that purges and steers the cache limit; batches sized once; smaller copy chunks | *small* 130 | 5 to 17 |
+| The same with `--memory 256MiB` | 246 | 32 to 87 |
+| The same with `--memory 1GiB` and huge pages, one partition with 1.5 times the keys | 992 | 334 to 516 |
+
+The changes within one row were not measured separately.
+
+## Where the memory was
+
+A counting allocator showed 45 to 75 MiB live at 115 to 145 MiB of anonymous memory. The map of mimalloc's arena explained
+the difference:
+
+- Freed pages stayed resident long after the purge delay. mimalloc purges only during a later operation on the arena.
+- About 1,100 pages, most of 64 KiB, held about 30 MiB of objects. When the mix of sizes changes, as from strings to sorted
+  sets, the survivors of eviction keep the pages of the old sizes.
+- Growing the batch of a checkpoint by doubling gave a single block of 38 MiB.
+- The code is 15 MiB resident, and RocksDB's heap 12 MiB.
+
+Huge pages and malloc arenas, the first suspects, were the smaller part.
+
+## Decision
+
+Fixed shares would have to assume the worst fragmentation at all times. Instead a thread samples the resident size. Above
+a threshold it purges, and then lowers the cache limit in proportion to the excess; below it the limit rises over 20 s.
+Far from the threshold freed pages are kept for 30 s, so a large budget pays for no purge and few page faults.
+
+## What failed, and what remains
+
+- Evicting does not release fragmented pages, so after a bulk load at 128 MiB the cache falls to about 10 MiB and needs
+  seconds to recover. Moving objects out of sparse pages would fix that, and was not tried.
+- At 128 MiB and on starved cores, seven runs with a bulk load peaked at 116 to 139 MiB, three above the budget. The
+  probable cause is that a backup accepts 64 MiB more than its share of unapplied entries before it gives up its replicas.
+  A tighter bound would turn a short excess into evictions and copies, so it stays.
+- Faulting in each 32 MiB chunk of the arena from the monitor, ahead of the event loop (the commit "Fault in huge pages
+  ahead of the event loop"; the measured variant ran only while the resident size grew). In `benchmarks/preload.py` it gave
+  367, 102 and 173 turns over 5 ms, against 300, 117 and 8 without it, and cost 60 MB. Reverted.
+
+## The idle server
+
+`benchmarks/idle_server.py` measured 36 to 38 MB and 1.6 to 1.75% of a core, which is beacons to 11 peers. Aligning the
+beacons of all servers to the wall clock, so that they arrive together, gave 1.13% in one run. It was not kept: it still
+misses 1%, and makes every echo as old as it can be.
