@@ -289,7 +289,6 @@ def measure_two_member_kill(harness: Harness) -> Figures:
                 lambda status: status["partitions"][LARGE_PARTITION]["is_serving"], "service"
             )
             figures["serving_s"] = time.monotonic() - start_time
-    harness.run_admin("verify", "--partitions", LARGE_PARTITION)
     return figures
 
 
@@ -323,7 +322,6 @@ def measure_copy(harness: Harness) -> Figures:
         end_time = time.time()
         probe.result()
     harness.run_admin("drain", "--cancel", victim["address"])
-    harness.run_admin("verify", "--partitions", LARGE_PARTITION)
     measurement = json.loads(output_path.read_text())["measurement"]
     for kind_index, kind in enumerate(["read", "write"]):
         p99_ms = compute_p99_ms(measurement, kind_index, start_time, end_time)
@@ -410,7 +408,9 @@ def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) ->
         with harness.generate_load():
             yield harness
             harness.wait_until_healthy()
+            start_time = time.monotonic()
             harness.run_admin("verify")
+            print(f"all members agree; verified in {time.monotonic() - start_time:.1f} s", file=sys.stderr)
 
 
 def run_scenario(harness: Harness, name: str) -> str:
