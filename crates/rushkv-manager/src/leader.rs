@@ -229,6 +229,9 @@ impl Leader {
     }
 
     fn build_view(&mut self, consensus: &Consensus, now: Instant) -> ClusterView {
+        if self.supervisor.is_repair_suspended {
+            self.liveness.postpone_replacements(now);
+        }
         let state = consensus.get_state().clone();
         ClusterView {
             stores: self.liveness.build_views(&state.map, now),

@@ -80,6 +80,8 @@ pub struct Liveness {
     pub loads: LoadTable,
     saturated_since: Instant,
     saturated_until: Instant,
+    /// No store counts as lost before this time.
+    replacement_start: Instant,
     /// The time since which this leader has been listening without interruption.
     listening_since: Instant,
     absence_timeout: Duration,
@@ -95,6 +97,7 @@ impl Liveness {
             loads: LoadTable::default(),
             saturated_since: Instant::ZERO,
             saturated_until: Instant::ZERO,
+            replacement_start: Instant::ZERO,
             listening_since: now,
             absence_timeout: settings.absence_timeout,
             replacement_timeout: settings.replacement_timeout,
@@ -113,6 +116,12 @@ impl Liveness {
         for activity in self.stores.values_mut() {
             activity.working_at = now.min(activity.working_at + gap);
         }
+    }
+
+    /// Restarts the replacement timeout of every store. The servers of a failed zone do not return at one
+    /// instant, and the last ones must not be replaced as soon as they are too few to be a mass failure.
+    pub fn postpone_replacements(&mut self, now: Instant) {
+        self.replacement_start = now + self.replacement_timeout;
     }
 
     /// Records a heartbeat of the latest incarnation of a store. Returns whether it may enable a recovery.
@@ -229,12 +238,13 @@ impl Liveness {
     /// Returns a view of every store in `map`.
     pub fn build_views(&mut self, map: &ClusterMap, now: Instant) -> BTreeMap<StoreId, StoreView> {
         let (absence_timeout, replacement_timeout) = (self.absence_timeout, self.replacement_timeout);
+        let can_replace = now >= self.replacement_start;
         let views = map.stores.iter().map(|(&store, record)| {
             let activity = self.get_activity(store);
             let is_latest = activity.incarnation == record.member.incarnation;
             let is_up = is_latest && activity.heard_at.is_some_and(|time| now - time < absence_timeout);
             let absence = now - activity.working_at;
-            let availability = if absence >= replacement_timeout.max(absence_timeout) {
+            let availability = if can_replace && absence >= replacement_timeout.max(absence_timeout) {
                 Availability::Lost
             } else if absence >= absence_timeout {
                 Availability::Absent

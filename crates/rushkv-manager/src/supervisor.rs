@@ -26,6 +26,8 @@ pub struct Findings {
     moves: Vec<Move>,
     settled_hash: Option<u64>,
     is_busy: bool,
+    /// Absent if the planner did not run.
+    is_repair_suspended: Option<bool>,
     partition_count: u32,
 }
 
@@ -41,6 +43,8 @@ pub struct Supervisor {
     pub awaited_index: u64,
     /// The hash of the last planner input, if it needed no move. Equal input is not planned again.
     pub settled_hash: Option<u64>,
+    /// The latest plan found a mass failure.
+    pub is_repair_suspended: bool,
     /// When each partition that waits for another witness became recoverable.
     recoverable_since: BTreeMap<PartitionId, Instant>,
 }
@@ -74,6 +78,7 @@ impl Supervisor {
         self.finished_at = now;
         self.settled_hash = findings.settled_hash;
         self.is_busy |= findings.is_busy;
+        self.is_repair_suspended = findings.is_repair_suspended.unwrap_or(self.is_repair_suspended);
         self.partition_count = findings.partition_count;
         let earlier_times = std::mem::take(&mut self.recoverable_since);
         let mut recoveries = Vec::new();
@@ -122,6 +127,7 @@ pub fn inspect_cluster(view: &ClusterView, can_place: bool, settled_hash: Option
         placement: None,
         settled_hash: hash.filter(|_| is_settled),
         is_busy: !recoveries.is_empty() || !is_settled,
+        is_repair_suspended: needs_plan.then_some(plan.is_repair_suspended),
         recoveries,
         moves: plan.ready,
         partition_count: state.map.partitions.len() as u32,

@@ -21,8 +21,9 @@ const MIN_GAIN_PERCENT: u64 = 2;
 /// Below this rate on every store, measured load is noise and only the counts matter.
 const MIN_RELEVANT_RATE: u64 = 1_000;
 
-/// The number of swaps in progress that a cluster with fewer stores allows.
-const MIN_CONCURRENT_SWAP_COUNT: usize = 64;
+/// The swaps in progress. Every store that one of them involves receives the map changes of all, so the
+/// manager's output, and with it the pause of each swap, grows with the square of this number.
+const MAX_CONCURRENT_SWAP_COUNT: usize = 64;
 /// The swaps in progress toward one store. Each starts with a cold cache, whose loads delay other requests.
 const MAX_INCOMING_SWAP_COUNT: usize = 8;
 /// The bound on the partitions that the searches of one plan examine.
@@ -58,7 +59,7 @@ pub fn balance_primaries(model: &mut Model) {
         .filter_map(|partition| partition.preferred)
         .for_each(|store| incoming_counts[store] += 1);
     let swap_count = incoming_counts.iter().sum();
-    let free_swap_count = stores.len().max(MIN_CONCURRENT_SWAP_COUNT).saturating_sub(swap_count);
+    let free_swap_count = MAX_CONCURRENT_SWAP_COUNT.saturating_sub(swap_count);
     let limit = compute_load_limit(model, &stores);
     let mut balancer = Balancer { model, limit, free_swap_count, incoming_counts, examined_count: 0 };
     stores.sort_by_key(|store| Reverse(balancer.model.stores[*store].load));

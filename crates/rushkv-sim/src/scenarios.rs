@@ -46,7 +46,7 @@ pub enum Scenario {
     Endurance,
     /// One server freezes every second, and then another has a slow disk.
     FlappingServer,
-    /// A third of the servers lose power for 70 s.
+    /// A third of the servers lose power for 65 to 70 s.
     ZoneLoss,
     /// 1,000 servers and 16,384 partitions, with one server failure.
     #[value(name = "fleet-1000")]

@@ -72,7 +72,7 @@ pub struct Hardware {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Calibration {
-    /// The CPU time for each byte of a request, a reply or a control frame. It stands for their execution.
+    /// The CPU time for each byte of a request, a reply or a received control frame. It stands for their execution.
     pub byte_cost_ns: u64,
     /// The time that an idle event loop needs to start a turn.
     pub wake_latency_us: u64,

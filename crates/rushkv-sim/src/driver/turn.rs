@@ -106,16 +106,12 @@ impl TurnHost<'_> {
         self.cursor += hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND + execution_time;
     }
 
-    /// Charges the CPU for sending or receiving a frame, and returns its accounted size. Snapshot chunks are
-    /// only copied, not executed.
-    fn charge_frame(&mut self, lane: FrameLane, byte_count: usize) -> usize {
-        if lane != FrameLane::Bulk {
-            self.charge_cpu(byte_count);
-            return byte_count;
-        }
-        let scale = self.world.machines[self.index].device.padding.map_or(1, |padding| padding.scale);
-        self.cursor += self.world.hardware.event_cost_ns + byte_count as u64 * scale / BYTES_PER_NANOSECOND;
-        byte_count * scale as usize
+    /// Charges the CPU for copying a frame, and returns its accounted size.
+    fn charge_copy(&mut self, lane: FrameLane, byte_count: usize) -> usize {
+        let padding = self.world.machines[self.index].device.padding.filter(|_| lane == FrameLane::Bulk);
+        let byte_count = byte_count as u64 * padding.map_or(1, |padding| padding.scale);
+        self.cursor += self.world.hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND;
+        byte_count as usize
     }
 
     fn record_event(&mut self, kind: &'static str, argument: u64, bytes: &[u8]) {
@@ -127,7 +123,10 @@ impl TurnHost<'_> {
         match input {
             Input::Frame(source, Frame { bytes, lane }) => {
                 self.get_process().inbox_bytes -= bytes.len();
-                self.charge_frame(lane, bytes.len());
+                match lane {
+                    FrameLane::Bulk => _ = self.charge_copy(lane, bytes.len()),
+                    FrameLane::Control => self.charge_cpu(bytes.len()),
+                }
                 self.world.trace.record_event(self.cursor, self.index, "frame", source as u64, &bytes);
                 node.handle_event(self, Event::Frame(&bytes));
                 if self.world.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
@@ -225,7 +224,7 @@ impl Host for TurnHost<'_> {
         assert!(frame.len() <= MAX_FRAME_BYTES, "frame of {} bytes exceeds MAX_FRAME_BYTES", frame.len());
         let destination = self.world.resolve_address(address);
         let destination = destination.unwrap_or_else(|| panic!("frame sent to unknown address {address:?}"));
-        let byte_count = self.charge_frame(lane, frame.len());
+        let byte_count = self.charge_copy(lane, frame.len());
         let (source, departure_time) = (self.index, self.cursor);
         let run = self.world.machines[source].get_run();
         let arrival_times =

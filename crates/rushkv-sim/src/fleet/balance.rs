@@ -4,19 +4,19 @@ use rushkv_manager::admin::AdminRequest;
 
 use super::{Fleet, ScriptResult, convert_to_seconds};
 use crate::driver::{MILLISECOND, SECOND};
-use crate::plan::{FaultKind, StopKind};
+use crate::plan::{FaultKind, StopKind, Target};
 
 impl Fleet<'_> {
     /// Restarts a zone while the balancer is paused, which leaves its servers with backups only.
     pub(super) fn run_rebalance(&mut self) -> ScriptResult {
         self.execute_admin_request(&AdminRequest::SetBalancePaused { is_paused: true })?;
-        self.wait_for_sizes()?;
-        self.inject_fault(self.create_zone_target(), FaultKind::Stop(StopKind::Crash), 500 * MILLISECOND);
+        let zone = Target::Union(self.list_zone_servers().into_iter().map(Target::Server).collect());
+        self.inject_fault(zone, FaultKind::Stop(StopKind::Crash), 500 * MILLISECOND);
         self.run_for(2 * SECOND)?;
         self.wait_until_settled(30 * SECOND)?;
         self.traffic.0.services.iter_mut().for_each(|service| service.zipf_theta = 0.0);
         self.start_load(45 * SECOND)?;
-        self.run_for(3 * SECOND)?;
+        let baseline_ms = self.measure_for(2 * SECOND)?.get_longest_outage_ms();
         self.take_counters()?;
         let status = self.fetch_status()?;
         let initial_spread = compute_spread(status.servers.iter().map(|server| server.primary_count));
@@ -29,7 +29,7 @@ impl Fleet<'_> {
         self.require_at_most("balance_time_s", convert_to_seconds(balance_time), 10.0);
         self.add_figure("role_swap_count", counters.role_swaps as f64, None);
         self.require_at_most("copy_count", counters.copies as f64, 0.0);
-        self.add_figure("outage_ms", result.get_longest_outage_ms(), None);
+        self.require_at_most("added_outage_ms", result.get_longest_outage_ms() - baseline_ms, 10.0);
         let status = self.fetch_status()?;
         self.require_even_counts(
             "primary_count_spread",
@@ -41,7 +41,6 @@ impl Fleet<'_> {
     /// Under the peak skew the hottest partition is the lower bound. The shift moves the hot keys and
     /// flattens the skew, so that the mean is about as high and most servers matter.
     pub(super) fn run_shifting_load(&mut self) -> ScriptResult {
-        self.wait_for_sizes()?;
         self.start_load(720 * SECOND)?;
         self.require_balanced_load("skewed")?;
         self.add_marker("the hot keys change".to_owned());

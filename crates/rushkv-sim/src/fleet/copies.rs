@@ -11,7 +11,6 @@ use crate::plan::FaultKind;
 
 impl Fleet<'_> {
     pub(super) fn run_maintenance(&mut self) -> ScriptResult {
-        self.wait_for_sizes()?;
         self.start_load(240 * SECOND)?;
         let baseline_ms = self.measure_for(SECOND)?.get_longest_outage_ms();
         self.add_figure("baseline_outage_ms", baseline_ms, None);
@@ -50,7 +49,6 @@ impl Fleet<'_> {
     /// Drains a backup of the hottest partition, and measures that partition while it is copied. The oracles
     /// compare the new replica with the reference, which proves that it missed no write.
     pub(super) fn run_partition_copy(&mut self) -> ScriptResult {
-        self.wait_for_sizes()?;
         self.start_load(90 * SECOND)?;
         let partition = self.watched_partitions[0];
         let window = self.open_window(false);
@@ -85,7 +83,6 @@ impl Fleet<'_> {
     }
 
     pub(super) fn run_scale_out(&mut self) -> ScriptResult {
-        self.wait_for_sizes()?;
         self.lower_rate(20, "the whole run");
         self.start_load(600 * SECOND)?;
         let baseline = self.measure_for(10 * SECOND)?;

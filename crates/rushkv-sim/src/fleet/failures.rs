@@ -100,7 +100,6 @@ impl Fleet<'_> {
     }
 
     pub(super) fn run_double_failure(&mut self) -> ScriptResult {
-        self.wait_for_sizes()?;
         self.lower_rate(10, "the whole run");
         self.start_load(240 * SECOND)?;
         // The members stay down for longer than the target, so only a copy can meet it.
@@ -140,13 +139,17 @@ impl Fleet<'_> {
     pub(super) fn run_zone_loss(&mut self) -> ScriptResult {
         self.start_load(180 * SECOND)?;
         self.add_marker("a zone loses power".to_owned());
-        self.inject_fault(self.create_zone_target(), POWER_LOSS, 70 * SECOND);
+        // The servers return over 5 s, after the replacement timeout.
+        for server in self.list_zone_servers() {
+            let duration = self.random.draw_between(65 * SECOND, 70 * SECOND);
+            self.inject_fault(Target::Server(server), POWER_LOSS, duration);
+        }
         let onset = self.measure_for(2 * SECOND)?;
         self.require_at_most("outage_ms", onset.get_longest_outage_ms(), MAX_OUTAGE_MS);
         self.lower_rate(10, "all but the first 2 s");
         let window = self.open_window(true);
         self.run_for(68 * SECOND)?;
-        self.add_marker("the zone returns".to_owned());
+        self.add_marker("the zone has returned".to_owned());
         let return_time = self.wait_until_settled(100 * SECOND)?;
         let (result, counters) = (self.close_window(window)?, self.take_counters()?);
         self.require_at_most("later_outage_ms", result.get_longest_outage_ms(), 60.0);

@@ -106,6 +106,7 @@ impl Simulation {
             report: FleetReport::default(),
         };
         fleet.describe_cluster();
+        fleet.wait_for_checkpoints()?;
         fleet.run_script()?;
         fleet.finish_run()
     }
@@ -308,11 +309,15 @@ impl Fleet<'_> {
                 .all(|member| configuration.targets.contains(&member.store) && map.is_current(member))
     }
 
-    /// Runs without load until every replica has had a checkpoint, which makes its size known.
-    fn wait_for_sizes(&mut self) -> ScriptResult {
+    /// Runs without load until every replica has had a checkpoint, which makes its size known and its log
+    /// insufficient for a new replica. The balancer must not see the sizes while only some are known.
+    fn wait_for_checkpoints(&mut self) -> ScriptResult {
+        self.execute_admin_request(&AdminRequest::SetBalancePaused { is_paused: true })?;
         for _ in 0..30 {
             if self.fetch_status()?.partitions.iter().all(|partition| partition.size_bytes > 0) {
-                return Ok(());
+                return self
+                    .execute_admin_request(&AdminRequest::SetBalancePaused { is_paused: false })
+                    .map(drop);
             }
             self.run_for(2 * SECOND)?;
         }
@@ -390,9 +395,8 @@ impl Fleet<'_> {
     }
 
     /// Returns the servers of the first zone.
-    fn create_zone_target(&self) -> Target {
-        let topology = &self.plan.topology;
-        Target::Union((0..topology.server_count).step_by(topology.zone_count).map(Target::Server).collect())
+    fn list_zone_servers(&self) -> Vec<usize> {
+        (0..self.plan.topology.server_count).step_by(self.plan.topology.zone_count).collect()
     }
 
     /// Requires a p99 of at most 5 ms for the reads and for the writes of a window.

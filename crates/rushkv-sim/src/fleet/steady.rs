@@ -13,7 +13,7 @@ impl Fleet<'_> {
     }
 
     pub(super) fn run_endurance(&mut self) -> ScriptResult {
-        self.lower_rate(20, "the whole run");
+        self.lower_rate(40, "the whole run");
         self.run_without_faults(self.select_by_size(1_800, 60) * SECOND)
     }
 
