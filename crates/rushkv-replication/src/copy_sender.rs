@@ -217,6 +217,10 @@ impl Replica {
             let envelope = Envelope { partition, primary_epoch, message: Message::SnapshotChunk(chunk) };
             context.peers.queue_bulk_message(follower.peer, &envelope);
             copy.next_index += 1;
+            // A burst of chunks would hold up the requests behind it. The learner's reply releases the next one.
+            if !is_urgent {
+                break;
+            }
         }
         if copy.chunks.len() < WINDOW_CHUNKS as usize + CHUNKS_PER_READ
             && let Some(start) = copy.next_key.take()
