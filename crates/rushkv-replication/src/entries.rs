@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rushkv_types::{EntryId, Epoch, Version};
 
-const BLOCK_BYTES: usize = 128 << 10;
+const MAX_BLOCK_BYTES: usize = 64 << 10;
 
 /// Consecutive entries of one epoch. A block is never empty.
 #[derive(Clone, Debug)]
@@ -22,6 +22,11 @@ struct Block {
 }
 
 impl Block {
+    fn push_payload(&mut self, payload: &[u8]) {
+        self.bytes.extend_from_slice(payload);
+        self.ends.push(self.bytes.len() as u32);
+    }
+
     fn get_last_version(&self) -> Version {
         self.first_version + self.ends.len() as u64 - 1
     }
@@ -117,22 +122,25 @@ impl EntryLog {
     pub fn push_entry(&mut self, epoch: Epoch, payload: &[u8]) -> EntryId {
         assert!(epoch >= self.last.epoch, "epoch {epoch} follows entry {:?}", self.last);
         self.last = EntryId { epoch, version: self.last.version + 1 };
-        match self.blocks.back_mut().and_then(Arc::get_mut) {
-            Some(block) if block.epoch == epoch && block.bytes.len() + payload.len() <= BLOCK_BYTES => {
-                if block.bytes.capacity() - block.bytes.len() < payload.len() {
-                    let capacity = (block.bytes.len() + payload.len()).next_power_of_two();
-                    block.bytes.reserve_exact(capacity - block.bytes.len());
-                }
-                block.bytes.extend_from_slice(payload);
-                block.ends.push(block.bytes.len() as u32);
+        let has_room = |block: &&mut Block| {
+            block.epoch == epoch && block.bytes.capacity() - block.bytes.len() >= payload.len()
+        };
+        match self.blocks.back_mut().and_then(Arc::get_mut).filter(has_room) {
+            Some(block) => block.push_payload(payload),
+            None => {
+                // A block never grows, since that would copy it. Its size follows the partition's write rate.
+                let previous_bytes = self.blocks.back().map_or(0, |block| block.bytes.len());
+                let capacity = (2 * previous_bytes).min(MAX_BLOCK_BYTES).max(payload.len());
+                let mut block = Block {
+                    epoch,
+                    first_version: self.last.version,
+                    start_offset: self.end_offset,
+                    bytes: Vec::with_capacity(capacity),
+                    ends: Vec::with_capacity(capacity.min(MAX_BLOCK_BYTES) / 128),
+                };
+                block.push_payload(payload);
+                self.blocks.push_back(Arc::new(block));
             }
-            _ => self.blocks.push_back(Arc::new(Block {
-                epoch,
-                first_version: self.last.version,
-                start_offset: self.end_offset,
-                bytes: payload.to_vec(),
-                ends: vec![payload.len() as u32],
-            })),
         }
         self.end_offset += payload.len() as u64;
         self.last
