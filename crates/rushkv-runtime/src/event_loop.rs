@@ -19,7 +19,7 @@ use crate::lanes::{Lanes, SharedStorage};
 use crate::listener::{Listener, Source};
 use crate::mailbox::{Mailbox, Message};
 use crate::metrics::{Counters, Report};
-use crate::pacing::TurnPacer;
+
 use crate::peers::Peers;
 use crate::security::Security;
 use crate::stream::ReadBuffers;
@@ -197,11 +197,11 @@ impl Driver {
         node: &mut N,
         describe_node: fn(&N, &mut Report),
     ) -> anyhow::Result<()> {
-        let (mut node_deadline, mut earliest_start) = (Instant::ZERO, Instant::ZERO);
+        let mut node_deadline = Instant::ZERO;
         system::request_time_slice(TIME_SLICE);
-        let mut pacer = TurnPacer::default();
+
         loop {
-            self.wait_for_events(node_deadline, earliest_start)?;
+            self.wait_for_events(node_deadline)?;
             let start_time = read_clock();
             self.handle_messages(node, describe_node);
             self.serve_peers(node, start_time);
@@ -210,9 +210,7 @@ impl Driver {
             node_deadline = node.finish_turn(&mut self.host);
             self.host.should_flush_peers_first = false;
             self.host.peers.flush_connections(&mut self.host.counters);
-            let end_time = read_clock();
-            self.record_turn(end_time - start_time);
-            earliest_start = pacer.record_turn(start_time, end_time);
+            self.record_turn(read_clock() - start_time);
             if let Some(outcome) = self.host.outcome.take() {
                 return outcome.map_err(|message| anyhow!(message));
             }
@@ -230,11 +228,11 @@ impl Driver {
         }
     }
 
-    fn wait_for_events(&mut self, node_deadline: Instant, earliest_start: Instant) -> io::Result<()> {
+    fn wait_for_events(&mut self, node_deadline: Instant) -> io::Result<()> {
         let RuntimeHost { peers, clients, .. } = &mut self.host;
         let deadline =
             node_deadline.min(peers.get_deadline()).min(clients.get_deadline()).min(self.shutdown_deadline);
-        std::thread::sleep(earliest_start.min(deadline) - read_clock());
+
         let mut timeout = deadline - read_clock();
         if !timeout.is_zero() && !self.mailbox.begin_sleep() {
             timeout = Duration::ZERO;

@@ -17,7 +17,7 @@ mod logging;
 mod mailbox;
 mod metrics;
 mod monitoring;
-mod pacing;
+
 mod peers;
 pub mod security;
 mod stream;
