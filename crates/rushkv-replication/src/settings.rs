@@ -64,7 +64,7 @@ impl ReplicationSettings {
             min_eviction_timeout: Duration::from_millis(30),
             max_eviction_timeout: Duration::from_millis(120),
             heartbeat_interval: Duration::from_millis(200),
-            checkpoint_bytes: 64 << 20,
+            checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(20),
             retained_log_bytes: 128 << 20,
             chunk_bytes: 256 << 10,

@@ -31,6 +31,13 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// it holds a mutex that reads need.
 const COMPACTION_NICE_INCREMENT: i32 = 5;
 
+/// The limit of compaction writes starts low and rises to this many bytes per second while it is reached. Servers
+/// under equal load compact at the same time, and without a limit those bursts saturate the cores of a host.
+const MAX_COMPACTION_RATE: i64 = 400 << 20;
+const COMPACTION_REFILL_MICROSECONDS: i64 = 5_000;
+/// The size of one write to the device. A sync of the log may have to wait behind it.
+const WRITEBACK_BYTES: u64 = 256 << 10;
+
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
 pub struct EngineSettings {
@@ -65,6 +72,9 @@ impl RocksEngine {
         let options = build_options(settings);
         // The background threads of RocksDB inherit the priority of the thread that opens it.
         let open_database = || {
+            // Only compaction is limited. Checkpoints are written with `options`, which has no limiter.
+            let mut options = options.clone();
+            options.set_auto_tuned_ratelimiter(MAX_COMPACTION_RATE, COMPACTION_REFILL_MICROSECONDS, 10);
             lower_thread_priority(COMPACTION_NICE_INCREMENT);
             DB::open(&options, path).map_err(convert_error)
         };
@@ -217,7 +227,8 @@ fn build_options(settings: EngineSettings) -> Options {
     options.set_level_zero_file_num_compaction_trigger(8);
     options.set_max_bytes_for_level_base(512 << 20);
     // Incremental writeback keeps the final sync of a table from delaying the syncs of the log.
-    options.set_bytes_per_sync(1 << 20);
+    options.set_bytes_per_sync(WRITEBACK_BYTES);
+    options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
     options.set_allow_fallocate(false);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_log_level(LogLevel::Warn);

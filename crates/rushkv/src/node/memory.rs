@@ -6,6 +6,7 @@
 //! again slowly. The measurements are in `journal/resident-memory.md`.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -28,6 +29,10 @@ const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// old enough, which may be the event loop, so the monitor does it sooner. See `journal/eviction.md`. The interval
 /// is long, so that the buffers of one checkpoint usually serve the next without page faults.
 const PURGE_INTERVAL: Duration = Duration::from_secs(30);
+/// The free memory that is kept resident for a growing heap, and the interval at which it is renewed.
+const RESERVE_BYTES: usize = 64 << 20;
+const RESERVE_INTERVAL: Duration = Duration::from_millis(50);
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The time in which the cache limit would rise from zero to its maximum.
 const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
@@ -98,6 +103,21 @@ fn release_free_pages() {
     }
 }
 
+/// Makes the memory into which the heap grows next resident, so that the event loop does not take the faults of
+/// new huge pages. Skips the addresses in `populated`, and returns those that are now resident.
+fn populate_reserve(populated: Range<usize>) -> Range<usize> {
+    // The allocator places a large block at the first large gap, which is where later blocks will go.
+    let probe = std::hint::black_box(Vec::<u8>::with_capacity(RESERVE_BYTES));
+    let start = probe.as_ptr().addr().next_multiple_of(HUGE_PAGE_BYTES);
+    drop(probe);
+    let reserve = start..start + RESERVE_BYTES - HUGE_PAGE_BYTES;
+    for address in reserve.clone().step_by(HUGE_PAGE_BYTES).filter(|address| !populated.contains(address)) {
+        // SAFETY: populating changes no contents, and only fails if the range is no longer mapped.
+        unsafe { libc::madvise(address as *mut _, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
+    }
+    reserve
+}
+
 /// Starts the thread that watches the resident size. Returns the cache limit, which is at most `cache_bytes`.
 pub(super) fn start_memory_monitor(
     memory_bytes: usize,
@@ -108,10 +128,10 @@ pub(super) fn start_memory_monitor(
     let shared_limit = Arc::new(AtomicUsize::new(cache_bytes));
     let cache_limit = shared_limit.clone();
     let run_monitor = move || {
-        let mut purged_at = Instant::now();
+        let (mut purged_at, mut reserve) = (Instant::now(), 0..0);
         loop {
             if purged_at.elapsed() >= PURGE_INTERVAL {
-                purged_at = Instant::now();
+                (purged_at, reserve) = (Instant::now(), 0..0);
                 // SAFETY: any thread may purge the arenas.
                 unsafe { mimalloc::mi_arenas_purge() };
             }
@@ -120,7 +140,14 @@ pub(super) fn start_memory_monitor(
                 release_free_pages();
                 resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
             }
-            let interval = controller.record_sample(resident_bytes);
+            let mut interval = controller.record_sample(resident_bytes);
+            if memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES
+                && (2 * RESERVE_BYTES..controller.threshold_bytes - 2 * RESERVE_BYTES)
+                    .contains(&resident_bytes)
+            {
+                reserve = populate_reserve(reserve);
+                interval = interval.min(RESERVE_INTERVAL);
+            }
             shared_limit.store(controller.limit_bytes, Ordering::Relaxed);
             std::thread::sleep(interval);
         }
