@@ -206,6 +206,8 @@ impl Driver {
             self.handle_messages(node, describe_node);
             self.serve_peers(node, start_time);
             self.serve_clients(node);
+            // A log write that finished meanwhile is acknowledged, and followed by the next, in this turn.
+            self.handle_messages(node, describe_node);
             self.host.should_flush_peers_first = true;
             node_deadline = node.finish_turn(&mut self.host);
             self.host.should_flush_peers_first = false;
