@@ -285,6 +285,12 @@ fn parse_routes(mut reader: Reader<'_>) -> Result<ServerFrame<'_>, FrameError> {
     Ok(ServerFrame::Routes { partition_count, routes })
 }
 
+/// Returns the partition time in the reply `-EXPIRED deadline D has passed at time T`.
+pub fn parse_expired_reply(reply: &[u8]) -> Option<WallTime> {
+    let text = std::str::from_utf8(reply.strip_prefix(b"-EXPIRED deadline ")?).ok()?;
+    text.trim_end().rsplit_once(" at time ")?.1.parse().ok()
+}
+
 /// Appends the handshake command.
 pub fn write_handshake(output: &mut Vec<u8>) {
     let version = PROTOCOL_VERSION.to_string();

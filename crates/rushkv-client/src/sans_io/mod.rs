@@ -35,7 +35,9 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use rushkv_resp::native::{self, Call, Envelope, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Address, Duration, Epoch, Instant, PartitionId, Random, Slot, Version, get_partition};
+use rushkv_types::{
+    Address, Duration, Epoch, Instant, PartitionId, Random, Slot, Version, WallTime, get_partition,
+};
 
 use self::calls::{CallIndex, CallTable, Phase};
 use self::link::Link;
@@ -110,6 +112,8 @@ struct PartitionState {
     epoch: Epoch,
     server: ServerIndex,
     session_slots: SessionSlots,
+    /// The partition's time at its latest `EXPIRED` reply. After a wall clock error it can be ahead of all clocks.
+    time_floor: WallTime,
 }
 
 /// The native client's state machine. `Token` is the caller's data for one call, returned on completion.
@@ -278,7 +282,12 @@ impl<Token> ClientCore<Token> {
         let call = self.calls.get_call_mut(index);
         if let Some(envelope) = call.envelope.as_mut().filter(|_| !call.is_uncertain) {
             let expiry = call.deadline + self.settings.expiry_margin;
-            envelope.expires_at = self.clock.estimate_wall_time(expiry, call.was_expired);
+            let partition = &self.partitions[get_partition(call.slot, self.partitions.len() as u32) as usize];
+            let lifetime_ms = (self.settings.call_timeout + self.settings.expiry_margin).as_millis() as u64;
+            envelope.expires_at = self
+                .clock
+                .estimate_wall_time(expiry, call.was_expired)
+                .max(partition.time_floor.saturating_add(lifetime_ms));
         }
         let link = &mut self.links[call.server as usize];
         call.phase = Phase::Sent(link.generation);

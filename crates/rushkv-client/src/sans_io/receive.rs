@@ -2,7 +2,7 @@
 
 use rushkv_resp::native::{self, Route, ServerFrame, Tag};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Instant, Version};
+use rushkv_types::{Instant, Version, get_partition};
 
 use super::calls::{CallIndex, Phase};
 use super::link::LinkState;
@@ -177,6 +177,10 @@ impl<Token> ClientCore<Token> {
         };
         self.end_attempt(index, code != b"UNCERTAIN");
         let call = self.calls.get_call_mut(index);
+        if let Some(time) = native::parse_expired_reply(reply) {
+            let partition = get_partition(call.slot, self.partitions.len() as u32);
+            self.partitions[partition as usize].time_floor = time;
+        }
         let can_renew_expiry = code == b"EXPIRED" && !call.is_uncertain;
         if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
             call.was_expired |= can_renew_expiry;
