@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::BatchNumber;
 
 /// Batches are aligned to this size, so a write never touches a sector that holds synced data.
-pub(crate) const SECTOR_BYTES: usize = 4096;
+pub const SECTOR_BYTES: usize = 4096;
 pub(crate) const HEADER_BYTES: usize = 48;
 const MAGIC: &[u8; 4] = b"RKVL";
 const FORMAT_VERSION: u32 = 1;
@@ -81,6 +81,19 @@ pub(crate) fn seal_batch(buffer: &mut Vec<u8>, location: BatchLocation, next_seg
     let checksum = compute_header_checksum(&header[..44], location.segment, location.offset);
     header[44..].copy_from_slice(&checksum.to_le_bytes());
     buffer.resize(buffer.len().next_multiple_of(SECTOR_BYTES), 0);
+}
+
+/// Changes the payload of the batch in `bytes`, which were read at `offset` of the file `name`, and corrects its
+/// checksums. Returns false if `bytes` hold no whole batch. Tests use it to reach the decoders of the records.
+pub fn edit_batch(name: &str, offset: u64, bytes: &mut Vec<u8>, edit: impl FnOnce(&mut Vec<u8>)) -> bool {
+    let Some(segment) = parse_segment_name(name) else { return false };
+    let contents = SegmentContents { segment, bytes: [&vec![0; offset as usize], &bytes[..]].concat() };
+    let Ok(Some(header)) = contents.decode_header(offset) else { return false };
+    let Some(mut payload) = contents.get_payload(&header).map(<[u8]>::to_vec) else { return false };
+    edit(&mut payload);
+    bytes.splice(HEADER_BYTES.., payload);
+    seal_batch(bytes, header.location, header.next_segment);
+    true
 }
 
 /// The contents of one segment.

@@ -25,6 +25,7 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
+pub use format::{SECTOR_BYTES, edit_batch};
 pub use replay::{Replay, replay_log};
 pub use writer::{Log, LogCompletion};
 

@@ -25,6 +25,7 @@ mod publisher;
 mod reach;
 mod recovery;
 mod settings;
+mod stalls;
 mod state;
 mod supervisor;
 mod view;

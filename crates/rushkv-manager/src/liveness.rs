@@ -9,6 +9,7 @@ use rushkv_types::{ClusterMap, Duration, Instant, Member, StoreId};
 
 use crate::ManagerSettings;
 use crate::load::LoadTable;
+use crate::stalls::StallDetector;
 
 /// Reports that follow the previous one sooner than this are not load samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
@@ -79,6 +80,7 @@ pub struct Liveness {
     stores: BTreeMap<StoreId, StoreActivity>,
     pub loads: LoadTable,
     saturated_since: Instant,
+    pub stalls: StallDetector,
     saturated_until: Instant,
     /// No store counts as lost before this time.
     replacement_start: Instant,
@@ -96,6 +98,7 @@ impl Liveness {
             stores: BTreeMap::new(),
             loads: LoadTable::default(),
             saturated_since: Instant::ZERO,
+            stalls: StallDetector::default(),
             saturated_until: Instant::ZERO,
             replacement_start: Instant::ZERO,
             listening_since: now,
@@ -168,6 +171,7 @@ impl Liveness {
                     .is_some_and(|current| current.primary == sender)
                 {
                     self.loads.record_report(primary, is_sample);
+                    self.stalls.record_report(primary, now);
                 }
             }
         }

@@ -3,7 +3,7 @@
 //! Planning, recovery and status replies run as background jobs on such a view, so they never delay a
 //! proposal. Their results carry epochs, and are ignored if the map has changed in the meantime.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
@@ -19,6 +19,7 @@ pub struct ClusterView {
     /// One element for every store in the map.
     pub stores: BTreeMap<StoreId, StoreView>,
     pub loads: Vec<PartitionLoad>,
+    pub stalled_partitions: BTreeSet<PartitionId>,
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
 }
@@ -54,6 +55,7 @@ impl ClusterView {
             .into_iter()
             .chain(stores)
             .chain(loads)
+            .chain(self.stalled_partitions.iter().map(|&partition| partition.into()))
             .fold(0, |hash, value| Random::new(hash ^ value).draw_u64())
     }
 
@@ -63,6 +65,7 @@ impl ClusterView {
             map: &self.state.map,
             availability: &self.stores.iter().map(|(store, view)| (*store, view.availability)).collect(),
             loads: &self.loads,
+            stalled_partitions: &self.stalled_partitions,
             former_members: &self.state.former_members,
             is_balance_paused,
         })

@@ -23,6 +23,7 @@ pub fn place_partitions(stores: &[StoreRecord], partition_count: u32) -> Vec<Vec
         availability: &availability,
         loads: &[],
         former_members: &former_members,
+        stalled_partitions: &Default::default(),
         is_balance_paused: false,
     };
     let mut placement =

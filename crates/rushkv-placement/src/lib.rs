@@ -23,7 +23,7 @@ mod primaries;
 mod repair;
 mod replicas;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rushkv_types::{ClusterMap, Epoch, PartitionId, StoreId};
@@ -75,6 +75,8 @@ pub struct PlanInput<'a> {
     pub loads: &'a [PartitionLoad],
     /// Evicted stores that still hold a partition's data.
     pub former_members: &'a BTreeMap<PartitionId, Vec<StoreId>>,
+    /// Partitions whose working replicas cannot reach each other, so that two of them do not suffice.
+    pub stalled_partitions: &'a BTreeSet<PartitionId>,
     /// Plan only repairs and drains.
     pub is_balance_paused: bool,
 }

@@ -91,6 +91,8 @@ pub struct Partition {
     pub size_bytes: u64,
     /// The primary works, and no move is in progress or planned.
     pub is_settled: bool,
+    /// See [`PlanInput::stalled_partitions`].
+    pub is_stalled: bool,
 }
 
 impl Partition {
@@ -292,6 +294,7 @@ impl Model {
             preferred: configuration.preferred_primary.map(find_store),
             load: load.operation_rate,
             size_bytes: load.size_bytes,
+            is_stalled: input.stalled_partitions.contains(&(index as u32)),
             ..Partition::default()
         };
         for member in configuration.iter_members() {

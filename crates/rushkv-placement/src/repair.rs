@@ -11,8 +11,6 @@ use rushkv_types::StoreState;
 use crate::model::{Model, StoreList};
 use crate::{Availability, MoveReason, REPLICA_COUNT};
 
-/// A partition with fewer working replicas does not serve.
-const MIN_WORKING_COUNT: usize = 2;
 const MAX_TARGET_COUNT: usize = 5;
 
 /// Absent stores count as a mass failure when they are at least this many, and this share of all.
@@ -59,7 +57,7 @@ fn repair_partition(model: &mut Model, index: usize) {
     trim_targets(model, index, &mut targets);
     let mut reason = MoveReason::Cancellation;
     let mut is_ready = true;
-    if select_working(model, &targets).len() < MIN_WORKING_COUNT {
+    if select_working(model, &targets).len() < get_min_working_count(model, index) {
         reason = MoveReason::UrgentRepair;
         replace_targets(model, index, &mut targets, MoveReason::Repair);
         add_urgent_target(model, index, &mut targets);
@@ -82,6 +80,11 @@ fn repair_partition(model: &mut Model, index: usize) {
         reason = if preferred.is_some() { MoveReason::Drain } else { MoveReason::Cancellation };
     }
     model.record_move(index, targets, preferred, reason, is_ready);
+}
+
+/// Returns the number of working targets without which the partition does not serve.
+fn get_min_working_count(model: &Model, index: usize) -> usize {
+    2 + usize::from(model.partitions[index].is_stalled)
 }
 
 fn select_working(model: &Model, targets: &[usize]) -> StoreList {
@@ -120,7 +123,7 @@ fn trim_targets(model: &Model, index: usize, targets: &mut StoreList) {
         let member_count = working.iter().filter(|store| partition.members.contains(store)).count();
         let is_surplus = |store: &usize| {
             is_lost(model, *store)
-                || !partition.holders.contains(store) && holder_count >= MIN_WORKING_COUNT
+                || !partition.holders.contains(store) && holder_count >= get_min_working_count(model, index)
                 || member_count >= REPLICA_COUNT && *store != partition.primary
         };
         let surplus = targets.iter().copied().filter(is_surplus).max_by_key(|&store| {
@@ -161,7 +164,7 @@ fn replace_targets(model: &mut Model, index: usize, targets: &mut StoreList, rea
 
 fn add_urgent_target(model: &mut Model, index: usize, targets: &mut StoreList) {
     let working = select_working(model, targets);
-    if working.len() >= MIN_WORKING_COUNT {
+    if working.len() >= get_min_working_count(model, index) {
         return;
     }
     let Some(receiver) = model.choose_receiver(index, &working, true, |_, _| true) else { return };

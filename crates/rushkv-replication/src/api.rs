@@ -122,4 +122,8 @@ pub struct ReplicaStatus {
     pub commit_version: Version,
     /// The last version that the engine holds.
     pub applied_version: Version,
+    /// The latest recovery with data loss that the replica's history includes.
+    pub recovery_epoch: Epoch,
+    /// The reads that this process has answered from the replica.
+    pub read_count: u64,
 }

@@ -18,12 +18,14 @@ use crate::copy_sender::{COPY_TIMEOUT, WINDOW_CHUNKS};
 use crate::jobs::Completion;
 use crate::messages::{Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest};
 use crate::replica::{Replica, Role};
+use crate::shared_log::LogRecord;
 
 const PIECE_CHUNKS: usize = 32;
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Piece {
     partition: PartitionId,
@@ -39,6 +41,8 @@ struct Piece {
 pub(crate) struct PieceQueue {
     pieces: Vec<Piece>,
     is_writing: bool,
+    /// When the write in progress counts as overdue.
+    overdue_at: RunTime,
     next_write_at: RunTime,
 }
 
@@ -117,7 +121,7 @@ impl Replica {
             return self.request_chunks(context, true);
         }
         if offer.attempt <= follower.last_copy_attempt || follower.succession_index.is_some() {
-            return;
+            return context.count_event("replication_stale_copy_message_ignored");
         }
         if let Some(copy) = follower.copy.take() {
             copy.abort_copy(context);
@@ -163,7 +167,10 @@ impl Replica {
 
     pub fn handle_snapshot_chunk(&mut self, context: &mut Context, chunk: &SnapshotChunk<'_>) {
         let Some(copy) = &mut self.role.expect_follower().copy else { return };
-        if copy.offer.attempt != chunk.attempt || copy.next_index != chunk.index {
+        if copy.offer.attempt != chunk.attempt {
+            return context.count_event("replication_stale_copy_message_ignored");
+        }
+        if copy.next_index != chunk.index {
             return;
         }
         copy.chunks.push((chunk.bytes.to_vec(), chunk.checksum));
@@ -231,6 +238,12 @@ impl Replica {
             copy.abort_copy(context);
         }
         let is_copying = follower.copy.is_some();
+        // Only a late log write marks the disk as stalled, and a learner logs nothing during its copy.
+        if context.pieces.is_writing && now >= context.pieces.overdue_at {
+            context.pieces.overdue_at = now + WRITE_TIMEOUT;
+            context.count_event("replication_disk_probed");
+            self.write_record(context, &LogRecord::Probe, &[]);
+        }
         self.request_chunks(context, false);
         is_copying
     }
@@ -266,6 +279,7 @@ impl Replicator {
         let (queue, now) = (&mut self.context.pieces, self.context.clock.run_time);
         if !queue.is_writing && !queue.pieces.is_empty() && now >= queue.next_write_at {
             (queue.is_writing, queue.next_write_at) = (true, now + SMALL_WRITE_INTERVAL);
+            queue.overdue_at = now + WRITE_TIMEOUT;
             let pieces = std::mem::take(&mut queue.pieces);
             self.context.submit_job(JobLane::EngineWrite, |storage| write_pieces(storage.engine, pieces));
         }

@@ -122,7 +122,7 @@ impl Replica {
     }
 
     /// Returns whether the partition cannot commit until a learner joins.
-    fn is_copy_urgent(&self, context: &Context) -> bool {
+    pub fn is_copy_urgent(&self, context: &Context) -> bool {
         let Role::Primary(primary) = &self.role else { return false };
         primary
             .followers
@@ -160,6 +160,7 @@ impl Replica {
             return;
         }
         context.copies.last_attempt += 1;
+        context.count_event("replication_copy_started");
         let (partition, attempt, range) =
             (self.partition, context.copies.last_attempt, get_replica_range(self.id));
         tracing::debug!(partition, attempt, is_urgent, "starting a snapshot copy");

@@ -144,16 +144,8 @@ impl Replica {
         if self.is_obsolete(context) {
             return false;
         }
-        let local_entry = self.log.get_id(entry.version);
-        if entry.version > self.commit_version {
-            return local_entry == Some(entry);
-        }
-        assert!(
-            local_entry.is_none_or(|local_entry| local_entry == entry),
-            "partition {} committed {local_entry:?}, but its primary has {entry:?}",
-            self.partition
-        );
-        true
+        // `check_message` has compared the committed entries that are still in memory.
+        entry.version <= self.commit_version || self.log.get_id(entry.version) == Some(entry)
     }
 
     #[inline]

@@ -55,6 +55,7 @@ mod shared_log;
 mod slow_disk;
 mod start_pacing;
 mod timers;
+mod validation;
 
 pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};
 pub use entries::EntryRange;

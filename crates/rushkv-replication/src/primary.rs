@@ -103,7 +103,8 @@ pub(crate) struct Primary {
     pub recent_commit_version: Version,
     pub comparison: Option<Box<Comparison>>,
     pub has_digest_mismatch: bool,
-    pub read_count: u64,
+    /// The replica's `read_count` at the previous report.
+    pub reported_read_count: u64,
     pub write_count: u64,
 }
 
@@ -249,7 +250,7 @@ impl Replica {
         if received.epoch < known.epoch {
             return;
         }
-        assert!(received.matched_version <= self.log.get_last().version, "follower is ahead of its primary");
+
         if received.durable_version > known.durable_version {
             follower.active_at = now;
         }

@@ -14,6 +14,7 @@ use crate::catalog::{
 };
 use crate::entries::EntryLog;
 use crate::shared_log::LogRecord;
+use crate::validation::MAX_VERSION;
 
 pub(crate) struct RecoveredReplica {
     pub id: ReplicaId,
@@ -70,14 +71,32 @@ impl RecoveredStore {
             take_value(&mut bytes).map_err(|error| StorageError::Corrupt(format!("log record: {error}")))?;
         match record {
             LogRecord::Install { partition, replica: id, applied, recovery_epoch } => {
+                if applied.version > MAX_VERSION || self.replicas.values().any(|replica| replica.id == id) {
+                    return Err(StorageError::Corrupt(format!(
+                        "log record installs replica {id:?} twice, or at the invalid entry {applied:?}"
+                    )));
+                }
                 self.retired.retain(|&retired| retired != id);
                 let replaced =
                     self.replicas.insert(partition, RecoveredReplica::new(id, applied, recovery_epoch));
                 self.retired.extend(replaced.map(|replica| replica.id));
             }
+            LogRecord::Adopt { partition, recovery_epoch } => {
+                let replica = self.replicas.get_mut(&partition).ok_or_else(|| {
+                    StorageError::Corrupt(format!(
+                        "log record names partition {partition}, which has no replica"
+                    ))
+                })?;
+                replica.recovery_epoch = recovery_epoch;
+            }
+            LogRecord::Probe => {}
             LogRecord::Append { partition, entry, commit_version } => {
                 let is_connected = |replica: &&mut RecoveredReplica| {
-                    (replica.commit_version + 1..=replica.log.get_last().version + 1).contains(&entry.version)
+                    entry.version > replica.commit_version.max(commit_version)
+                        && replica
+                            .log
+                            .get_id(entry.version - 1)
+                            .is_some_and(|previous| previous.epoch <= entry.epoch)
                 };
                 let Some(replica) = self.replicas.get_mut(&partition).filter(is_connected) else {
                     let message = format!("log entry {entry:?} of partition {partition} has no predecessor");

@@ -45,6 +45,9 @@ impl Replicator {
                 self.context.manager.record_answer(message.sender, self.context.clock.run_time);
             }
             ManagerReply::Heartbeat { .. } => {}
+            ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {
+                host.count_event("replication_invalid_frame")
+            }
             ManagerReply::Map(delta) => self.handle_map_delta(host, delta),
             ManagerReply::Admin { request_id, body } => {
                 if self.context.manager.finish_admin_request(request_id) {
@@ -148,13 +151,13 @@ impl Replicator {
         let now = context.get_run_time();
         let elapsed_milliseconds =
             (now - std::mem::replace(&mut context.manager.reported_at, now)).as_millis();
-        let take_rate = |count: &mut u64| {
-            u32::try_from(u128::from(std::mem::take(count)) * 1000 / elapsed_milliseconds.max(1))
-                .unwrap_or(u32::MAX)
+        let compute_rate = |count: u64| {
+            u32::try_from(u128::from(count) * 1000 / elapsed_milliseconds.max(1)).unwrap_or(u32::MAX)
         };
         let mut primaries = Vec::new();
         self.replicas.visit_all(|replica| {
             let is_serving = replica.has_lease(context, context.clock.now);
+            let is_blocked = replica.is_copy_urgent(context);
             let Role::Primary(primary) = &mut replica.role else { return };
             let copies = primary.followers.iter().filter_map(|follower| match &follower.stream {
                 Stream::Copying(copy) => Some((context.peers[follower.peer].member.store, copy.sent_bytes)),
@@ -164,9 +167,13 @@ impl Replicator {
                 partition: replica.partition,
                 epoch: replica.epoch,
                 is_serving,
+                is_blocked,
                 copies: copies.collect(),
-                read_rate: take_rate(&mut primary.read_count),
-                write_rate: take_rate(&mut primary.write_count),
+                read_rate: compute_rate(
+                    replica.read_count
+                        - std::mem::replace(&mut primary.reported_read_count, replica.read_count),
+                ),
+                write_rate: compute_rate(std::mem::take(&mut primary.write_count)),
                 size_bytes: replica.size_bytes,
                 has_digest_mismatch: primary.has_digest_mismatch,
             });

@@ -49,6 +49,7 @@ pub(crate) struct Replica {
     pub proposal: Option<Box<OpenProposal>>,
     pub digest: DigestState,
     pub size_bytes: u64,
+    pub read_count: u64,
     /// The last entry that this server appended before a demotion, while its outcome is unknown.
     pub unresolved_entry: Option<EntryId>,
     has_waiter: bool,
@@ -99,7 +100,7 @@ impl Replica {
     }
 
     #[inline]
-    fn write_record(&mut self, context: &mut Context, record: &LogRecord, payload: &[u8]) {
+    pub fn write_record(&mut self, context: &mut Context, record: &LogRecord, payload: &[u8]) {
         let version = self.log.get_last().version;
         let mark = SyncMark { partition: self.partition, generation: self.log_generation, version };
         let byte_count = context.log.append_record(record, payload, mark, context.clock.run_time);

@@ -130,6 +130,9 @@ impl Replicator {
             let Some(replica) = replica.filter(|replica| replica.primary_epoch == primary_epoch) else {
                 continue;
             };
+            if !replica.check_message(&mut self.context, &message) {
+                return Err(FrameError::InvalidValue);
+            }
             match replica.role {
                 Role::Primary(_) => {
                     replica.handle_primary_message(&mut self.context, peer, header.generation, message)

@@ -63,10 +63,8 @@ impl Replicator {
     /// Counts one read toward the partition's load report.
     #[inline]
     pub fn record_read(&mut self, partition: PartitionId) {
-        if let Some(Role::Primary(primary)) =
-            self.replicas.get_mut(partition).map(|replica| &mut replica.role)
-        {
-            primary.read_count += 1;
+        if let Some(replica) = self.replicas.get_mut(partition) {
+            replica.read_count += 1;
         }
     }
 
@@ -172,6 +170,8 @@ impl Replicator {
             durable_version: replica.durable_version,
             commit_version: replica.commit_version,
             applied_version: replica.applied_version,
+            recovery_epoch: replica.recovery_epoch,
+            read_count: replica.read_count,
         })
     }
 

@@ -8,6 +8,7 @@ use crate::follower::Follower;
 use crate::membership::REPLICA_COUNT;
 use crate::primary::{Primary, Progress, Standing};
 use crate::replica::{Replica, Role};
+use crate::shared_log::LogRecord;
 use crate::{Notification, Replicator};
 
 impl Replicator {
@@ -133,8 +134,19 @@ impl Replica {
         let is_appointed = matches!(self.role, Role::Detached);
         if is_appointed {
             tracing::debug!(partition = self.partition, epoch = self.epoch, next_version, "appointed");
-            self.recovery_epoch = configuration.recovery_epoch;
-            self.role = Role::Primary(Primary { first_version: next_version, ..Primary::default() });
+            let recovery_epoch = configuration.recovery_epoch;
+            if std::mem::replace(&mut self.recovery_epoch, recovery_epoch) != recovery_epoch {
+                self.write_record(
+                    context,
+                    &LogRecord::Adopt { partition: self.partition, recovery_epoch },
+                    &[],
+                );
+            }
+            self.role = Role::Primary(Primary {
+                first_version: next_version,
+                reported_read_count: self.read_count,
+                ..Primary::default()
+            });
         }
         self.update_followers(context, configuration, next_version);
         if is_appointed {

@@ -16,6 +16,10 @@ pub(crate) enum LogRecord {
     Append { partition: PartitionId, entry: EntryId, commit_version: Version },
     /// Makes `replica`, whose engine keys hold the entries up to `applied`, the partition's replica.
     Install { partition: PartitionId, replica: ReplicaId, applied: EntryId, recovery_epoch: Epoch },
+    /// Makes the replica's history that of the recovery with data loss at `recovery_epoch`.
+    Adopt { partition: PartitionId, recovery_epoch: Epoch },
+    /// Has no effect. A disk that does not sync it is stalled.
+    Probe,
 }
 
 /// Becomes the replica's durable version when its batch is synced.

@@ -15,9 +15,11 @@
 
 pub mod clients;
 pub mod cluster;
+mod data_loss;
 pub mod driver;
 pub mod faults;
 pub mod fleet;
+pub mod fuzzing;
 mod oracles;
 mod phases;
 pub mod plan;

@@ -56,6 +56,9 @@ impl Simulation {
         if !plan.has_faults_during_init {
             self.create_cluster(plan, machine_count)?;
         }
+        if let Some(partition) = plan.lost_partition.filter(|_| !plan.has_faults_during_init) {
+            self.run_data_loss_phase(plan, partition % plan.topology.partition_count)?;
+        }
         let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
         self.clients.set_load_enabled(&mut self.world, true);
         self.injector.begin_fault_phase(&mut self.world, end_time);

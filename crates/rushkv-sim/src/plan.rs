@@ -36,6 +36,9 @@ pub struct Plan {
     /// Starts the fault phase before the cluster exists, so that faults hit `admin init` and the placement.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_faults_during_init: bool,
+    /// Before the fault phase, stops all members of this partition and recovers it with data loss.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_partition: Option<PartitionId>,
     /// The fault schedule.
     pub faults: Vec<Fault>,
     /// Faults that start when the fault phase ends, and last until every recoverable partition serves.
@@ -261,6 +264,9 @@ pub enum FaultKind {
     ShiftWallClockMs(i64),
     /// Drains the server, and activates it again after the duration.
     Drain,
+    /// Cuts the server off from the managers and sends `admin remove`, if the design promises to survive the loss
+    /// of its data. After the duration, it returns with an empty disk.
+    Remove,
 }
 
 /// The directions of a link that a fault affects, seen from its target.
@@ -297,6 +303,10 @@ pub enum OutageKind {
     StallDisk,
     /// Frames to or from all other machines are lost.
     Isolate(LinkDirection),
+    /// Writes that allocate space are refused.
+    FillDisk,
+    /// Frames between the target's machines are lost. All their other links work.
+    Separate,
 }
 
 impl Plan {

@@ -152,6 +152,7 @@ impl Scenario {
                 padding: Padding { replica_bytes, scale },
             }),
             has_faults_during_init: false,
+            lost_partition: None,
             fault_phase_ms: 0,
             faults: Vec::new(),
             outages: Vec::new(),

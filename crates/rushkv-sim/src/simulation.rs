@@ -21,8 +21,7 @@ const STATUS_TIMEOUT: Time = 5 * SECOND;
 /// The number of consecutive turns without input and without idle time that counts as a busy loop.
 const MAX_SPIN_COUNT: u32 = 10_000;
 
-const FORBIDDEN_PROBES: [&str; 5] = [
-    "manager_data_loss_accepted",
+const FORBIDDEN_PROBES: [&str; 4] = [
     "manager_frame_invalid",
     "replication_digest_mismatch",
     "replication_invalid_frame",
@@ -41,6 +40,8 @@ pub struct Simulation {
     pub injector: Injector,
     /// The load of a fleet scenario. Its endpoints follow the operator's.
     pub open_loop: Option<OpenLoopLoad>,
+    /// The operator is running a recovery that accepts data loss.
+    pub(crate) is_data_loss_permitted: bool,
     operator: Operator,
     oracles: Oracles,
     random: Random,
@@ -74,6 +75,7 @@ impl Simulation {
             injector: Injector::new(plan, random.fork_stream()),
             operator: Operator::new(machine_count + client_count),
             open_loop: None,
+            is_data_loss_permitted: false,
             oracles: Oracles::new(plan, machine_count),
             world,
             cluster,
@@ -139,7 +141,11 @@ impl Simulation {
 
     /// Turns the product's own reports of corruption into violations. No injected fault can cause them.
     fn check_probe_hits(&self) -> Result<(), Violation> {
-        let Some(hit) = self.world.probe_hits.iter().find(|hit| FORBIDDEN_PROBES.contains(&hit.name)) else {
+        let is_forbidden = |name| {
+            FORBIDDEN_PROBES.contains(&name)
+                || (name == "manager_data_loss_accepted" && !self.is_data_loss_permitted)
+        };
+        let Some(hit) = self.world.probe_hits.iter().find(|hit| is_forbidden(hit.name)) else {
             return Ok(());
         };
         let message = format!("{} counted the event {}", self.world.get_name(hit.machine), hit.name);

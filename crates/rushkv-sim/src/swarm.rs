@@ -36,10 +36,11 @@ enum FaultClass {
     ClockRate,
     WallClockJump,
     Drain,
+    Remove,
 }
 
 /// Splits are listed twice, because they have the most variants.
-const FAULT_CLASSES: [FaultClass; 22] = {
+const FAULT_CLASSES: [FaultClass; 23] = {
     use FaultClass::*;
     [
         Crash,
@@ -64,6 +65,7 @@ const FAULT_CLASSES: [FaultClass; 22] = {
         ClockRate,
         WallClockJump,
         Drain,
+        Remove,
     ]
 };
 
@@ -86,6 +88,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         fault_phase_ms: choose_value(&mut random, &[2_000, 4_000, 6_000, 10_000]),
         benchmark: None,
         has_faults_during_init: seed.is_multiple_of(8),
+        lost_partition: (seed % 16 == 1).then_some(0),
         faults: Vec::new(),
         outages: Vec::new(),
     };
@@ -225,7 +228,9 @@ impl FaultGenerator<'_> {
             }
             let class = choose_value(&mut self.random, classes);
             let (target, kind) = (self.draw_target(manager_percent, is_triggered), self.draw_kind(class));
-            Fault { at_ms, trigger, target, kind, duration_ms: self.draw_duration_ms() }
+            // The managers refuse to remove a server until it is absent.
+            let delay_ms = if kind == FaultKind::Remove { self.plan.tuning.absence_timeout_ms } else { 0 };
+            Fault { at_ms, trigger, target, kind, duration_ms: delay_ms + self.draw_duration_ms() }
         };
         (0..fault_count).map(draw_fault).collect()
     }
@@ -410,6 +415,7 @@ impl FaultGenerator<'_> {
                 FaultKind::ShiftWallClockMs(choose_value(&mut self.random, &shifts_ms))
             }
             FaultClass::Drain => FaultKind::Drain,
+            FaultClass::Remove => FaultKind::Remove,
         }
     }
 
@@ -420,11 +426,17 @@ impl FaultGenerator<'_> {
                 OutageKind::Stop(self.draw_stop_kind()),
                 OutageKind::Freeze,
                 OutageKind::StallDisk,
+                OutageKind::FillDisk,
                 OutageKind::Isolate(self.draw_direction()),
             ];
             if self.random.draw_chance(percent, 100) {
                 outages.push(Outage { target, kind: choose_value(&mut self.random, &kinds) });
             }
+        }
+        if self.random.draw_chance(1, 5) {
+            let target =
+                Target::Union(vec![Target::Primary(self.partition), Target::Backup(self.partition, 0)]);
+            outages.push(Outage { target, kind: OutageKind::Separate });
         }
         outages
     }

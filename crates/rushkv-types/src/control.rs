@@ -81,6 +81,8 @@ pub struct PrimaryReport {
     pub epoch: Epoch,
     /// The primary has reconciled and holds its lease.
     pub is_serving: bool,
+    /// No backup responds, so nothing commits.
+    pub is_blocked: bool,
     /// Reads per second since the previous report.
     pub read_rate: u32,
     /// Writes per second since the previous report.

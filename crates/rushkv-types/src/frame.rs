@@ -28,6 +28,9 @@ pub enum FrameError {
     /// The frame is shorter than its envelope, or its kind is unknown.
     #[error("frame has an invalid envelope")]
     InvalidEnvelope,
+    /// The body holds a value that no correct sender produces.
+    #[error("frame has a value that is out of range")]
+    InvalidValue,
     /// The body is malformed.
     #[error("frame has an invalid body: {0}")]
     InvalidBody(#[from] postcard::Error),

@@ -1,6 +1,6 @@
 //! The cluster map: every store and the configuration of every partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,14 @@ impl Configuration {
         std::iter::once(self.primary).chain(self.backups.iter().copied())
     }
 
+    /// Returns whether this configuration can be `earlier` or follow it.
+    fn is_successor_of(&self, earlier: &Self) -> bool {
+        self.epoch >= earlier.epoch
+            && (self.primary_epoch > earlier.epoch
+                || (self.primary_epoch, self.primary, self.recovery_epoch)
+                    == (earlier.primary_epoch, earlier.primary, earlier.recovery_epoch))
+    }
+
     /// Returns whether any incarnation of `store` is a member.
     pub fn contains_store(&self, store: StoreId) -> bool {
         self.iter_members().any(|member| member.store == store)
@@ -116,6 +124,29 @@ impl ClusterMap {
     pub fn get_current_member(&self, store: StoreId) -> Option<Member> {
         let record = self.stores.get(&store)?;
         matches!(record.state, StoreState::Active | StoreState::Draining).then_some(record.member)
+    }
+
+    /// Returns false if `delta` applies to the map but is not something that a manager can have sent.
+    pub fn is_delta_valid(&self, delta: &MapDelta) -> bool {
+        if delta.base_revision > self.revision || delta.revision <= self.revision {
+            return true;
+        }
+        let new_stores: BTreeSet<_> = delta.stores.iter().map(|record| record.member.store).collect();
+        let is_known = |store: StoreId| self.stores.contains_key(&store) || new_stores.contains(&store);
+        let is_valid = |(position, (partition, next)): (usize, &(PartitionId, Configuration))| {
+            let is_successor = match self.partitions.get(*partition as usize) {
+                Some(current) => next.is_successor_of(current),
+                None => self.partitions.is_empty() && *partition as usize == position,
+            };
+            let stores = || next.iter_members().map(|member| member.store);
+            is_successor
+                && !next.backups.is_empty()
+                && (next.recovery_epoch.max(1)..=next.epoch).contains(&next.primary_epoch)
+                && stores().enumerate().all(|(index, store)| stores().take(index).all(|other| other != store))
+                && stores().chain(next.targets.iter().copied()).all(is_known)
+        };
+        delta.partitions.is_sorted_by(|first, second| first.0 < second.0)
+            && delta.partitions.iter().enumerate().all(is_valid)
     }
 
     /// Applies `delta` and returns the partitions whose epoch changed. Returns `None`, and changes

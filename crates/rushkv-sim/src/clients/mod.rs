@@ -57,6 +57,7 @@ trait Session {
 struct Client {
     session: Box<dyn Session>,
     generator: RequestGenerator,
+    generator_settings: GeneratorSettings,
     random: Random,
     pending_count: usize,
     next_burst_time: Time,
@@ -109,11 +110,13 @@ impl Clients {
                 let (timeout, random) = (timeout_ms.min(3_000) * MILLISECOND, random.fork_stream());
                 Box::new(StockClient::new(endpoint, servers.clone(), partition_count, timeout, random))
             };
-            let settings = GeneratorSettings { has_watches: is_native, ..settings.clone() };
-            let generator = RequestGenerator::new(settings, index as u64, random.draw_u64());
+            let generator_settings = GeneratorSettings { has_watches: is_native, ..settings.clone() };
+            let generator =
+                RequestGenerator::new(generator_settings.clone(), index as u64, random.draw_u64());
             Client {
                 session,
                 generator,
+                generator_settings,
                 random,
                 pending_count: 0,
                 next_burst_time: Time::MAX,
@@ -138,6 +141,19 @@ impl Clients {
         for index in 0..self.clients.len() - 1 {
             self.clients[index].next_burst_time = if is_enabled { world.now } else { Time::MAX };
             self.finish_turn(world, index);
+        }
+    }
+
+    /// Discards the history, and moves the load to hash keys that start with `namespace`.
+    pub fn restart_history(&mut self, namespace: &str) {
+        assert_eq!(self.count_pending(), 0, "an operation outlived the timeout of its client");
+        self.history = History::default();
+        self.finished_flags.clear();
+        self.unresolved_write_counts.clear();
+        for (index, client) in (0..).zip(&mut self.clients) {
+            namespace.clone_into(&mut client.generator_settings.namespace);
+            client.generator =
+                RequestGenerator::new(client.generator_settings.clone(), index, client.random.draw_u64());
         }
     }
 

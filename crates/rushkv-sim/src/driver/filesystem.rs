@@ -155,7 +155,11 @@ impl Filesystem {
             return false;
         };
         let file = self.files.get_mut(inode).expect("ranges of removed files were dropped");
-        let start = range.start + random.draw_below(range.len() as u64) as usize;
+        // Most of a synced range is padding, in which a flip has no effect.
+        let synced_bytes = file.durable.read_range(range.clone());
+        let used_length =
+            synced_bytes.iter().rposition(|&byte| byte != 0).map_or(range.len(), |index| index + 1);
+        let start = range.start + random.draw_below(used_length as u64) as usize;
         for index in start..file.durable.get_length().min(start + byte_count) {
             let mask = 1 << random.draw_below(8);
             for contents in [&mut file.durable, &mut file.cached] {

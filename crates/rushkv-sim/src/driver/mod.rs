@@ -165,6 +165,8 @@ pub struct World {
     pub probe_counts: BTreeMap<&'static str, u64>,
     /// The probe hits that the owner has not yet drained.
     pub probe_hits: Vec<ProbeHit>,
+    /// If present, collects the latest frame of each length that each machine has received.
+    pub sample_frames: Option<BTreeMap<(Endpoint, usize), Vec<u8>>>,
     hardware: Hardware,
     queue: EventQueue<Action>,
     /// Keyed by the hash of the address, which saves a cache miss per frame.
@@ -202,6 +204,7 @@ impl World {
             trace,
             probe_counts: BTreeMap::new(),
             probe_hits: Vec::new(),
+            sample_frames: None,
             hardware,
             queue: EventQueue::default(),
             addresses,

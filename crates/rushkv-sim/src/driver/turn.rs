@@ -32,14 +32,7 @@ impl World {
         prefetch_value(node);
         let cursor = self.now;
         self.trace.enter_endpoint(cursor, index);
-        let mut host = TurnHost {
-            world: self,
-            index,
-            cursor,
-            has_client_data: false,
-            was_frozen: false,
-            stop_result: None,
-        };
+        let mut host = TurnHost::new(self, index);
         let input_count = host.select_inputs();
         let client_time =
             if host.world.hardware.calibration.is_some() { CLIENT_TIME_PER_TURN } else { Time::MAX };
@@ -68,9 +61,28 @@ impl World {
         self.schedule_wake(index);
         stop_result
     }
+
+    /// Runs a turn whose only input is `frame`.  Its effects are queued as usual.
+    pub fn run_turn_with_frame(
+        &mut self,
+        index: Endpoint,
+        node: &mut dyn Node,
+        frame: &[u8],
+    ) -> Option<Result<(), String>> {
+        let mut host = TurnHost::new(self, index);
+        host.cursor = host.cursor.max(host.get_process().busy_until);
+        node.handle_event(&mut host, Event::Frame(frame));
+        node.finish_turn(&mut host);
+        host.get_process().busy_until = host.cursor;
+        host.stop_result
+    }
 }
 
-impl TurnHost<'_> {
+impl<'a> TurnHost<'a> {
+    fn new(world: &'a mut World, index: Endpoint) -> Self {
+        Self { cursor: world.now, world, index, has_client_data: false, was_frozen: false, stop_result: None }
+    }
+
     fn get_process(&mut self) -> &mut Process {
         self.world.machines[self.index].process.as_mut().expect("only a running process takes turns")
     }
@@ -129,6 +141,9 @@ impl TurnHost<'_> {
                 }
                 self.world.trace.record_event(self.cursor, self.index, "frame", source as u64, &bytes);
                 node.handle_event(self, Event::Frame(&bytes));
+                if let Some(samples) = &mut self.world.sample_frames {
+                    samples.insert((self.index, bytes.len()), bytes.clone());
+                }
                 if self.world.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
                     self.world.spare_buffers.push(bytes);
                 }
@@ -223,6 +238,10 @@ impl Host for TurnHost<'_> {
     fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]) {
         assert!(frame.len() <= MAX_FRAME_BYTES, "frame of {} bytes exceeds MAX_FRAME_BYTES", frame.len());
         let destination = self.world.resolve_address(address);
+        // An edited frame can name any address.
+        if destination.is_none() && self.world.sample_frames.is_some() {
+            return;
+        }
         let destination = destination.unwrap_or_else(|| panic!("frame sent to unknown address {address:?}"));
         let byte_count = self.charge_copy(lane, frame.len());
         let (source, departure_time) = (self.index, self.cursor);

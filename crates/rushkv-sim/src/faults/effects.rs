@@ -1,11 +1,14 @@
 //! The effect of each kind of fault and outage.
 
 use rushkv_manager::admin::AdminRequest;
+use rushkv_types::StoreState;
 
 use super::{Injector, Scope, Timer};
 use crate::cluster::DiskLineage;
 use crate::driver::{ClockFreeze, Device, Endpoint, LinkEffect, LinkRule, MILLISECOND, Time, World};
 use crate::plan::{DataLoss, FaultKind, LinkDirection, Outage, OutageKind, StopKind};
+
+const REMOVAL_RETRY_INTERVAL: Time = 150 * MILLISECOND;
 
 fn add_link_rule(
     world: &mut World,
@@ -111,6 +114,7 @@ impl Injector {
                 self.send_drain_request(scope, machine, true);
                 self.set_timer(scope.world, end_time, Timer::ActivateServer(machine));
             }
+            FaultKind::Remove => self.begin_removal(scope, machine, end_time),
             _ => {
                 scope.world.trace.add_note(now, Some(machine), None, format_args!("the fault does not apply"))
             }
@@ -151,6 +155,35 @@ impl Injector {
         }
     }
 
+    /// The server keeps running, and serves for as long as its backups grant leases.
+    fn begin_removal(&mut self, scope: &mut Scope<'_>, machine: Endpoint, end_time: Time) {
+        let store = scope.cluster.lineages[machine].store;
+        if store.is_none() || !self.permits_data_loss(scope, machine, DataLoss::EmptyDisk) {
+            return;
+        }
+        self.record_data_loss(scope, machine, DataLoss::EmptyDisk);
+        self.machines[machine].removed_store = store;
+        let sides = (vec![machine], scope.cluster.get_managers().collect());
+        add_link_rule(scope.world, sides, LinkDirection::Both, LinkEffect::Drop, end_time);
+        self.continue_removal(scope, machine, end_time);
+    }
+
+    pub(super) fn continue_removal(&mut self, scope: &mut Scope<'_>, machine: Endpoint, end_time: Time) {
+        let (store, now) =
+            (self.machines[machine].removed_store.expect("a removal has begun"), scope.world.now);
+        if now < end_time {
+            self.send_admin_request(scope, &AdminRequest::Remove { server: store.to_string() });
+            let timer = Timer::ContinueRemoval(machine, end_time);
+            return self.set_timer(scope.world, end_time.min(now + REMOVAL_RETRY_INTERVAL), timer);
+        }
+        if scope.cluster.map.stores.get(&store).is_some_and(|record| record.state == StoreState::Removed) {
+            scope.world.count_probe("sim_server_removed", machine, now);
+        }
+        self.machines[machine].removed_store = None;
+        self.stop_node(scope, machine, StopKind::PowerLoss, now);
+        self.replace_disk(scope, machine);
+    }
+
     /// Gives a stopped machine an empty disk.
     pub(super) fn replace_disk(&mut self, scope: &mut Scope<'_>, machine: Endpoint) {
         scope.world.machines[machine].device = Device::default();
@@ -159,35 +192,62 @@ impl Injector {
         (state.disk_image, state.has_flipped_bits) = (None, false);
     }
 
-    /// Sends one request, which may be lost, through a random server.
     pub(super) fn send_drain_request(&mut self, scope: &mut Scope<'_>, machine: Endpoint, is_draining: bool) {
         let server = scope.world.machines[machine].client_address.clone();
         let request =
             if is_draining { AdminRequest::Drain { server } } else { AdminRequest::Activate { server } };
+        self.send_admin_request(scope, &request);
+    }
+
+    /// Sends one request, which may be lost, through a random server.
+    fn send_admin_request(&mut self, scope: &mut Scope<'_>, request: &AdminRequest) {
         let servers = scope.cluster.get_servers();
         let gateway = servers.start + self.random.draw_below(servers.len() as u64) as usize;
-        scope.operator.send_request(scope.world, gateway, &request);
+        scope.operator.send_request(scope.world, gateway, request);
     }
 
     /// Starts the outages that leave the managers a quorum.
     pub fn begin_outages(&mut self, scope: &mut Scope<'_>, outages: &[Outage]) {
         for outage in outages {
-            for machine in self.resolve_target(scope, &outage.target, None) {
-                if machine < self.machines.len() && self.permits_outage(scope, machine) {
-                    self.begin_outage(scope, machine, outage.kind);
+            let mut machines = self.resolve_target(scope, &outage.target, None);
+            machines.retain(|&machine| machine < self.machines.len());
+            for &machine in &machines {
+                if self.permits_outage(scope, machine) {
+                    self.begin_outage(scope, machine, outage.kind, &machines);
                 }
             }
         }
     }
 
-    fn begin_outage(&mut self, scope: &mut Scope<'_>, machine: Endpoint, kind: OutageKind) {
+    fn begin_outage(
+        &mut self,
+        scope: &mut Scope<'_>,
+        machine: Endpoint,
+        kind: OutageKind,
+        targets: &[Endpoint],
+    ) {
         let world = &mut *scope.world;
         world.trace.add_note(world.now, Some(machine), None, format_args!("OUTAGE {kind:?}"));
-        self.unavailable_machines.push(machine);
+        if kind == OutageKind::Separate {
+            self.separated_machines.push(machine);
+        } else {
+            self.unavailable_machines.push(machine);
+        }
         match kind {
             OutageKind::Stop(stop_kind) => self.stop_node(scope, machine, stop_kind, Time::MAX),
             OutageKind::Freeze => world.freeze_process(machine, Time::MAX),
             OutageKind::StallDisk => world.stall_disk(machine, Time::MAX),
+            OutageKind::FillDisk => {
+                world.machines[machine].device.is_full.set(true);
+                self.machines[machine].disk_full_until = Time::MAX;
+            }
+            OutageKind::Separate => add_link_rule(
+                world,
+                (vec![machine], targets.to_vec()),
+                LinkDirection::Both,
+                LinkEffect::Drop,
+                Time::MAX,
+            ),
             OutageKind::Isolate(direction) => {
                 let sides = (vec![machine], (0..self.machines.len()).collect());
                 add_link_rule(world, sides, direction, LinkEffect::Drop, Time::MAX);
@@ -199,10 +259,12 @@ impl Injector {
     pub fn end_outages(&mut self, world: &mut World) {
         world.trace.add_note(world.now, None, None, format_args!("ALL FAULTS HAVE ENDED"));
         world.network.rules.clear();
+        self.separated_machines.clear();
         for machine in std::mem::take(&mut self.unavailable_machines) {
             world.freeze_process(machine, 0);
             world.stall_disk(machine, 0);
-            self.machines[machine].down_until = 0;
+            world.machines[machine].device.is_full.set(false);
+            (self.machines[machine].down_until, self.machines[machine].disk_full_until) = (0, 0);
             self.set_timer(world, world.now, Timer::StartNode(machine));
         }
     }

@@ -11,7 +11,7 @@ mod targets;
 use std::collections::BTreeSet;
 
 pub use policy::MAX_WALL_CLOCK_SKEW_MS;
-use rushkv_types::Random;
+use rushkv_types::{Random, StoreId};
 
 use crate::clients::Operator;
 use crate::cluster::Cluster;
@@ -39,6 +39,8 @@ enum Timer {
     FreeDisk(Endpoint),
     RevertWallClock(Endpoint, i64),
     ActivateServer(Endpoint),
+    /// Repeats `admin remove` until the given time, and then replaces the disk.
+    ContinueRemoval(Endpoint, Time),
 }
 
 /// The injector's state of one machine.
@@ -55,6 +57,8 @@ struct MachineState {
     /// The disk has lost synced data, and the cluster may still rely on that data.
     unrepaired_loss: Option<policy::Loss>,
     has_flipped_bits: bool,
+    /// The operator is removing this store, so the cluster may not count on its data.
+    removed_store: Option<StoreId>,
 }
 
 /// Runs the fault schedule.
@@ -72,6 +76,8 @@ pub struct Injector {
     end_time: Time,
     /// The machines that an outage currently affects.
     pub unavailable_machines: Vec<Endpoint>,
+    /// The servers that an outage currently cuts off from each other.
+    separated_machines: Vec<Endpoint>,
     /// The largest amount by which any wall clock has been behind true time.
     pub max_wall_clock_lag_ms: u64,
 }
@@ -90,6 +96,7 @@ impl Injector {
             wall_clock_jump_end: 0,
             end_time: 0,
             unavailable_machines: Vec::new(),
+            separated_machines: Vec::new(),
             max_wall_clock_lag_ms: 0,
         }
     }
@@ -149,6 +156,7 @@ impl Injector {
                 scope.world.clocks[endpoint].wall_offset_ms -= shift_ms
             }
             Timer::ActivateServer(server) => self.send_drain_request(scope, server, false),
+            Timer::ContinueRemoval(server, end_time) => self.continue_removal(scope, server, end_time),
         }
         Ok(())
     }

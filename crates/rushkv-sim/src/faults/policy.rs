@@ -38,7 +38,7 @@ impl Injector {
     fn forget_repaired_losses(&mut self, scope: &Scope<'_>) {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
         for (machine, state) in self.machines.iter_mut().enumerate() {
-            let Some(loss) = state.unrepaired_loss else { continue };
+            let (Some(loss), None) = (state.unrepaired_loss, state.removed_store) else { continue };
             let is_repaired = match cluster.get_replicator(machine) {
                 None => cluster.get_manager(machine).is_some_and(|manager| manager.is_voting()),
                 // Once the new run has registered, no delayed proposal can add an earlier one.
@@ -69,7 +69,7 @@ impl Injector {
         let keeps_intact_member = |configuration: &Configuration| {
             let mut intact_machines =
                 configuration.iter_members().filter_map(|member| cluster.find_intact_member(world, member));
-            intact_machines.any(|other| other != machine)
+            intact_machines.any(|other| other != machine && self.machines[other].removed_store.is_none())
         };
         self.machines[machine].unrepaired_loss.is_none()
             && is_combination_safe
@@ -124,11 +124,18 @@ impl Injector {
                     cluster.get_replicator(machine).is_some_and(|run| run.get_member() == member);
             }
         }
-        let has_second_store = cluster.map.stores.values().any(|record| {
-            let machine = cluster.find_store(world, record.member.store).filter(is_available);
-            record.state == StoreState::Active
-                && machine.is_some_and(|machine| !intact_machines.contains(&machine))
-        });
+        let active_stores = cluster.map.stores.values().filter(|record| record.state == StoreState::Active);
+        let active_machines: Vec<_> = active_stores
+            .filter_map(|record| cluster.find_store(world, record.member.store))
+            .filter(is_available)
+            .collect();
+        // Separated servers serve only together with a server that they can reach.
+        if !self.separated_machines.is_empty()
+            && active_machines.iter().all(|machine| self.separated_machines.contains(machine))
+        {
+            return false;
+        }
+        let has_second_store = active_machines.iter().any(|machine| !intact_machines.contains(machine));
         match intact_machines.len() {
             0 => false,
             1 if self.unavailable_machines.is_empty() => true,

@@ -54,8 +54,9 @@ impl Injector {
         result: Result<(), String>,
     ) -> Result<(), Violation> {
         let (hardware, now) = (&scope.world.machines[machine], scope.world.now);
-        let has_cause =
-            hardware.device.error_count.get() > 0 || (result.is_ok() && self.machines[machine].is_stopping);
+        let has_cause = hardware.device.error_count.get() > 0
+            || self.machines[machine].removed_store.is_some()
+            || (result.is_ok() && self.machines[machine].is_stopping);
         if !has_cause {
             let message = format!("{} stopped with {result:?}", hardware.name);
             return Err(Violation::new(ViolationKind::UnexpectedStop, None, message));

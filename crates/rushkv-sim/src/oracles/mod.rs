@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use reference::ReferenceLog;
 use rushkv_replication::{ReplicaRole, ReplicaStatus, Replicator};
 use rushkv_types::frame::append_value;
-use rushkv_types::{ClusterMap, Configuration, Member, PartitionId, ReplicaId, Version};
+use rushkv_types::{ClusterMap, Configuration, Epoch, Member, PartitionId, ReplicaId, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
@@ -29,11 +29,16 @@ struct Observation {
     replica: ReplicaId,
     commit_version: Version,
     applied_version: Version,
+    read_count: u64,
+    /// The epoch of the last entry, which on a primary is the epoch of its appointment.
+    entry_epoch: Epoch,
 }
 
 /// What the oracles remember about one partition.
 struct PartitionRecord {
     reference: ReferenceLog,
+    /// The latest recovery with data loss that `reference` reflects.
+    recovery_epoch: Epoch,
     observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
@@ -79,7 +84,8 @@ impl Oracles {
         let recovery_sample_interval =
             if plan.benchmark.is_some() { FLEET_RECOVERY_SAMPLE_INTERVAL } else { RECOVERY_SAMPLE_INTERVAL };
         let create_record = |_| PartitionRecord {
-            reference: ReferenceLog::default(),
+            reference: ReferenceLog::new(plan.lost_partition.is_some()),
+            recovery_epoch: 0,
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
             recovery_sample_interval,
@@ -112,7 +118,11 @@ impl Oracles {
             let Some(status) = replicator.inspect_replica(partition) else { continue };
             let record = &mut self.partitions[partition as usize];
             let replica = InspectedReplica { world, cluster, replicator, machine, partition, status };
+            if !record.follow_recovery(status) {
+                continue;
+            }
             record.check_commits(&replica)?;
+            record.check_reads(&replica)?;
             record.check_checkpoint(&replica)?;
             if status.role == ReplicaRole::Primary {
                 record.check_exclusive_lease(&replica)?;
@@ -154,7 +164,11 @@ impl Oracles {
             record_configuration(world, &cluster.map, machine, partition);
             check_transition(old, configuration)
                 .map_err(|message| Violation::new(ViolationKind::Configuration, Some(partition), message))?;
-            let last_commit = self.partitions[partition as usize].reference.get_last_entry();
+            let record = &self.partitions[partition as usize];
+            if record.recovery_epoch != configuration.recovery_epoch {
+                continue;
+            }
+            let last_commit = record.reference.get_last_entry();
             for member in configuration.iter_members() {
                 if old.is_some_and(|old| old.iter_members().all(|other| other != member)) {
                     durability::check_by_recovery(world, cluster, member, partition, last_commit)?;
@@ -219,13 +233,51 @@ impl InspectedReplica<'_> {
 }
 
 impl PartitionRecord {
+    /// Restarts the reference from the log of a primary that the operator has appointed. Returns whether the replica
+    /// belongs to the history that the reference describes.
+    #[inline]
+    fn follow_recovery(&mut self, status: ReplicaStatus) -> bool {
+        if status.recovery_epoch > self.recovery_epoch && status.role == ReplicaRole::Primary {
+            self.recovery_epoch = status.recovery_epoch;
+            self.reference.truncate_after(status.commit_version);
+        }
+        status.recovery_epoch == self.recovery_epoch
+    }
+
+    /// Checks that a primary answered no read in a turn that began after the appointment of its successor.
+    ///
+    /// A client notices such a read only if the successor has changed that very key. A server cannot be appointed
+    /// and serve within one turn, so its previous turn shows in which epoch it served.
+    #[inline]
+    fn check_reads(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
+        let InspectedReplica { cluster, partition, status, .. } = *replica;
+        let observation = self.observations.entry(replica.machine).or_default();
+        let epoch = std::mem::replace(&mut observation.entry_epoch, status.last_entry.epoch);
+        if std::mem::replace(&mut observation.read_count, status.read_count) >= status.read_count {
+            return Ok(());
+        }
+        let primary_epoch = cluster.map.partitions[partition as usize].primary_epoch;
+        if epoch >= primary_epoch {
+            return Ok(());
+        }
+        let message = format!(
+            "answered a read as the primary of epoch {epoch} after the appointment at epoch {primary_epoch}"
+        );
+        Err(replica.create_violation(ViolationKind::DualPrimary, &message))
+    }
+
     /// Checks that the replica commits the same entries as all others, and that a first commit is durable.
     #[inline]
     fn check_commits(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
         let InspectedReplica { world, cluster, partition, status, .. } = *replica;
         let observation = self.observations.entry(replica.machine).or_default();
         if observation.replica != status.replica {
-            *observation = Observation { replica: status.replica, ..Observation::default() };
+            *observation = Observation {
+                replica: status.replica,
+                commit_version: 0,
+                applied_version: 0,
+                ..*observation
+            };
         }
         let checked_version = std::mem::replace(&mut observation.commit_version, status.commit_version);
         if checked_version >= status.commit_version {

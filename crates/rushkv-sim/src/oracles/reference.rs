@@ -24,6 +24,8 @@ pub(super) struct ReferenceLog {
     /// The entry of version `v` is at index `v - 1`.
     entries: Vec<CommittedEntry>,
     engine: MemoryEngine,
+    /// The payload of each entry, if the log can be truncated.
+    payloads: Option<Vec<Vec<u8>>>,
 }
 
 fn hash_pair(key: &[u8], value: &[u8]) -> u64 {
@@ -45,6 +47,19 @@ fn compute_replica_digest(engine: &dyn Engine, replica: ReplicaId) -> StorageRes
 }
 
 impl ReferenceLog {
+    pub fn new(is_truncatable: bool) -> Self {
+        Self { payloads: is_truncatable.then(Vec::new), ..Self::default() }
+    }
+
+    /// Forgets the entries after `version`, which a recovery with data loss has abandoned.
+    pub fn truncate_after(&mut self, version: Version) {
+        let old = std::mem::replace(self, Self::new(true));
+        let payloads = old.payloads.expect("only a plan with a lost partition accepts data loss");
+        for (entry, payload) in old.entries.iter().zip(payloads).take(version as usize) {
+            self.record_commit(entry.id, &payload).expect("the entry was recorded before");
+        }
+    }
+
     pub fn get_last_entry(&self) -> EntryId {
         self.entries.last().map_or_else(EntryId::default, |entry| entry.id)
     }
@@ -67,6 +82,7 @@ impl ReferenceLog {
                 let digest =
                     self.apply_payload(payload).map_err(|error| format!("committed {id:?}: {error}"))?;
                 self.entries.push(CommittedEntry { id, payload_hash, digest });
+                self.payloads.iter_mut().for_each(|payloads| payloads.push(payload.to_vec()));
                 Ok(true)
             }
         }

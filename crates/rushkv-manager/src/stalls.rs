@@ -1,0 +1,71 @@
+//! Finds the partitions that do not serve although their primary works.
+//!
+//! Two servers may both reach the manager but not each other. The planner then sees two working targets and adds
+//! none, and if both are members they take the role of primary from each other after every grace period. A stalled
+//! partition therefore gets a third working target, and its primary keeps the role for long enough to fill it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushkv_types::control::PrimaryReport;
+use rushkv_types::{Duration, Instant, PartitionId};
+
+/// How long a partition must have been out of service, and the shortest tenure of its primary from then on.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct Outage {
+    started_at: Instant,
+    is_stalled: bool,
+    is_copying: bool,
+    next_failover_at: Instant,
+}
+
+/// The partitions that have not served since they were last seen out of service. This is soft state.
+#[derive(Default)]
+pub struct StallDetector {
+    outages: BTreeMap<PartitionId, Outage>,
+}
+
+impl StallDetector {
+    /// Records a report of the current primary.
+    pub fn record_report(&mut self, report: &PrimaryReport, now: Instant) {
+        if report.is_serving && !report.is_blocked {
+            self.outages.remove(&report.partition);
+        } else {
+            self.record_outage(report.partition, Some(!report.copies.is_empty()), now);
+        }
+    }
+
+    /// Returns whether a backup that has no other backup may replace a working primary now. A delay is always
+    /// safe, and the proposer retransmits.
+    pub fn permits_failover(&mut self, partition: PartitionId, now: Instant) -> bool {
+        let outage = self.record_outage(partition, None, now);
+        let is_permitted = !outage.is_stalled || (!outage.is_copying && now >= outage.next_failover_at);
+        if is_permitted {
+            (outage.is_copying, outage.next_failover_at) = (false, now + STALL_TIMEOUT);
+        }
+        is_permitted
+    }
+
+    /// Returns the partitions that need a third working target.
+    pub fn list_stalled_partitions(&self) -> BTreeSet<PartitionId> {
+        self.outages.iter().filter(|(_, outage)| outage.is_stalled).map(|(partition, _)| *partition).collect()
+    }
+
+    fn record_outage(
+        &mut self,
+        partition: PartitionId,
+        is_copying: Option<bool>,
+        now: Instant,
+    ) -> &mut Outage {
+        let new_outage =
+            Outage { started_at: now, is_stalled: false, is_copying: false, next_failover_at: now };
+        let outage = self.outages.entry(partition).or_insert(new_outage);
+        outage.is_copying = is_copying.unwrap_or(outage.is_copying);
+        // A copy explains the outage, and ends it without another target.
+        if outage.is_copying {
+            outage.started_at = now;
+        }
+        outage.is_stalled |= now - outage.started_at >= STALL_TIMEOUT;
+        outage
+    }
+}

@@ -1,0 +1,78 @@
+//! An optional phase before the faults: a partition loses all its members, and the operator accepts the loss.
+//!
+//! The run then continues with a new history, so every promise must hold again from that point on. The fault
+//! phase follows at once, while replicas of the abandoned history are still being replaced.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_types::{Configuration, PartitionId};
+
+use crate::driver::{MILLISECOND, SECOND, Time};
+use crate::plan::{LinkDirection, Outage, OutageKind, Plan, StopKind, Target};
+use crate::report::{Violation, ViolationKind};
+use crate::simulation::Simulation;
+
+/// The time within which the managers must accept the command. They wait 3 s for an absent member.
+const RECOVERY_DEADLINE: Time = 10 * SECOND;
+/// Exceeds the timeout of every client.
+const DRAIN_DEADLINE: Time = 20 * SECOND;
+const LOAD_DURATION: Time = 300 * MILLISECOND;
+
+impl Simulation {
+    /// Stops all members of `partition`, recovers it from another server, and starts a new history.
+    pub fn run_data_loss_phase(&mut self, plan: &Plan, partition: PartitionId) -> Result<(), Violation> {
+        self.clients.set_load_enabled(&mut self.world, true);
+        self.run_until(self.world.now + LOAD_DURATION)?;
+        // The eviction leaves a replica that is no member and lacks acknowledged writes.
+        self.start_outage(Target::Backup(partition, 0), OutageKind::Isolate(LinkDirection::Both));
+        self.run_until(self.world.now + 2 * LOAD_DURATION)?;
+        self.injector.end_outages(&mut self.world);
+        let backups = (0..3).map(|index| Target::Backup(partition, index));
+        let members = Target::Union(backups.chain([Target::Primary(partition)]).collect());
+        self.start_outage(members, OutageKind::Stop(StopKind::PowerLoss));
+        self.clients.set_load_enabled(&mut self.world, false);
+        if self.injector.unavailable_machines.len() < plan.topology.server_count {
+            self.accept_data_loss(partition)?;
+        }
+        self.injector.end_outages(&mut self.world);
+        self.check_service(plan.topology.partition_count)?;
+        self.wait_until(self.world.now + DRAIN_DEADLINE, |simulation| {
+            simulation.clients.count_pending() == 0
+        })?;
+        self.clients.restart_history("after-loss");
+        Ok(())
+    }
+
+    fn start_outage(&mut self, target: Target, kind: OutageKind) {
+        let (injector, mut scope) = self.get_injector();
+        injector.begin_outages(&mut scope, &[Outage { target, kind }]);
+    }
+
+    /// Repeats `admin recover --accept-data-loss` until `partition` has a running primary that has logged its
+    /// appointment.
+    fn accept_data_loss(&mut self, partition: PartitionId) -> Result<(), Violation> {
+        self.is_data_loss_permitted = true;
+        let request = AdminRequest::Recover { partitions: vec![partition], accept_data_loss: true };
+        let deadline = self.world.now + RECOVERY_DEADLINE;
+        let mut result: Result<AdminReply, String> = Err("no request was sent".to_owned());
+        while !self.has_synced_primary(&self.cluster.map.partitions[partition as usize], partition) {
+            if self.world.now >= deadline {
+                let message = format!("admin recover appointed no primary; the last result is {result:?}");
+                return Err(Violation::new(ViolationKind::Availability, Some(partition), message));
+            }
+            result = self.execute_admin_request(&request)?;
+            self.run_until(self.world.now + LOAD_DURATION)?;
+        }
+        self.is_data_loss_permitted = false;
+        Ok(())
+    }
+
+    fn has_synced_primary(&self, configuration: &Configuration, partition: PartitionId) -> bool {
+        let machine = self.cluster.find_store(&self.world, configuration.primary.store);
+        let status =
+            machine.and_then(|machine| self.cluster.get_replicator(machine)?.inspect_replica(partition));
+        status.is_some_and(|status| {
+            status.last_entry.epoch == configuration.primary_epoch
+                && status.durable_version == status.last_entry.version
+        })
+    }
+}

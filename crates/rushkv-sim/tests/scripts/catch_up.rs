@@ -1,0 +1,116 @@
+//! Learners, snapshots and their interruption.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_sim::driver::{Endpoint, LinkEffect};
+use rushkv_sim::plan::{FaultKind, Plan};
+
+use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script, run_script};
+
+/// Makes the primary free its log at once, and stretches a copy to about a second.
+fn require_slow_snapshots(plan: &mut Plan) {
+    plan.tuning.retained_log_bytes = 0;
+    plan.tuning.checkpoint_interval_ms = 50;
+    plan.tuning.chunk_bytes = 64;
+    plan.tuning.copy_rate = 2 << 10;
+}
+
+/// Returns an evicted backup at the start of its snapshot copy.
+fn start_snapshot(script: &mut Script) -> Endpoint {
+    let [_, _, learner] = script.get_members();
+    script.inject_fault(&[learner], CRASH, 600);
+    script.run_load(400);
+    script.wait_for_probe("replication_copy_started");
+    learner
+}
+
+#[test]
+fn messages_of_an_earlier_copy_attempt_are_ignored() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let (primary, learner) = (script.get_primary(), start_snapshot(script));
+        script.impair_link(&[primary], &[learner], LinkEffect::DuplicatePercent(100), 100);
+        script.run_for(100);
+        // The next checkpoints free the log that follows the snapshot, so the primary starts another attempt.
+        script.set_load_enabled(true);
+        script.wait_for_probe("replication_copy_started");
+        script.set_load_enabled(false);
+        script.wait_until(|script| script.is_verified_member(learner));
+        assert!(script.count_probe("replication_stale_copy_message_ignored") > 0);
+    });
+}
+
+#[test]
+fn learner_survives_power_loss_at_installation_and_at_admission() {
+    for probe in ["replication_snapshot_installed", "replication_admission_proposed"] {
+        run_adjusted_script(require_slow_snapshots, |script| {
+            let (primary, learner) = (script.get_primary(), start_snapshot(script));
+            let (old_replica, commit_version) =
+                (script.get_replica(learner), script.get_replica(primary).commit_version);
+            script.wait_for_probe(probe);
+            script.inject_fault(&[learner], POWER_LOSS, 10);
+            script.wait_until(|script| script.find_replica(learner).is_some());
+            let recovered = script.get_replica(learner);
+            let is_complete = recovered.last_entry.version >= commit_version;
+            let is_unchanged = recovered.replica == old_replica.replica;
+            assert!(
+                is_complete || (is_unchanged && probe == "replication_snapshot_installed"),
+                "{recovered:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn aborted_copies_release_their_slots_and_block_nothing() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let learner = start_snapshot(script);
+        // A server has 32 slots for outgoing copies.
+        for _ in 0..40 {
+            script.inject_fault(&[learner], CRASH, 1);
+            script.wait_for_probe("replication_copy_started");
+        }
+        assert!(matches!(script.execute_admin_request(&AdminRequest::Status), AdminReply::Status(_)));
+        assert_eq!(script.execute_command("INCR {s}:n"), "1");
+        assert_eq!(script.count_probe("replication_snapshot_installed"), 0);
+        script.wait_for_probe("replication_snapshot_installed");
+    });
+}
+
+#[test]
+fn copy_that_restores_service_is_not_paced() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let ([_, backup, _], learner) = (script.get_members(), start_snapshot(script));
+        script.assert_throughout(100, |script| !script.is_verified_member(learner));
+        script.inject_fault(&[backup], CRASH, 3_000);
+        let duration_ms = script.wait_until(|script| script.is_verified_member(learner));
+        assert!(duration_ms < 400, "the copy took another {duration_ms} simulated ms");
+        assert_eq!(script.list_members().len(), 2);
+    });
+}
+
+#[test]
+fn stalled_backup_is_repaired_from_the_log() {
+    run_script(|script| {
+        let [_, _, backup] = script.get_members();
+        let replica = script.get_replica(backup).replica;
+        script.inject_fault(&[backup], FaultKind::StallDisk, 3_000);
+        script.run_load(2_900);
+        assert!(!script.is_verified_member(backup));
+        script.wait_until(|script| script.is_verified_member(backup));
+        assert_eq!(script.get_replica(backup).replica, replica);
+    });
+}
+
+#[test]
+fn learner_whose_disk_stalls_during_an_urgent_copy_is_replaced() {
+    let adjust_plan = |plan: &mut Plan| {
+        require_slow_snapshots(plan);
+        plan.topology.server_count = 4;
+    };
+    run_adjusted_script(adjust_plan, |script| {
+        let ([_, backup, _], learner) = (script.get_members(), start_snapshot(script));
+        script.inject_fault(&[learner], FaultKind::StallDisk, 15_000);
+        script.inject_fault(&[backup], CRASH, 15_000);
+        script.check_service();
+        assert!(!script.is_verified_member(learner));
+    });
+}

@@ -1,0 +1,49 @@
+//! Retries of the native client.
+
+use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::plan::FaultKind;
+
+use crate::harness::{CRASH, Script, run_script};
+
+#[test]
+fn write_whose_reply_is_lost_in_a_failover_is_applied_once() {
+    run_script(|script| {
+        let primary = script.get_primary();
+        let version = script.get_replica(primary).commit_version;
+        script.impair_link(&[primary], &[script.get_auditor()], LinkEffect::Drop, 1_000);
+        let write = script.submit_command("INCR {s}:n");
+        script.wait_until(|script| script.get_replica(primary).commit_version > version);
+        script.assert_throughout(20, |script| !script.is_finished(write));
+        script.inject_fault(&[primary], CRASH, 1_000);
+        assert_eq!(script.wait_for_reply(write), "1");
+        assert_eq!(script.execute_command("GET {s}:n"), "1");
+    });
+}
+
+#[test]
+fn client_leaves_a_primary_that_only_stays_silent() {
+    run_script(|script| {
+        let primary = script.get_primary();
+        script.inject_fault(&[primary], FaultKind::Freeze, 15_000);
+        script.check_service();
+        assert_ne!(script.get_primary(), primary);
+    });
+}
+
+#[test]
+fn native_writes_succeed_while_partition_time_is_an_hour_ahead() {
+    // The keys of the load would expire early, so this script ends without the history check.
+    let mut script = Script::start_cluster(1, |_| {});
+    let shift_clocks = |script: &mut Script, shift_ms: i64| {
+        for machine in script.get_members() {
+            script.simulation.world.clocks[machine].wall_offset_ms += shift_ms;
+        }
+        script.run_for(15_000);
+    };
+    shift_clocks(&mut script, 3_600_000);
+    assert_eq!(script.execute_command("INCR {s}:n"), "1");
+    shift_clocks(&mut script, -3_600_000);
+    script.inject_fault(&script.get_members(), CRASH, 12_000);
+    script.run_for(13_000);
+    assert_eq!(script.execute_command("INCR {s}:n"), "2");
+}

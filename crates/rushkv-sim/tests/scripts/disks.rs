@@ -1,0 +1,145 @@
+//! Failed syncs, power loss, damage and full disks.
+
+use rushkv_sim::driver::{Endpoint, SECOND};
+use rushkv_sim::plan::{DataLoss, FaultKind, StopKind};
+use rushkv_sim::report::ViolationKind;
+use rushkv_types::storage::{WriteBatch, get_replica_prefix};
+
+use crate::harness::{POWER_LOSS, Script, run_adjusted_script, run_script};
+
+/// Restarts `machine` with flipped bits until they hit a synced batch that a later batch follows.
+fn damage_log(script: &mut Script, machine: Endpoint) {
+    for _ in 0..20 {
+        script.run_load(200);
+        script.inject_fault(&[machine], FaultKind::LoseData(DataLoss::BitFlips(512)), 10);
+        script.wait_until(|script| script.is_verified_member(machine));
+        if script.count_probe("replication_damaged_log_registered") > 0 {
+            return;
+        }
+    }
+    panic!("20 restarts with flipped bits reported no damage");
+}
+
+#[test]
+fn failed_sync_ends_the_service_of_the_store() {
+    run_script(|script| {
+        let [_, _, backup] = script.get_members();
+        let durable_version = script.get_replica(backup).durable_version;
+        script.inject_fault(&[backup], FaultKind::FailSync, 0);
+        script.set_load_enabled(true);
+        script.wait_for_probe("replication_store_failed");
+        script.wait_until(|script| {
+            script.find_replica(backup).is_none_or(|status| status.durable_version != durable_version)
+        });
+        assert!(script.find_replica(backup).is_none(), "the store synced again instead of stopping");
+    });
+}
+
+#[test]
+fn write_in_a_new_segment_survives_power_loss() {
+    run_adjusted_script(
+        |plan| plan.tuning.segment_bytes = 8 << 10,
+        |script| {
+            let members = script.get_members();
+            let count_files = |script: &Script| {
+                script.simulation.world.machines[members[0]].device.filesystem.borrow().list_files().len()
+            };
+            let (file_count, mut write_count) = (count_files(script), 0);
+            // Two spare segments exist already, so the third new file proves that the first is in use.
+            while count_files(script) < file_count + 3 {
+                script.execute_command("INCR {s}:n");
+                write_count += 1;
+            }
+            script.inject_fault(&members, POWER_LOSS, 10);
+            assert_eq!(script.execute_command("GET {s}:n"), write_count.to_string());
+        },
+    );
+}
+
+#[test]
+fn unsynced_tail_is_dropped_without_a_report_of_damage() {
+    run_script(|script| {
+        let [_, _, backup] = script.get_members();
+        for _ in 0..5 {
+            script.submit_command("INCR {s}:n");
+            script.wait_until(|script| {
+                script.get_replica(backup).durable_version < script.get_replica(backup).last_entry.version
+            });
+            script.inject_fault(&[backup], POWER_LOSS, 10);
+            script.wait_until(|script| script.is_verified_member(backup));
+            script.run_for(20_000);
+        }
+        assert_eq!(script.count_probe("replication_damaged_log_registered"), 0);
+    });
+}
+
+#[test]
+fn damaged_log_is_repaired_and_then_suffices_for_recovery() {
+    run_script(|script| {
+        let [first, second, damaged] = script.get_members();
+        damage_log(script, damaged);
+        script.inject_fault(&[first, second], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
+        script.inject_fault(&[damaged], POWER_LOSS, 10);
+        assert_eq!(script.count_probe("sim_empty_disk"), 2);
+        script.check_service();
+    });
+}
+
+#[test]
+fn applied_version_matches_the_data_after_interrupted_checkpoints() {
+    run_adjusted_script(
+        |plan| plan.tuning.checkpoint_bytes = 512,
+        |script| {
+            let members = script.get_members();
+            for operation_count in 0..8 {
+                script.run_load(100);
+                let applied_version = script.get_replica(members[0]).applied_version;
+                script.inject_fault(
+                    &members,
+                    FaultKind::StopDuringRecovery(StopKind::PowerLoss, operation_count),
+                    10,
+                );
+                script.check_service();
+                assert!(
+                    applied_version > 0 && script.get_replica(members[0]).applied_version >= applied_version
+                );
+            }
+            assert_eq!(script.count_probe("sim_recovery_interrupted"), 3 * 8);
+        },
+    );
+}
+
+#[test]
+fn background_comparison_reports_a_replica_that_differs() {
+    let mut script = Script::start_cluster(1, |plan| plan.tuning.digest_interval_ms = 1_000);
+    let [_, _, backup] = script.get_members();
+
+    let mut batch = WriteBatch::default();
+    batch.push_operation(
+        &[&get_replica_prefix(script.get_replica(backup).replica), b"\0\0extra"],
+        Some(b"value"),
+    );
+    script.simulation.world.machines[backup].device.get_engine().write_batch(&batch).unwrap();
+    let end_time = script.simulation.world.now + 5 * SECOND;
+    // The simulator's own comparison comes first.
+    assert_eq!(script.simulation.run_until(end_time).unwrap_err().kind, ViolationKind::State);
+    let violation = script.simulation.run_until(end_time).unwrap_err();
+    assert_eq!(violation.kind, ViolationKind::ForbiddenEvent);
+    assert!(violation.message.ends_with("replication_digest_mismatch"), "{violation}");
+}
+
+#[test]
+fn full_disks_refuse_writes_until_there_is_space() {
+    run_adjusted_script(
+        |plan| plan.tuning.segment_bytes = 8 << 10,
+        |script| {
+            script.inject_fault(&script.get_members(), FaultKind::FillDisk, 3_000);
+            script.set_load_enabled(true);
+            script.wait_for_probe("log_write_no_space");
+            let write = script.submit_command("SET {s}:a 1");
+            script.assert_throughout(1_000, |script| !script.is_finished(write));
+            assert_eq!(script.wait_for_reply(write), "OK");
+            assert_eq!(script.count_probe("replication_store_failed"), 0);
+        },
+    );
+}

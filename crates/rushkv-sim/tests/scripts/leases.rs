@@ -1,0 +1,147 @@
+//! Reads on a primary that is being replaced.
+
+use rushkv_replication::ReplicaRole;
+use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::plan::FaultKind;
+
+use crate::harness::{CRASH, MANAGERS, Script, run_script};
+
+#[test]
+fn lease_ends_while_the_primary_is_frozen() {
+    run_script(|script| {
+        let [primary, successor, _] = script.get_members();
+        script.set_load_enabled(true);
+        script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
+        let lease_ms = script.wait_until(|script| !script.has_lease(primary));
+        let grace_ms = lease_ms + script.wait_for_probe("replication_failover_proposed");
+        assert!(lease_ms <= 150 && grace_ms >= 170, "lease {lease_ms} ms, grace period {grace_ms} ms");
+        script.execute_command("SET {s}:a 1");
+        assert!(script.has_lease(successor));
+        assert_eq!(script.get_replica(primary).role, ReplicaRole::Primary);
+    });
+}
+
+#[test]
+fn read_is_not_answered_if_the_lease_ends_after_the_value_was_obtained() {
+    run_script(|script| {
+        let primary = script.get_primary();
+        script.execute_command("SET {s}:a old");
+        script.run_for(10);
+        // The first reading of the turn routes the request, and the second confirms the read.
+        let freeze = FaultKind::FreezeAtClockRead {
+            skip_count: 1,
+            requires_client_data: true,
+            is_after_reading: false,
+        };
+        script.inject_fault(&[primary], freeze, 1_000);
+        script.submit_command("GET {s}:a");
+        script.wait_for_probe("server_read_outlived_lease");
+        script.execute_command("SET {s}:a new");
+        assert_ne!(script.get_primary(), primary);
+    });
+}
+
+#[test]
+fn new_primary_reads_nothing_until_its_tail_has_committed() {
+    run_script(|script| {
+        let [primary, successor, other] = script.get_members();
+        script.execute_command("SET {s}:a acknowledged");
+        script.inject_fault(&[primary], CRASH, 2_000);
+        script.impair_link(&[other], &[successor], LinkEffect::Hold, 300);
+        let read = script.submit_command("GET {s}:a");
+        script.wait_until(|script| script.get_replica(successor).role == ReplicaRole::Primary);
+        let status = script.get_replica(successor);
+        assert!(status.commit_version + 1 < status.last_entry.version, "{status:?}");
+        script.assert_throughout(50, |script| !script.is_finished(read));
+        assert_eq!(script.wait_for_reply(read), "acknowledged");
+    });
+}
+
+#[test]
+fn handover_ends_the_lease_first_and_needs_no_grace_period() {
+    run_script(|script| {
+        let [primary, successor, _] = script.get_members();
+        script.set_load_enabled(true);
+        script.impair_link(&MANAGERS, &[primary], LinkEffect::Hold, 100);
+        script.inject_fault(&[primary], FaultKind::Shutdown, 2_000);
+        script.wait_for_probe("replication_handover_proposed");
+        script.assert_throughout(50, |script| !script.has_lease(primary));
+        assert!(script.has_lease(successor));
+        assert_eq!(script.get_replica(primary).role, ReplicaRole::Primary);
+    });
+}
+
+#[test]
+fn only_the_granting_backup_renews_its_lease() {
+    run_script(|script| {
+        let [primary, silent, _] = script.get_members();
+        script.inject_fault(&[silent], FaultKind::Freeze, 800);
+        // The primary still exchanges frames with its other backup and hears the manager, but cannot evict.
+        script.impair_link(&[primary], &MANAGERS, LinkEffect::Drop, 800);
+        script.run_for(150);
+        script.assert_throughout(600, |script| !script.is_serving());
+    });
+}
+
+#[test]
+fn resumed_beacons_revive_no_lease_after_a_backup_has_proposed_itself() {
+    run_script(|script| {
+        let [primary, backup, _] = script.get_members();
+        let epoch = script.get_configuration().epoch;
+        script.impair_link(&[primary], &MANAGERS, LinkEffect::Drop, 900);
+        script.impair_link(&[backup], &MANAGERS, LinkEffect::DelayMs(60), 900);
+        script.cut_link(&[primary], &[backup], 215);
+        script.wait_for_probe("replication_failover_proposed");
+        script.impair_link(&MANAGERS, &[primary], LinkEffect::Drop, 500);
+        script.assert_throughout(400, |script| !script.has_lease(primary));
+        assert_eq!((script.get_replica(primary).epoch, script.get_primary()), (epoch, backup));
+    });
+}
+
+#[test]
+fn partition_serves_without_managers_and_no_backup_proposes() {
+    run_script(|script| {
+        let primary = script.get_primary();
+        script.inject_fault(&MANAGERS, CRASH, 12_000);
+        script.set_load_enabled(true);
+        script.assert_throughout(8_000, |script| script.has_lease(primary));
+        script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
+        script.run_for(1_100);
+        assert_eq!(script.count_probe("replication_failover_proposed"), 0);
+        assert!(script.has_lease(primary));
+    });
+}
+
+#[test]
+fn read_ignores_an_uncommitted_write_and_a_failed_condition_waits_for_it() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        script.inject_fault(&[first, second], FaultKind::StallDisk, 100);
+        script.submit_command("SET {s}:a pending");
+        script.run_for(5);
+        let status = script.get_replica(primary);
+        assert!(status.commit_version < status.durable_version);
+        let condition = script.submit_command("SET {s}:a other NX");
+        assert_eq!(script.execute_command("GET {s}:a"), "null");
+        script.assert_throughout(50, |script| !script.is_finished(condition));
+        assert_eq!(script.wait_for_reply(condition), "null");
+    });
+}
+
+#[test]
+fn primary_that_beacons_but_cannot_serve_is_replaced() {
+    let stall_disk =
+        |script: &mut Script| script.inject_fault(&[script.get_primary()], FaultKind::StallDisk, 15_000);
+    let drop_inbound_frames = |script: &mut Script| {
+        let [primary, first, second] = script.get_members();
+        script.impair_link(&[first, second], &[primary], LinkEffect::Drop, 15_000);
+    };
+    for inject_fault in [stall_disk, drop_inbound_frames] {
+        run_script(|script| {
+            let primary = script.get_primary();
+            inject_fault(script);
+            script.check_service();
+            assert_ne!(script.get_primary(), primary);
+        });
+    }
+}

@@ -1,0 +1,67 @@
+//! Servers that return with an intact, an old or an empty disk.
+
+use rushkv_sim::plan::{DataLoss, FaultKind};
+
+use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script, run_script};
+
+#[test]
+fn empty_disk_is_no_member_until_it_has_caught_up() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        script.execute_command("SET {s}:a acknowledged");
+        script.inject_fault(&[first, second], CRASH, 5_000);
+        script.inject_fault(&[primary], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
+        script.assert_throughout(4_900, |script| !script.is_verified_member(primary) && !script.is_serving());
+        assert_eq!(script.count_probe("manager_store_replaced"), 1);
+        assert_eq!(script.execute_command("GET {s}:a"), "acknowledged");
+    });
+}
+
+#[test]
+fn old_disk_alone_recovers_nothing_and_loses_against_a_second_log() {
+    run_script(|script| {
+        let [old, intact, absent] = script.get_members();
+        script.inject_fault(&[old], FaultKind::SaveDiskImage, 0);
+        script.execute_command("SET {s}:a acknowledged");
+        let version = script.get_replica(old).commit_version;
+        script.inject_fault(&[intact], POWER_LOSS, 4_000);
+        script.inject_fault(&[absent], POWER_LOSS, 12_000);
+        script.inject_fault(&[old], FaultKind::LoseData(DataLoss::OldDisk), 10);
+        script.assert_throughout(3_900, |script| !script.is_verified_member(old));
+        assert!(script.get_replica(old).last_entry.version < version);
+
+        script.wait_for_probe("manager_partition_recovered");
+        assert_eq!(script.get_primary(), intact);
+        assert_eq!(script.execute_command("GET {s}:a"), "acknowledged");
+    });
+}
+
+#[test]
+fn one_log_suffices_once_the_other_members_are_removed() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            let [survivor, first, second] = script.get_members();
+            script.inject_fault(&[first, second], FaultKind::Remove, 12_000);
+            script.inject_fault(&[first, second], CRASH, 12_000);
+            script.inject_fault(&[survivor], POWER_LOSS, 10);
+            script.check_service();
+            assert_eq!(
+                (script.get_primary(), script.count_probe("manager_partition_recovered")),
+                (survivor, 1)
+            );
+        },
+    );
+}
+
+#[test]
+fn primary_appointed_with_data_loss_is_an_intact_member_after_a_restart() {
+    run_script(|script| {
+        script.accept_data_loss();
+        let [primary, first, second] = script.get_members();
+        script.inject_fault(&[first, second], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
+        script.inject_fault(&[primary], POWER_LOSS, 10);
+        assert_eq!(script.count_probe("sim_empty_disk"), 2);
+        script.wait_until(Script::is_serving);
+    });
+}
