@@ -169,18 +169,31 @@ fn check_identity(image: &Image, settings: &ManagerSettings) -> StorageResult<()
 /// Applies one record to `image`, or returns `None` if it is malformed or does not continue the log.
 fn apply_record(image: &mut Image, bytes: &[u8]) -> Option<()> {
     match postcard::from_bytes(bytes).ok()? {
-        Record::Image(replacement) => *image = replacement,
+        Record::Image(replacement) => {
+            check_entries(&replacement, replacement.applied.index, &replacement.entries, replacement.ballot)?;
+            *image = replacement;
+        }
         Record::Append { ballot, entries } => {
-            if let Some(first) = entries.first() {
-                let offset = first.point.index.checked_sub(image.applied.index + 1)? as usize;
-                image.entries.get(..offset)?;
-                image.entries.truncate(offset);
-                image.entries.extend(entries);
-            }
+            let kept_count = match entries.first() {
+                Some(first) => first.point.index.checked_sub(image.applied.index + 1)? as usize,
+                None => image.entries.len(),
+            };
+            image.entries.get(..kept_count)?;
+            check_entries(image, image.applied.index + kept_count as u64, &entries, ballot)?;
+            image.entries.truncate(kept_count);
+            image.entries.extend(entries);
             image.ballot = ballot;
         }
     }
     Some(())
+}
+
+/// Checks that `entries` continue the log of `image` after `previous_index`, and that `ballot` fits the result.
+fn check_entries(image: &Image, previous_index: u64, entries: &[StoredEntry], ballot: Ballot) -> Option<()> {
+    let last_index =
+        previous_index.checked_add(entries.len() as u64).filter(|&index| index < u64::MAX / 2)?;
+    let is_consecutive = entries.iter().map(|entry| entry.point.index).eq(previous_index + 1..=last_index);
+    (is_consecutive && (image.applied.index..=last_index).contains(&ballot.commit_index)).then_some(())
 }
 
 /// Returns the contents of the state file. A file with a bad checksum counts as an empty disk: the manager

@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, Counters, encode_reply};
 use events::EventLog;
-use stores::is_transition_permitted;
 
 /// The number of administrative replies kept for retransmitted requests.
 const MAX_ADMIN_REPLY_COUNT: usize = 64;
@@ -268,9 +267,7 @@ impl ClusterState {
     fn apply_admin_action(&mut self, action: AdminAction, effects: &mut Effects) -> AdminReply {
         let message = match action {
             // The store may have been replaced since the request was checked.
-            AdminAction::SetStoreState(store, state)
-                if !is_transition_permitted(self.map.stores[&store].state, state) =>
-            {
+            AdminAction::SetStoreState(store, state) if !self.is_transition_permitted(store, state) => {
                 let message = format!("server {} has been replaced or removed", self.get_address(store));
                 return AdminReply::Error { message };
             }

@@ -4,16 +4,19 @@ use rushkv_types::{Member, StoreId, StoreInfo, StoreRecord, StoreState};
 
 use super::{ClusterState, Effects};
 
-/// Returns whether an operator may change a store's state. A replaced store returns only by registering.
-pub fn is_transition_permitted(current: StoreState, next: StoreState) -> bool {
-    match current {
-        StoreState::Active | StoreState::Draining => true,
-        StoreState::Replaced => next == StoreState::Removed,
-        StoreState::Removed => next != StoreState::Draining,
-    }
-}
-
 impl ClusterState {
+    /// Returns whether an operator may change a store's state. A store whose address another one has taken stays gone.
+    pub(super) fn is_transition_permitted(&self, store: StoreId, next: StoreState) -> bool {
+        let record = &self.map.stores[&store];
+        match (record.state, next) {
+            (StoreState::Active | StoreState::Draining, _) | (_, StoreState::Removed) => true,
+            (StoreState::Removed, StoreState::Active) => {
+                self.iter_replaced_stores(store, &record.info.peer_address).next().is_none()
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether a registration with these parameters would take effect.
     pub fn is_registration_applicable(
         &self,
