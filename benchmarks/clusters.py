@@ -179,3 +179,14 @@ def format_latency(result: dict[str, Any]) -> str:
             percentiles = " / ".join(f"{result[kind][name]:.2f}" for name in ["p50_ms", "p99_ms", "max_ms"])
             parts.append(f"{kind} p50 / p99 / max {percentiles} ms, {result[kind]['failed_count']} failed")
     return "; ".join(parts)
+
+
+def format_percentiles(result: dict[str, Any]) -> str:
+    """Returns the rate of a `run_bench` result, and p50/p99/p99.9 of reads and writes in milliseconds."""
+    parts = [f"{result['achieved_ops_per_s'] / 1000:.0f}k"]
+    for kind in ["reads", "writes"]:
+        if result[kind]["count"]:
+            parts.append("{} {p50_ms:.2f}/{p99_ms:.2f}/{p999_ms:.1f}".format(kind[0].upper(), **result[kind]))
+    if failed_count := result["reads"]["failed_count"] + result["writes"]["failed_count"]:
+        parts.append(f"{failed_count} failed")
+    return " ".join(parts)

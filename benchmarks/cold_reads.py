@@ -25,7 +25,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
     parser.add_argument("--memory", default="128MiB")
-    parser.add_argument("--workload", default=REPOSITORY / "workloads/flat.json")
+    parser.add_argument("--workload", default=REPOSITORY / "workloads/cold.json")
     parser.add_argument("--rate", type=int, default=10_000, help="operations per second and server")
     parser.add_argument("--duration", type=int, default=60)
     parser.add_argument("--page-cache", action="store_true")
