@@ -1,10 +1,12 @@
-//! Frames on a byte stream: each is preceded by its length, a little-endian `u32`.
+//! Frames on a byte stream: each is preceded by its length and its CRC-32C, both little-endian `u32`.
+//!
+//! The checksum of TCP misses too much, and a backup logs a payload without parsing it.
 
 use std::io::{self, ErrorKind};
 
 use crate::stream::Stream;
 
-const LENGTH_BYTES: usize = 4;
+const HEADER_BYTES: usize = 8;
 /// An empty buffer with a larger capacity is freed.
 const MAX_IDLE_BUFFER_BYTES: usize = 256 << 10;
 /// Bounds the time that one connection's write takes from a turn.
@@ -31,6 +33,7 @@ impl SendQueue {
 
     pub fn push_frame(&mut self, frame: &[u8]) {
         self.bytes.extend_from_slice(&(frame.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(&crc32c::crc32c(frame).to_le_bytes());
         self.bytes.extend_from_slice(frame);
     }
 
@@ -63,14 +66,24 @@ pub(crate) struct FrameDecoder {
     is_complete: bool,
 }
 
-/// Returns the encoded size of the frame at the front of `bytes`, or of its length if that is incomplete.
+/// Returns the encoded size of the frame at the front of `bytes`, or of its header if the length is incomplete.
 fn get_required_bytes(bytes: &[u8], max_frame_bytes: usize) -> io::Result<usize> {
     let frame_bytes = bytes.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize);
     if frame_bytes > max_frame_bytes {
         let message = format!("frame length {frame_bytes} exceeds the limit of {max_frame_bytes} bytes");
         return Err(io::Error::new(ErrorKind::InvalidData, message));
     }
-    Ok(LENGTH_BYTES + frame_bytes)
+    Ok(HEADER_BYTES + frame_bytes)
+}
+
+/// Returns the frame in `encoded`, if its checksum matches.
+fn verify_frame(encoded: &[u8]) -> io::Result<Option<&[u8]>> {
+    let (header, frame) = encoded.split_at(HEADER_BYTES);
+    if header[4..] != crc32c::crc32c(frame).to_le_bytes() {
+        let message = format!("frame of {} bytes has a wrong checksum", frame.len());
+        return Err(io::Error::new(ErrorKind::InvalidData, message));
+    }
+    Ok(Some(frame))
 }
 
 impl FrameDecoder {
@@ -86,13 +99,13 @@ impl FrameDecoder {
         if self.partial.is_empty()
             && let Some(encoded) = input.split_off(..get_required_bytes(input, max_frame_bytes)?)
         {
-            return Ok(Some(&encoded[LENGTH_BYTES..]));
+            return verify_frame(encoded);
         }
         loop {
             let missing_count = get_required_bytes(&self.partial, max_frame_bytes)? - self.partial.len();
             if missing_count == 0 {
                 self.is_complete = true;
-                return Ok(Some(&self.partial[LENGTH_BYTES..]));
+                return verify_frame(&self.partial);
             }
             if input.is_empty() {
                 return Ok(None);
@@ -126,6 +139,20 @@ mod tests {
                 }
             }
             assert_eq!(decoded, frames, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn never_returns_a_frame_with_a_flipped_bit() {
+        let mut queue = SendQueue::default();
+        queue.push_frame(b"one frame");
+        for bit in 0..8 * queue.bytes.len() {
+            let mut bytes = queue.bytes.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(
+                !matches!(FrameDecoder::default().take_frame(&mut &bytes[..], 40), Ok(Some(_))),
+                "bit {bit}"
+            );
         }
     }
 
