@@ -50,8 +50,8 @@ def apply_substitution(name: str, substitution: Substitution) -> None:
     path.write_text(source[: matches[0].start()] + replacement + source[matches[0].end() :])
 
 
-def build_simulator(bugs: dict[str, list[Substitution]]) -> Path:
-    """Returns the path of a simulator that contains all of `bugs`."""
+def plant_bugs(bugs: dict[str, list[Substitution]]) -> None:
+    """Copies the workspace to COPY_DIRECTORY, and applies all of `bugs` to the copy."""
     for name in ["crates", "workloads"]:
         shutil.rmtree(COPY_DIRECTORY / name, ignore_errors=True)
         shutil.copytree(WORKSPACE_DIRECTORY / name, COPY_DIRECTORY / name, copy_function=shutil.copy)
@@ -62,9 +62,12 @@ def build_simulator(bugs: dict[str, list[Substitution]]) -> Path:
     for name, substitutions in bugs.items():
         for substitution in substitutions:
             apply_substitution(name, substitution)
-    command = ["cargo", "build", "--release", "-p", "rushkv-sim", "--target-dir", "target"]
+
+
+def run_cargo(subcommand: str) -> None:
+    """Runs `subcommand`, which is "build" or "check", for the simulator in COPY_DIRECTORY."""
+    command = ["cargo", subcommand, "--release", "-p", "rushkv-sim", "--target-dir", "target"]
     subprocess.run(command, cwd=COPY_DIRECTORY, check=True)
-    return COPY_DIRECTORY / "target/release/rushkv-sim"
 
 
 def run_swarm(simulator: Path, name: str, seeds: range, job_count: int) -> Violation | None:
@@ -92,11 +95,17 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=20_000, help="the most seeds per bug")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="the number of worker processes")
+    parser.add_argument("--check", action="store_true", help="only verify that all bugs apply and compile")
     arguments = parser.parse_args()
     bugs = tomllib.loads((CRATE_DIRECTORY / "planted_bugs.toml").read_text())
     if unknown_names := set(arguments.names) - set(bugs):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
-    simulator = build_simulator(bugs)
+    plant_bugs(bugs)
+    if arguments.check:
+        run_cargo("check")
+        return
+    run_cargo("build")
+    simulator = COPY_DIRECTORY / "target/release/rushkv-sim"
     missed_names = []
     print("| Planted bug | Seeds | Wall seconds | Violation |\n|---|---|---|---|")
     for name in arguments.names or bugs:
