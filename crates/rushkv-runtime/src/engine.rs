@@ -35,6 +35,8 @@ const COMPACTION_NICE_INCREMENT: i32 = 5;
 /// under equal load compact at the same time, and without a limit those bursts saturate the cores of a host.
 const MAX_COMPACTION_RATE: i64 = 400 << 20;
 const COMPACTION_REFILL_MICROSECONDS: i64 = 5_000;
+/// With a smaller memory budget, checkpoints are small, and level 0 fills faster than the limit rises.
+const MIN_RATE_LIMITED_CACHE_BYTES: usize = 64 << 20;
 /// The size of one write to the device. A sync of the log may have to wait behind it.
 const WRITEBACK_BYTES: u64 = 256 << 10;
 
@@ -74,7 +76,9 @@ impl RocksEngine {
         let open_database = || {
             // Only compaction is limited. Checkpoints are written with `options`, which has no limiter.
             let mut options = options.clone();
-            options.set_auto_tuned_ratelimiter(MAX_COMPACTION_RATE, COMPACTION_REFILL_MICROSECONDS, 10);
+            if settings.block_cache_bytes >= MIN_RATE_LIMITED_CACHE_BYTES {
+                options.set_auto_tuned_ratelimiter(MAX_COMPACTION_RATE, COMPACTION_REFILL_MICROSECONDS, 10);
+            }
             lower_thread_priority(COMPACTION_NICE_INCREMENT);
             DB::open(&options, path).map_err(convert_error)
         };

@@ -1,0 +1,54 @@
+# Throughput at the peak rate
+
+**Problem.** 850,000 ops/s of `peak.json` on 9 cores, with read and write p99 each under 5 ms.
+
+Figures marked *quiet* come from an otherwise idle 32-core virtual machine. The others come from a machine with a load
+average of 35 to 90, where only CPU time is meaningful. Latencies are p50/p99 in milliseconds. The cluster has 6 servers
+with `--memory 4GiB` and one disk.
+
+## Roofline
+
+| Cost at 850,000 ops/s | Estimate | Measured at the end |
+|---|---|---|
+| Executing requests, with cache misses | 2 µs each: 1.7 cores | 3.3 cores of user time in the event loops, replication included |
+| 460,000 replica appends and acknowledgements | 0.5 µs each: 0.2 cores | |
+| Sockets: 6 loops, 2,500 turns/s, 11 connections each, about 10 µs per send and receive | 1.7 cores | 1.9 cores |
+| Log: 6 x 1,500 batches/s at 50 µs | 0.5 cores | 0.5 to 0.7 cores |
+| Checkpoints | 1.5 µs per write: 0.7 cores | 0.4 to 0.6 cores |
+| Compaction, averaged | 1 core | 1.2 cores |
+
+CPU fits. A write needs three one-way hops, the rest of the backup's current sync, and a sync of its own, on the slowest
+of three replicas. The six logs share one virtual disk with a single queue, on which a sync alone has a p99 of about 1 ms
+with six writers. Checkpoints and compaction write to the same queue. So the limit is the write tail, not the rate.
+
+## What each change gained
+
+| Change | Result | Kept |
+|---|---|---|
+| Review membership only when something changed | The review was 4% of the profile | Yes |
+| Prefetch the objects of the next 16 requests | User time of the loops fell from 3.9 to 3.1 cores (one run each) | Yes |
+| Pace turns: a busy loop starts one turn per 400 µs and sleeps without watching sockets (commit 95ff7e0) | CPU at 600,000 ops/s fell from 7.7 to 6.6 cores. *Quiet*, at 850,000: writes rose from 2.7-2.9/7.1-7.3 to 4.1-4.2/9.4-10.2, reads from 0.45/1.2-1.4 to 0.7/2.7-3.0 | No |
+| Rate-limited compaction, 128 MiB checkpoints, 256 KiB writeback, heap populated in the background | *Quiet*, two runs each: read p99 fell from 325-470 to 5-96 in the first 15 s after the preload, and from 5.6-12.6 to 2.7-3.0 in the next 15 s. The four were measured only together | Yes |
+| Universal compaction and default time slices, together | *Quiet*: write p99 rose from 7.1-7.3 to 11.4-11.8 | No |
+| Five servers, 200 µs pacing and universal compaction, together | *Quiet*: reads 0.75/3.9, writes 4.5/10.5-10.9 | No |
+| Fat link-time optimization | *Quiet*, five pairs: CPU time within 1 to 4%, write p99 lower in three pairs. It adds minutes to every build of the tests | No |
+| Short scheduler time slices for the loop and the log thread | Not measured alone | Yes |
+| Log blocks that never grow | Not measured alone | Yes |
+| Handling job completions again before a turn ends | Not measured alone. Before it, the log thread idled for 300 µs (p50) between writes of 300 µs | Yes |
+
+## Wrong guesses
+
+- **Pacing.** Half of an unpaced loop's time is system calls and wake-ups, and on the loaded machine pacing lowered p99
+  (36 to 12 ms) because cores were scarce. On a quiet machine the saved core is not needed, and a write pays the delay at
+  each of its hops.
+- **Idle priority makes compaction free.** All servers reach eight level-0 files within seconds of each other, and then
+  used 2.4 to 3.4 cores for 9 s. With no idle core left, the event loops waited for cores, and read p99 reached 165 ms.
+- **A rate limit suits every server.** At `--memory 256MiB` checkpoints are small and frequent. A preload took 37 s with
+  the limit against 30 s on an earlier build without it, and stopped for whole seconds. Small budgets have no limit.
+
+## Not tried
+
+- **Several logs per server.** The device has one queue, and a batch costs the same whatever its size, so more logs
+  would mean more syncs in that queue. This is reasoning, not a measurement.
+- **A second log write queued behind the first.** It would close the rest of the log thread's gap, but recovery relies on
+  a batch being written only after its predecessor has been synced successfully.
