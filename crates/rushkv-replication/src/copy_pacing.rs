@@ -81,14 +81,14 @@ impl CopyScheduler {
             if let Some(latency) = latency {
                 self.baseline_latency = Some((self.baseline_latency.unwrap_or(latency) * 7 + latency) / 8);
             }
-            settings.max_copy_rate / 2
+            settings.max_copy_rate
         } else if latency
             .zip(self.baseline_latency)
             .is_some_and(|(latency, baseline)| latency > baseline * 5 / 4)
         {
             self.rate * 3 / 4
         } else {
-            self.rate + settings.max_copy_rate / 16
+            self.rate + settings.max_copy_rate / 8
         };
         self.rate = rate.clamp(settings.min_copy_rate, settings.max_copy_rate);
     }

@@ -8,7 +8,8 @@ use rushkv_types::{Address, Duration, StoreInfo};
 pub enum CopyPacing {
     /// Moves between the floor and the ceiling according to the latency of log writes.
     Latency,
-    /// Always uses the ceiling. It gives predictable copy times; see `journal/copy-pacing.md`.
+    /// Always uses the ceiling, which gives predictable copy times. It is off by default because it does not yield
+    /// to the log on a slow disk. Use it when the disk is much faster than the ceiling; see `journal/copy-pacing.md`.
     Fixed,
 }
 
@@ -70,7 +71,7 @@ impl ReplicationSettings {
             chunk_bytes: 256 << 10,
             copy_pacing: CopyPacing::Latency,
             min_copy_rate: 32 << 20,
-            max_copy_rate: 256 << 20,
+            max_copy_rate: 128 << 20,
             digest_interval: Duration::from_secs(600),
         }
     }
