@@ -49,10 +49,17 @@ pub(crate) struct FailoverBackoff {
 impl FailoverBackoff {
     const RESET_PERIOD: Duration = Duration::from_secs(4);
     const MAX_DELAY: Duration = Duration::from_millis(1500);
+    /// A primary that has worked for this long has a fault of its own.
+    const CASCADE_PERIOD: Duration = Duration::from_millis(1500);
 
     pub fn record_failover(&mut self, now: RunTime) {
         *self =
             Self { failover_count: self.count_recent_failovers(now).saturating_add(1), failed_over_at: now };
+    }
+
+    /// Returns whether the last failover may have silenced a primary that was last heard at `heard_at`.
+    fn is_cascading(&self, heard_at: RunTime) -> bool {
+        heard_at - self.failed_over_at < Self::CASCADE_PERIOD
     }
 
     fn count_recent_failovers(&self, now: RunTime) -> u32 {
@@ -214,7 +221,9 @@ impl Replica {
         let silence = now - context.peers[follower.primary].granted_at.max(follower.following_since);
         // A primary that beacons but never addresses this partition does not know of its appointment.
         let is_ignored = follower.matched_version.is_none() && now - follower.following_since > delay * 5;
-        delay += self.failover_backoff.compute_delay(now, grace_period);
+        if self.failover_backoff.is_cascading(context.peers[follower.primary].granted_at) {
+            delay += self.failover_backoff.compute_delay(now, grace_period);
+        }
         // After this server's own link has stalled, the manager may be heard before the primary is.
         if now < context.health.link_suspected_until {
             delay += grace_period * 3;
