@@ -191,6 +191,10 @@ impl Liveness {
                     self.saturated_since = now;
                 }
                 self.saturated_until = now + SATURATION_HOLD_PERIOD;
+                // The samples from just before the saturation show its onset.
+                if now - self.saturated_since < MAX_SATURATION_PERIOD {
+                    self.loads.discard_samples(now);
+                }
             }
         }
         now < self.saturated_until && now - self.saturated_since < MAX_SATURATION_PERIOD

@@ -75,6 +75,12 @@ impl LoadTable {
         }
     }
 
+    /// Makes the next publication wait for a full set of new samples.
+    pub fn discard_samples(&mut self, now: Instant) {
+        self.published_at = Some(now);
+        self.estimators.iter_mut().for_each(|estimator| estimator.sample_count = 0);
+    }
+
     fn is_steady(&self) -> bool {
         let get_weight = |estimator: &Estimator| (estimator.estimate / SCALE).max(estimator.published_rate);
         let unsteady =
