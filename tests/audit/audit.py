@@ -1,0 +1,183 @@
+"""Records clients while nodes fail, and checks the record against the promises. Exits 1 on a violation."""
+
+import argparse
+import dataclasses
+import itertools
+import json
+import shutil
+import sys
+import tempfile
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checker import check_history, compute_outage
+from connection import Connection
+from dev_cluster import find_base_port, wait_until
+from faults import Cluster, FaultInjector
+from recorder import (
+    CONSTANT_KEYS,
+    LARGE_HASH_KEYS,
+    LARGE_MEMBER_COUNT,
+    TOKEN_BYTES,
+    Client,
+    Recorder,
+    build_constant_value,
+    get_time,
+)
+
+EPISODES = ("few", "restart-all", "many", "few", "many", "long")
+
+
+class Audit:
+    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int, backup_directory: Path) -> None:
+        self.cluster, self.recorder, self.history = cluster, recorder, recorder.history
+        self.injector = FaultInjector(cluster, recorder.history, seed)
+        self.proxy = Connection(cluster.proxy)
+        self.client = Client("proxy", [cluster.proxy], 60, seed)
+        self.backup_directory = backup_directory
+        self.backup_interval = (0.0, 0.0)
+
+    def load_initial_data(self) -> None:
+        for index in range(0, len(CONSTANT_KEYS), 64):
+            commands = [("SET", key, build_constant_value(key)) for key in CONSTANT_KEYS[index : index + 64]]
+            assert set(self.proxy.execute_pipeline(commands)) == {b"OK"}
+        members = [each for index in range(LARGE_MEMBER_COUNT) for each in (1, index)]
+        for hash_key in (each for each in LARGE_HASH_KEYS if each.startswith("collection")):
+            assert self.proxy.execute_command("ZADD", f"{{{hash_key}}}ones", *members) == LARGE_MEMBER_COUNT
+
+    def create_backup(self) -> None:
+        start = get_time()
+        result = self.cluster.run_admin("backup", str(self.backup_directory), "--max-rate=30MiB")
+        assert result.returncode == 0, f"admin backup failed: {result.stderr}"
+        self.backup_interval = (start, get_time())
+
+    def run_faults(self, duration_seconds: float) -> None:
+        end_time = get_time() + duration_seconds
+        for kind in itertools.takewhile(lambda _: get_time() < end_time, itertools.cycle(EPISODES)):
+            self.injector.run_episode(kind)
+            self.cluster.verify_members()
+        with ThreadPoolExecutor(1) as executor:
+            backup = executor.submit(self.create_backup)
+            self.injector.run_schedules({self.cluster.servers[0]: [(0.5, "kill", 0.5)]})
+            backup.result()
+        self.cluster.verify_members()
+
+    def read_final_state(self) -> None:
+        for hash_key in {operation.hash_key for operation in self.history.operations}:
+            self.recorder.record_operation(self.client, hash_key)
+            log = (self.proxy.execute_command("GET", f"{{{hash_key}}}log") or b"").decode()
+            self.history.final_logs[hash_key] = [
+                log[index : index + TOKEN_BYTES] for index in range(0, len(log), TOKEN_BYTES)
+            ]
+
+    def check_flush(self) -> None:
+        def is_key_count_exact() -> bool:  # DBSIZE counts expired keys until the sweep has deleted them.
+            keys = self.proxy.execute_command("KEYS", "*")
+            return bool(self.proxy.execute_command("DBSIZE") == len(keys) == len(set(keys)))
+
+        wait_until(is_key_count_exact, "DBSIZE equal to the number of KEYS")
+        assert self.cluster.run_admin("restore", str(self.backup_directory)).returncode != 0, (
+            "restore accepted a cluster that has keys"
+        )
+        assert self.proxy.execute_command("FLUSHALL") == b"OK"
+        self.injector.restart_all_nodes(has_disk_faults=False)
+        self.cluster.verify_members()
+        replies = self.proxy.execute_pipeline([("DBSIZE",), ("KEYS", "*")])
+        assert replies == [0, []], f"DBSIZE is {replies[0]} after FLUSHALL and a restart"
+
+    def check_restore(self) -> None:
+        """Records the restored state of each hash key as a read that lasted as long as the backup."""
+        with ThreadPoolExecutor(1) as executor:
+            restore = executor.submit(self.cluster.run_admin, "restore", str(self.backup_directory))
+            self.injector.run_schedules({self.cluster.servers[1]: [(0.4, "kill", 0.3)]})
+            assert restore.result().returncode == 0, f"admin restore failed: {restore.result().stderr}"
+        for hash_key in self.history.final_logs:
+            operation = self.recorder.record_operation(self.client, hash_key)
+            assert operation.outcome == "ok", operation
+            operation.start, operation.end = self.backup_interval
+            operation.client, operation.version = "backup", None
+        for key in CONSTANT_KEYS:
+            assert self.proxy.execute_command("GET", key) == build_constant_value(key), (
+                f"restored {key} differs"
+            )
+
+    def run_phases(self, duration_seconds: float) -> None:
+        self.load_initial_data()
+        self.recorder.start_clients([server.address for server in self.cluster.servers], self.cluster.proxy)
+        try:
+            self.run_faults(duration_seconds)
+        except (AssertionError, TimeoutError) as error:
+            self.recorder.violations.append(f"healing: {error}\n{self.cluster.run_admin('status').stdout}")
+        self.recorder.stop_clients()
+        self.read_final_state()
+        if not self.recorder.violations:
+            self.check_flush()
+            self.check_restore()
+
+    def print_summary(self) -> None:
+        operations = self.history.operations
+        print("faults:", dict(sorted(self.injector.fault_counts.items())))
+        print(
+            "operations:",
+            dict(sorted(Counter(f"{each.client} {each.outcome}" for each in operations).items())),
+        )
+        print("errors:", dict(Counter(each.error.split()[0] for each in operations if each.error)))
+        large_count = sum(each.outcome == "ok" and each.hash_key in LARGE_HASH_KEYS for each in operations)
+        print(
+            f"large operations: {large_count}, expiry reads: {len(self.history.expiry_reads)}, scans: {self.recorder.scan_count}"
+        )
+        outages = (compute_outage(each, self.history) for each in operations if each.client == "proxy")
+        print(f"longest outage: {max(outages, default=0):.2f} s")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--duration", type=float, default=15, help="seconds in which fault episodes start")
+    parser.add_argument(
+        "--seed", type=int, default=1, help="determines the faults, but not their interleaving"
+    )
+    parser.add_argument("--servers", type=int, default=5, help="number of servers")
+    parser.add_argument("--managers", type=int, default=5, help="number of managers")
+    parser.add_argument("--partitions", type=int, default=32, help="number of partitions, a power of two")
+    parser.add_argument("--memory", default="128MiB", help="memory of each server")
+    parser.add_argument("--base-port", type=int, help="first port, instead of a free one")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    directory = Path(tempfile.mkdtemp(prefix="rushkv-audit-"))
+    print(f"Data, logs and the history stay in {directory} after a failure", flush=True)
+    options = [
+        f"--{name}={getattr(arguments, name)}" for name in ("servers", "managers", "partitions", "memory")
+    ]
+    base_port = arguments.base_port or find_base_port(max(arguments.servers, arguments.managers))
+    recorder = Recorder(arguments.partitions, arguments.seed)
+    with Cluster(directory / "cluster", base_port, options) as cluster:
+        audit = Audit(cluster, recorder, arguments.seed, directory / "backup")
+        try:
+            audit.run_phases(arguments.duration)
+        except Exception:  # noqa: BLE001 - The history is checked after any failure.
+            recorder.violations.append(f"aborted: {traceback.format_exc()}")
+    audit.print_summary()
+    violations = recorder.violations
+    if all(operation.hash_key in recorder.history.final_logs for operation in recorder.history.operations):
+        violations += check_history(recorder.history)
+    for log in directory.glob("cluster/*.log"):
+        violations += [
+            f"panic: {log.name}: {line}" for line in log.read_text().splitlines() if "panicked" in line
+        ]
+    print(*violations[:20], f"violations: {len(violations)}", sep="\n")
+    if violations:
+        (directory / "history.json").write_text(json.dumps(dataclasses.asdict(recorder.history)))
+    else:
+        shutil.rmtree(directory)
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,188 @@
+"""Checks a recorded history against the promises.
+
+Every write appends a unique token to the log of its hash key, and updates the other keys of that hash key
+in the same transaction. The final log therefore is the order of the writes, and each reply gives an index
+in that order. Linearizability needs no search: the indexes must agree with real time.
+"""
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Literal
+
+MAX_OUTAGE_SECONDS = 10
+EXPIRY_TOLERANCE_SECONDS = 0.05
+
+Outcome = Literal["ok", "refused", "unknown"]
+
+
+@dataclass(slots=True)
+class Operation:
+    """One attempt. The attempts of one RKV.ONCE request share a token."""
+
+    hash_key: str
+    partition: int
+    client: str
+    is_write: bool
+    start: float
+    end: float
+    outcome: Outcome
+    token: str = ""
+    # The number of writes that each key reflects. The first entry is the length of the log.
+    write_counts: list[int] = field(default_factory=list)
+    # The token of the latest write, according to each key that stores it.
+    latest_tokens: list[str] = field(default_factory=list)
+    version: int | None = None
+    error: str = ""
+
+
+@dataclass(slots=True)
+class ExpiryRead:
+    """A read of a key whose only write, with the expiry time `deadline`, was acknowledged before `start`."""
+
+    key: str
+    deadline: float
+    start: float
+    end: float
+    is_present: bool
+
+
+@dataclass
+class History:
+    operations: list[Operation] = field(default_factory=list)
+    expiry_reads: list[ExpiryRead] = field(default_factory=list)
+    final_logs: dict[str, list[str]] = field(default_factory=dict)
+    # Disjoint intervals in which several nodes were faulty, so that partitions were allowed to stop.
+    multiple_fault_intervals: list[tuple[float, float]] = field(default_factory=list)
+
+
+def find_inversions(ranked: list[tuple[int, Operation]]) -> Iterator[tuple[Operation, Operation]]:
+    """Yields pairs in which the first was answered before the second started, but has the higher rank."""
+    answered = sorted((each for each in ranked if each[1].outcome == "ok"), key=lambda each: each[1].end)
+    end_times = [operation.end for _, operation in answered]
+    maxima = answered[:1]
+    for entry in answered[1:]:
+        maxima.append(entry if entry[0] > maxima[-1][0] else maxima[-1])
+    for rank, operation in ranked:
+        earlier_count = bisect.bisect_left(end_times, operation.start)
+        if earlier_count and maxima[earlier_count - 1][0] > rank:
+            yield maxima[earlier_count - 1][1], operation
+
+
+def check_log(operations: list[Operation], log: list[str]) -> Iterator[str]:
+    indexes = {token: index for index, token in enumerate(log, 1)}
+    yield from (
+        f"exactly-once: {token} is applied {count} times"
+        for token, count in Counter(log).items()
+        if count > 1
+    )
+    attempts = defaultdict(list)
+    for operation in operations:
+        if operation.is_write and operation.outcome != "refused":
+            attempts[operation.token].append(operation)
+    yield from (
+        f"refusal: {token} is applied, but was refused or never sent"
+        for token in log
+        if token not in attempts
+    )
+
+    ranked = []
+    for token, sent in attempts.items():
+        if token in indexes:
+            # A write takes effect between the start of its first attempt and its first acknowledgement.
+            first = min(sent, key=lambda each: each.start)
+            end = min((each.end for each in sent if each.outcome == "ok"), default=math.inf)
+            ranked.append(
+                (
+                    2 * indexes[token],
+                    Operation(
+                        first.hash_key, first.partition, first.client, True, first.start, end, "ok", token
+                    ),
+                )
+            )
+    versions = set()
+    for operation in (each for each in operations if each.outcome == "ok"):
+        count = operation.write_counts[0]
+        if len(set(operation.write_counts)) > 1 or len(set(operation.latest_tokens)) > 1:
+            yield f"atomicity: the keys disagree in {operation}"
+        if operation.is_write:
+            if indexes.get(operation.token) != count:
+                yield f"durability: the final index is {indexes.get(operation.token)} for {operation}"
+        elif count > len(log) or any(
+            token != (log[count - 1] if count else "") for token in operation.latest_tokens
+        ):
+            yield f"linearizability: the final log lacks the state read by {operation}"
+        else:
+            ranked.append((2 * count + 1, operation))
+        if operation.version is not None:
+            versions.add((count, operation.version))
+    for earlier, later in find_inversions(ranked):
+        yield f"linearizability: {later} is ordered before {earlier}"
+    for lower, higher in itertools.pairwise(sorted(versions)):
+        if lower[0] == higher[0] or lower[1] >= higher[1]:
+            yield f"order: {operations[0].hash_key} has the (index, version) pairs {lower} and {higher}"
+
+
+def check_partition_versions(operations: Iterable[Operation]) -> Iterator[str]:
+    partitions = defaultdict(list)
+    for operation in operations:
+        if operation.is_write and operation.version is not None:
+            partitions[operation.partition].append((operation.version, operation))
+    for partition, ranked in partitions.items():
+        for version, count in Counter(version for version, _ in ranked).items():
+            if count > 1:
+                yield f"order: {count} writes of partition {partition} have version {version}"
+        for earlier, later in find_inversions(ranked):
+            yield f"order: {later} has a lower version than {earlier}"
+
+
+def check_expiry(reads: Iterable[ExpiryRead]) -> Iterator[str]:
+    absent_since: dict[str, float] = {}
+    for read in sorted(reads, key=lambda each: each.end):
+        if not read.is_present:
+            absent_since.setdefault(read.key, read.end)
+            if read.end < read.deadline - EXPIRY_TOLERANCE_SECONDS:
+                yield f"expiry: absent before the deadline: {read}"
+        elif read.start > absent_since.get(read.key, math.inf):
+            yield f"expiry: present after it was absent: {read}"
+        elif read.start > read.deadline + EXPIRY_TOLERANCE_SECONDS:
+            yield f"expiry: present after the deadline: {read}"
+
+
+def compute_outage(operation: Operation, history: History) -> float:
+    """Returns the duration of `operation` outside the intervals with multiple faults."""
+    overlaps = (
+        min(end, operation.end) - max(start, operation.start)
+        for start, end in history.multiple_fault_intervals
+    )
+    return operation.end - operation.start - sum(overlap for overlap in overlaps if overlap > 0)
+
+
+def check_availability(history: History) -> Iterator[str]:
+    """The proxy retries for 15 s, so each of its requests measures the outage of one partition."""
+    for operation in (each for each in history.operations if each.client == "proxy"):
+        if operation.end - operation.start <= MAX_OUTAGE_SECONDS:
+            if operation.outcome != "ok":
+                yield f"availability: the proxy failed {operation}"
+        elif (outage := compute_outage(operation, history)) > MAX_OUTAGE_SECONDS:
+            yield f"availability: an outage of {outage:.1f} s in {operation}"
+
+
+def check_history(history: History) -> list[str]:
+    """Returns the violations. Each starts with the name of its promise and a colon."""
+    by_hash_key = defaultdict(list)
+    for operation in history.operations:
+        by_hash_key[operation.hash_key].append(operation)
+    return [
+        *(
+            each
+            for key, operations in by_hash_key.items()
+            for each in check_log(operations, history.final_logs[key])
+        ),
+        *check_partition_versions(history.operations),
+        *check_expiry(history.expiry_reads),
+        *check_availability(history),
+    ]

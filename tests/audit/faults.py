@@ -1,0 +1,193 @@
+"""A `rushkv dev --faults` cluster with a proxy, and overlapping faults on its nodes."""
+
+import contextlib
+import json
+import os
+import random
+import select
+import shutil
+import signal
+import subprocess
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from checker import MAX_OUTAGE_SECONDS, History
+from dev_cluster import run_subcommand, wait_until
+from recorder import get_time
+
+DISK_FAULTS = ("wipe", "roll-back")
+TRANSIENT_FAULTS = (
+    "kill",
+    "kill",
+    "terminate",
+    "freeze",
+    "freeze",
+    "stall-disk",
+    "delay-disk 40",
+    "block *",
+    "block-send *",
+    "block-receive *",
+    "cut-link",
+)
+
+
+class Node:
+    def __init__(self, description: dict[str, Any]) -> None:
+        self.name: str = description["name"]
+        self.address: str = description["address"]
+        self.command: list[str] = description["command"]
+        self.directory = Path(description["data_dir"])
+        option = "--peer-listen" if description["role"] == "server" else "--listen"
+        arguments = [part for argument in self.command for part in argument.split("=", 1)]
+        self.peer_address = arguments[arguments.index(option) + 1]
+        self.pidfd = os.pidfd_open(description["pid"])
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def has_exited(self, timeout_seconds: float = 0) -> bool:
+        return bool(select.select([self.pidfd], [], [], timeout_seconds)[0])
+
+    def send_signal(self, number: signal.Signals) -> None:
+        assert not self.has_exited(), f"{self.name} exited by itself"
+        signal.pidfd_send_signal(self.pidfd, number)
+
+    def wait_for_exit(self) -> None:
+        assert self.has_exited(60), f"{self.name} is still running 60 s after a signal"
+        if self.process:
+            self.process.wait()
+
+    def start_process(self) -> None:
+        with self.directory.with_suffix(".log").open("ab") as log:
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
+        os.close(self.pidfd)
+        self.pidfd = os.pidfd_open(self.process.pid)
+
+    def kill_process(self) -> None:
+        if not self.has_exited():
+            self.send_signal(signal.SIGKILL)
+        self.wait_for_exit()
+
+    def change_disk(self, fault: str) -> None:
+        """Applies a disk fault to a stopped node. Other faults keep a copy for a later roll-back."""
+        old_directory = self.directory.with_suffix(".old")
+        if fault == "wipe":
+            shutil.rmtree(self.directory)
+        elif fault == "roll-back" and old_directory.exists():
+            shutil.rmtree(self.directory)
+            old_directory.rename(self.directory)
+        elif not old_directory.exists():
+            shutil.copytree(self.directory, old_directory)
+
+
+class Cluster(contextlib.ExitStack):
+    def __init__(self, directory: Path, base_port: int, options: list[str]) -> None:
+        super().__init__()
+        options = [*options, f"--data-dir={directory}", f"--base-port={base_port}"]
+        nodes = json.loads(self.enter_context(run_subcommand("dev", "--json", "--faults", *options)))["nodes"]
+        self.servers = [Node(node) for node in nodes if node["role"] == "server"]
+        self.managers = [Node(node) for node in nodes if node["role"] == "manager"]
+        self.nodes = self.servers + self.managers
+        for node in self.nodes:
+            self.callback(node.kill_process)
+        self.address_option = "--address=" + ",".join(server.address for server in self.servers)
+        self.proxy = f"127.0.0.1:{base_port + 200}"
+        self.enter_context(run_subcommand("proxy", f"--listen={self.proxy}", self.address_option))
+
+    def run_admin(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [os.environ["RUSHKV"], "admin", self.address_option, *arguments]
+        return subprocess.run(command, check=False, capture_output=True, text=True, timeout=300)
+
+    def is_healthy(self) -> bool:
+        for node in self.nodes:
+            assert not node.has_exited(), f"{node.name} exited by itself"
+        result = self.run_admin("status", "--json")
+        if result.returncode != 0:
+            return False
+        status = json.loads(result.stdout)
+        voter_count = sum(manager["state"] in ("leader", "follower") for manager in status["managers"])
+        return bool(status["healthy"]) and voter_count == len(self.managers)
+
+    def verify_members(self) -> None:
+        """Waits for three members in every partition, and compares their digests."""
+        wait_until(self.is_healthy, "a healthy cluster")
+        result = self.run_admin("verify")
+        assert result.returncode == 0, f"admin verify failed: {result.stdout}{result.stderr}"
+        wait_until(self.is_healthy, "a healthy cluster")
+
+
+class FaultInjector:
+    """An episode starts in a healthy cluster, and changes the disk of at most one server and one manager."""
+
+    def __init__(self, cluster: Cluster, history: History, seed: int) -> None:
+        self.cluster, self.history, self.random = cluster, history, random.Random(seed)
+        self.fault_counts = Counter[str]()
+
+    def log_fault(self, node: Node, fault: str, seconds: float) -> None:
+        print(f"{get_time():.3f} {node.name}: {fault} for {seconds:.2f} s", flush=True)
+        self.fault_counts[f"{node.name.split('-')[0]} {fault.split(' 127.')[0]}"] += 1
+
+    def inject_faults(self, node: Node, schedule: list[tuple[float, str, float]]) -> None:
+        for delay, fault, seconds in schedule:
+            time.sleep(delay)
+            if fault == "roll-back" and not node.directory.with_suffix(".old").exists():
+                fault = "kill"
+            self.log_fault(node, fault, seconds)
+            if fault in ("kill", "terminate", *DISK_FAULTS):
+                node.send_signal(signal.SIGTERM if fault == "terminate" else signal.SIGKILL)
+                node.wait_for_exit()
+                if node.directory.exists():  # A process can be killed before it has created the directory.
+                    node.change_disk(fault)
+                time.sleep(seconds)
+                node.start_process()
+            elif fault == "freeze":
+                node.send_signal(signal.SIGSTOP)
+                time.sleep(seconds)
+                node.send_signal(signal.SIGCONT)
+            else:
+                node.directory.with_suffix(".faults").write_text(fault + "\n")
+                time.sleep(seconds)
+                node.directory.with_suffix(".faults").write_text("")
+
+    def draw_fault(self, node: Node, faults: tuple[str, ...], max_delay: float) -> tuple[float, str, float]:
+        fault = self.random.choice(faults)
+        if fault == "cut-link":
+            fault = (
+                "block "
+                + self.random.choice([each for each in self.cluster.servers if each != node]).peer_address
+            )
+        return self.random.uniform(0, max_delay), fault, 0.04 * 60 ** self.random.random()
+
+    def run_schedules(self, schedules: dict[Node, list[tuple[float, str, float]]]) -> None:
+        start = get_time()
+        with ThreadPoolExecutor(len(schedules)) as executor:
+            list(executor.map(self.inject_faults, schedules, schedules.values()))
+        if len(schedules) > 1:
+            self.history.multiple_fault_intervals.append((start, get_time()))
+
+    def restart_all_nodes(self, has_disk_faults: bool) -> None:
+        schedules = {node: [self.draw_fault(node, ("kill",), 0)] for node in self.cluster.nodes}
+        if has_disk_faults:
+            for node in (self.random.choice(self.cluster.servers), self.random.choice(self.cluster.managers)):
+                schedules[node] = [self.draw_fault(node, DISK_FAULTS, 0)]
+        self.run_schedules(schedules)
+
+    def run_episode(self, kind: str) -> None:
+        print(f"{get_time():.3f} episode: {kind}", flush=True)
+        servers, managers = self.cluster.servers, self.cluster.managers
+        if kind == "restart-all":
+            self.restart_all_nodes(has_disk_faults=True)
+        elif kind == "long":  # Outlasts the permitted outage, so that only a reconfiguration can end it.
+            node = self.random.choice(servers)
+            fault = self.draw_fault(node, TRANSIENT_FAULTS + DISK_FAULTS, 0)[1]
+            self.run_schedules({node: [(0, fault, MAX_OUTAGE_SECONDS + 2)]})
+        else:
+            schedules = {}
+            for role_nodes, minimum in ((servers, 2), (managers, 0)):
+                count = self.random.randint(minimum, len(role_nodes) if kind == "many" else 2)
+                for index, node in enumerate(self.random.sample(role_nodes, count)):
+                    schedules[node] = [self.draw_fault(node, TRANSIENT_FAULTS, 1) for _ in range(3)]
+                    if index == 0:
+                        schedules[node][self.random.randrange(3)] = self.draw_fault(node, DISK_FAULTS, 1)
+            self.run_schedules(schedules)

@@ -1,0 +1,263 @@
+"""Clients that generate load and record every attempt. checker.py explains the data model."""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from checker import ExpiryRead, History, Operation, Outcome
+from connection import Command, Connection, ErrorReply, compute_slot
+
+TOKEN_BYTES = 8
+LARGE_VALUE_REPETITIONS = 1 << 17  # 1 MiB
+LARGE_MEMBER_COUNT = 17_000  # Above the 16,384 elements that a request may visit on the event loop.
+LARGE_HASH_KEYS = ("collection-0", "collection-1", "value-0", "value-1")
+# 64 MiB of constant values, which exceeds the object caches at the minimum --memory.
+CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
+RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
+CLOCK_OFFSET = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    """Returns a monotonic time that is comparable with expiry times and node logs."""
+    return time.monotonic() + CLOCK_OFFSET
+
+
+def build_constant_value(key: str) -> bytes:
+    return random.Random(key).randbytes(32 << 10)
+
+
+def build_write(hash_key: str, token: str) -> list[Command]:
+    prefix = f"{{{hash_key}}}"
+    if hash_key.startswith("once"):
+        return [("RKV.ONCE", f"{prefix}log", token, "APPEND", f"{prefix}log", token)]
+    commands: list[Command] = [
+        ("APPEND", f"{prefix}log", token),
+        ("RKV.VERSION", f"{prefix}log"),
+        ("HINCRBY", f"{prefix}hash", "count", 1),
+        ("SADD", f"{prefix}set", token),
+        ("ZADD", f"{prefix}inbox", 0, token),
+        ("SET", f"{prefix}latest", token * (LARGE_VALUE_REPETITIONS if hash_key.startswith("value") else 1)),
+    ]
+    if hash_key.startswith("collection"):  # Adds 1 to the score of every member.
+        commands.append(("ZUNIONSTORE", f"{prefix}sums", 2, f"{prefix}sums", f"{prefix}ones"))
+    return [("MULTI",), *commands, ("EXEC",)]
+
+
+def parse_write(operation: Operation, reply: Any) -> None:
+    if isinstance(reply, int):
+        operation.write_counts = [reply // TOKEN_BYTES]
+    else:
+        assert not any(isinstance(each, ErrorReply) for each in reply), reply
+        operation.write_counts, operation.version = [reply[0] // TOKEN_BYTES, reply[2]], reply[1]
+
+
+def build_read(hash_key: str, is_log_only: bool) -> list[Command]:
+    prefix = f"{{{hash_key}}}"
+    if is_log_only or hash_key.startswith("once"):
+        return [("GET", f"{prefix}log")]
+    commands: list[Command] = [
+        ("STRLEN", f"{prefix}log"),
+        ("RKV.VERSION", f"{prefix}log"),
+        ("HGET", f"{prefix}hash", "count"),
+        ("SCARD", f"{prefix}set"),
+        ("ZCOUNT", f"{prefix}inbox", 0, 1),
+        ("GET", f"{prefix}latest"),
+    ]
+    if hash_key.startswith("collection"):
+        commands.append(("ZCOUNT", f"{prefix}sums", 1, 1 << 40))
+        commands += [("ZRANGE", f"{prefix}sums", rank, rank, "WITHSCORES") for rank in (0, -1)]
+    return [("MULTI",), *commands, ("EXEC",)]
+
+
+def parse_read(operation: Operation, reply: Any) -> None:
+    if not isinstance(reply, list):
+        log = reply or b""
+        operation.write_counts, operation.latest_tokens = (
+            [len(log) // TOKEN_BYTES],
+            [log[-TOKEN_BYTES:].decode()],
+        )
+        return
+    length, operation.version, count, set_size, inbox_size, latest, *sums = reply
+    operation.write_counts = [length // TOKEN_BYTES, int(count or 0), set_size, inbox_size]
+    token = (latest or b"")[:TOKEN_BYTES]
+    operation.latest_tokens = [token.decode()]
+    if (latest or b"") != token * (LARGE_VALUE_REPETITIONS if operation.hash_key.startswith("value") else 1):
+        operation.latest_tokens.append("corrupt value")
+    if sums:
+        operation.write_counts += [int(each[1]) if each else 0 for each in sums[1:]]
+        if sums[0] != (LARGE_MEMBER_COUNT if length else 0):
+            operation.latest_tokens.append(f"{sums[0]} members")
+
+
+class Client:
+    """`kind` is proxy, cluster (follows MOVED) or fixed (ignores MOVED, to find a deposed primary)."""
+
+    def __init__(self, kind: str, addresses: list[str], timeout_seconds: float, seed: float) -> None:
+        self.kind, self.addresses, self.timeout_seconds = kind, addresses, timeout_seconds
+        self.random = random.Random(seed)
+        self.connections: dict[str, Connection] = {}
+        self.routes: dict[int, str] = {}
+
+    def execute_request(self, partition: int, commands: Sequence[Command]) -> tuple[Outcome, Any]:
+        """Makes one attempt, and returns the reply of the last command or the first error."""
+        address = self.routes.setdefault(partition, self.random.choice(self.addresses))
+        outcome: Outcome = "refused"
+        try:
+            if address not in self.connections:
+                self.connections[address] = Connection(address, self.timeout_seconds)
+            outcome = "unknown"
+            replies = self.connections[address].execute_pipeline(commands)
+        except OSError as error:
+            if connection := self.connections.pop(address, None):
+                connection.close()
+            del self.routes[partition]
+            time.sleep(0.01)
+            return outcome, type(error).__name__
+        error_reply = next((each for each in replies if isinstance(each, ErrorReply)), None)
+        if error_reply is None:
+            return "ok", replies[-1]
+        assert error_reply.startswith((*RETRYABLE_ERRORS, "UNCERTAIN")), f"undocumented error: {error_reply}"
+        if error_reply.startswith("MOVED") and self.kind == "cluster":
+            self.routes[partition] = error_reply.split()[2]
+        # A transaction that returns results after an error must not count as refused.
+        assert isinstance(replies[-1], ErrorReply), f"EXEC succeeded after an error: {replies}"
+        return "refused" if error_reply.startswith(RETRYABLE_ERRORS) else "unknown", error_reply
+
+
+class Recorder:
+    def __init__(self, partition_count: int, seed: int) -> None:
+        self.partition_count, self.random = partition_count, random.Random(seed)
+        self.history = History()
+        self.violations: list[str] = []
+        self.is_stopping = threading.Event()
+        self.threads: list[threading.Thread] = []
+        self.token_numbers = itertools.count()
+        self.once_requests: list[tuple[str, str]] = []
+        self.expiring_keys: list[tuple[str, float]] = []
+        self.scan_count = 0
+        self.start_time = get_time()
+
+    def get_partition(self, hash_key: str) -> int:
+        return compute_slot(hash_key) * self.partition_count // 16384
+
+    def create_token(self) -> str:
+        return f"{next(self.token_numbers):0{TOKEN_BYTES}x}"
+
+    def choose_hash_key(self, client: Client) -> str:
+        """Skews the choice towards a window of hash keys that advances by four per second."""
+        age = int(client.random.expovariate(1 / (8 if client.random.random() < 0.9 else 200)))
+        index = max(0, int(4 * (get_time() - self.start_time)) + 24 - age)
+        return f"{'once' if index % 3 == 0 else 'transaction'}-{index}"
+
+    def record_operation(
+        self, client: Client, hash_key: str, token: str = "", is_log_only: bool = False
+    ) -> Operation:
+        """Writes `token`, or reads if it is empty."""
+        commands = build_write(hash_key, token) if token else build_read(hash_key, is_log_only)
+        partition, start = self.get_partition(hash_key), get_time()
+        outcome, reply = client.execute_request(partition, commands)
+        operation = Operation(
+            hash_key, partition, client.kind, bool(token), start, get_time(), outcome, token
+        )
+        if outcome == "ok":
+            (parse_write if token else parse_read)(operation, reply)
+        else:
+            operation.error = str(reply)
+        if token or outcome == "ok" or client.kind == "proxy":
+            self.history.operations.append(operation)
+        return operation
+
+    def send_small_request(self, client: Client) -> None:
+        hash_key = self.choose_hash_key(client)
+        if client.kind == "fixed" or client.random.random() < 0.4:
+            self.record_operation(client, hash_key, is_log_only=client.random.random() < 0.5)
+        elif not hash_key.startswith("once"):
+            self.record_operation(client, hash_key, self.create_token())
+        elif self.once_requests and client.random.random() < 0.3:
+            # Repeats a request of any client, which may be in progress. Records are kept for 10 minutes.
+            repeated = client.random.choice(self.once_requests[-client.random.choice((3, 3000)) :])
+            self.record_operation(client, *repeated)
+        else:
+            self.once_requests.append(request := (hash_key, self.create_token()))
+            while self.record_operation(client, *request).outcome != "ok" and not self.is_stopping.is_set():
+                pass
+
+    def send_large_request(self, client: Client) -> None:
+        token = self.create_token() if client.random.random() < 0.5 else ""
+        self.record_operation(client, client.random.choice(LARGE_HASH_KEYS), token)
+
+    def send_expiry_request(self, client: Client) -> None:
+        if not self.expiring_keys or client.random.random() < 0.1:
+            key, deadline = f"expiring:{self.create_token()}", get_time() + client.random.uniform(0.05, 3)
+            command = ("SET", key, 1, "PXAT", int(deadline * 1000))
+            if client.execute_request(self.get_partition(key), [command])[0] == "ok":
+                self.expiring_keys.append((key, deadline))
+            return
+        (key, deadline), start = client.random.choice(self.expiring_keys[-60:]), get_time()
+        outcome, reply = client.execute_request(self.get_partition(key), [("GET", key)])
+        if outcome == "ok":
+            self.history.expiry_reads.append(ExpiryRead(key, deadline, start, get_time(), reply is not None))
+
+    def read_constant(self, client: Client) -> None:
+        key = client.random.choice(CONSTANT_KEYS)
+        outcome, reply = client.execute_request(self.get_partition(key), [("GET", key)])
+        assert outcome != "ok" or reply == build_constant_value(key), f"{key} has a wrong value"
+
+    def scan_constants(self, client: Client) -> None:
+        cursor, keys = b"0", set[str]()
+        while True:
+            outcome, reply = client.execute_request(
+                0, [("SCAN", cursor, "MATCH", "constant:*", "COUNT", 100)]
+            )
+            if outcome != "ok":
+                return
+            cursor = reply[0]
+            keys.update(key.decode() for key in reply[1])
+            if cursor == b"0":
+                break
+        assert keys == set(CONSTANT_KEYS), f"SCAN differs in {sorted(keys ^ set(CONSTANT_KEYS))[:5]}"
+        outcome, reply = client.execute_request(0, [("DBSIZE",)])
+        assert outcome != "ok" or reply >= len(keys), f"DBSIZE is {reply} with {len(keys)} constant keys"
+        self.scan_count += 1
+
+    def start_client(
+        self,
+        send: Callable[[Client], None],
+        pause_seconds: float,
+        kind: str,
+        addresses: list[str],
+        timeout_seconds: float = 60,
+    ) -> None:
+        client = Client(kind, addresses, timeout_seconds, self.random.random())
+
+        def run_client() -> None:
+            while not self.is_stopping.wait(pause_seconds):
+                try:
+                    send(client)
+                except Exception as error:  # noqa: BLE001 - An unparsable reply is a violation.
+                    self.violations.append(
+                        f"reply: {error!r} in {send.__name__} of a {kind} client at {get_time()}"
+                    )
+
+        self.threads.append(threading.Thread(target=run_client, daemon=True))
+        self.threads[-1].start()
+
+    def start_clients(self, servers: list[str], proxy: str) -> None:
+        for timeout_seconds in (0.05, 0.3, 0.3, 1, 1, 1, 20, 20):
+            self.start_client(self.send_small_request, 0.001, "cluster", servers, timeout_seconds)
+            self.start_client(self.send_small_request, 0.001, "proxy", [proxy])
+        for server in servers:
+            self.start_client(self.send_small_request, 0.002, "fixed", [server])
+        for kind, addresses, timeout_seconds in (("cluster", servers, 2), ("proxy", [proxy], 60)):
+            self.start_client(self.send_large_request, 0.1, kind, addresses, timeout_seconds)
+            self.start_client(self.send_expiry_request, 0.003, kind, addresses, timeout_seconds)
+            self.start_client(self.read_constant, 0.005, kind, addresses, timeout_seconds)
+        self.start_client(self.scan_constants, 0.2, "proxy", [proxy])
+
+    def stop_clients(self) -> None:
+        self.is_stopping.set()
+        for thread in self.threads:
+            thread.join()
