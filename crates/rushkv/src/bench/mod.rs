@@ -177,7 +177,12 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     } else {
         run.execute_phases(|| ClientCore::new(settings.clone(), draw_client_seed()))?
     };
-    let Some(result) = result else { return Ok(()) };
+    let Some(result) = result else {
+        if arguments.report.json {
+            println!("{}", serde_json::json!({"workload": run.workload.name, "duration_s": 0}));
+        }
+        return Ok(());
+    };
     if let Some(path) = &arguments.fleet.output {
         result.write_file(path)?;
     }

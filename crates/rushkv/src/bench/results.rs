@@ -23,7 +23,7 @@ const MAX_ERROR_TEXT_COUNT: usize = 6;
 pub struct ReportOptions {
     /// Prints the result as one JSON object.
     #[arg(long)]
-    json: bool,
+    pub(super) json: bool,
     /// Writes a self-contained report: latency over time, and load per server.
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
