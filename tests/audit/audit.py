@@ -27,7 +27,7 @@ from recorder import (
     get_time,
 )
 
-EPISODES = ("few", "restart-all", "many", "few", "many", "long")
+EPISODES = "many,restart-all,wipe-two,few,long,many,drain,few,restart-all,many,no-managers"
 
 
 class Audit:
@@ -48,14 +48,15 @@ class Audit:
             assert self.proxy.execute_command("ZADD", f"{{{hash_key}}}ones", *members) == LARGE_MEMBER_COUNT
 
     def create_backup(self) -> None:
+        print(f"{get_time():.3f} phase: backup", flush=True)
         start = get_time()
         result = self.cluster.run_admin("backup", str(self.backup_directory), "--max-rate=30MiB")
         assert result.returncode == 0, f"admin backup failed: {result.stderr}"
         self.backup_interval = (start, get_time())
 
-    def run_faults(self, duration_seconds: float) -> None:
+    def run_faults(self, duration_seconds: float, episodes: list[str]) -> None:
         end_time = get_time() + duration_seconds
-        for kind in itertools.takewhile(lambda _: get_time() < end_time, itertools.cycle(EPISODES)):
+        for kind in itertools.takewhile(lambda _: get_time() < end_time, itertools.cycle(episodes)):
             self.injector.run_episode(kind)
             self.cluster.verify_members()
         with ThreadPoolExecutor(1) as executor:
@@ -65,6 +66,7 @@ class Audit:
         self.cluster.verify_members()
 
     def read_final_state(self) -> None:
+        print(f"{get_time():.3f} phase: final reads", flush=True)
         for hash_key in {operation.hash_key for operation in self.history.operations}:
             self.recorder.record_operation(self.client, hash_key)
             log = (self.proxy.execute_command("GET", f"{{{hash_key}}}log") or b"").decode()
@@ -103,17 +105,18 @@ class Audit:
                 f"restored {key} differs"
             )
 
-    def run_phases(self, duration_seconds: float) -> None:
+    def run_phases(self, duration_seconds: float, episodes: list[str]) -> None:
         self.load_initial_data()
         self.recorder.start_clients([server.address for server in self.cluster.servers], self.cluster.proxy)
         try:
-            self.run_faults(duration_seconds)
+            self.run_faults(duration_seconds, episodes)
         except (AssertionError, TimeoutError) as error:
             self.recorder.violations.append(f"healing: {error}\n{self.cluster.run_admin('status').stdout}")
         self.recorder.stop_clients()
         self.read_final_state()
         if not self.recorder.violations:
             self.check_flush()
+            print(f"{get_time():.3f} phase: restore", flush=True)
             self.check_restore()
 
     def print_summary(self) -> None:
@@ -136,10 +139,11 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("--duration", type=float, default=15, help="seconds in which fault episodes start")
+    parser.add_argument("--duration", type=float, default=10, help="seconds in which fault episodes start")
     parser.add_argument(
         "--seed", type=int, default=1, help="determines the faults, but not their interleaving"
     )
+    parser.add_argument("--episodes", default=EPISODES, help="kinds of episodes, repeated in this order")
     parser.add_argument("--servers", type=int, default=5, help="number of servers")
     parser.add_argument("--managers", type=int, default=5, help="number of managers")
     parser.add_argument("--partitions", type=int, default=32, help="number of partitions, a power of two")
@@ -160,7 +164,7 @@ def main() -> int:
     with Cluster(directory / "cluster", base_port, options) as cluster:
         audit = Audit(cluster, recorder, arguments.seed, directory / "backup")
         try:
-            audit.run_phases(arguments.duration)
+            audit.run_phases(arguments.duration, arguments.episodes.split(","))
         except Exception:  # noqa: BLE001 - The history is checked after any failure.
             recorder.violations.append(f"aborted: {traceback.format_exc()}")
     audit.print_summary()

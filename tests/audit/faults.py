@@ -18,7 +18,7 @@ from checker import MAX_OUTAGE_SECONDS, History
 from dev_cluster import run_subcommand, wait_until
 from recorder import get_time
 
-DISK_FAULTS = ("wipe", "roll-back")
+DISK_FAULTS = ("wipe", "roll-back", "damage-log")
 TRANSIENT_FAULTS = (
     "kill",
     "kill",
@@ -74,6 +74,11 @@ class Node:
         old_directory = self.directory.with_suffix(".old")
         if fault == "wipe":
             shutil.rmtree(self.directory)
+        elif fault == "damage-log":
+            for path in self.directory.rglob("log-*"):
+                if content := bytearray(path.read_bytes()):
+                    content[random.Random(path.name).randrange(min(len(content), 1 << 18))] ^= 0xFF
+                    path.write_bytes(content)
         elif fault == "roll-back" and old_directory.exists():
             shutil.rmtree(self.directory)
             old_directory.rename(self.directory)
@@ -118,7 +123,7 @@ class Cluster(contextlib.ExitStack):
 
 
 class FaultInjector:
-    """An episode starts in a healthy cluster, and changes the disk of at most one server and one manager."""
+    """An episode starts in a healthy cluster. A random one changes one server disk and one manager disk."""
 
     def __init__(self, cluster: Cluster, history: History, seed: int) -> None:
         self.cluster, self.history, self.random = cluster, history, random.Random(seed)
@@ -173,11 +178,45 @@ class FaultInjector:
                 schedules[node] = [self.draw_fault(node, DISK_FAULTS, 0)]
         self.run_schedules(schedules)
 
+    def wipe_two_servers(self) -> None:
+        """Wipes them only if every partition has a member elsewhere, which is the limit of durability."""
+        start, nodes = get_time(), self.random.sample(self.cluster.servers, 2)
+        for node in nodes:
+            node.kill_process()
+        time.sleep(1)  # Lets the managers decide the last proposals of the killed servers.
+        addresses = {node.address for node in nodes}
+        partitions = json.loads(self.cluster.run_admin("status", "--json").stdout)["partitions"]
+        has_survivors = all({each["primary"], *each["backups"]} - addresses for each in partitions)
+        for node in nodes:
+            fault = "wipe" if has_survivors else "kill"
+            self.log_fault(node, fault, 1)
+            node.change_disk(fault)
+            node.start_process()
+        self.history.multiple_fault_intervals.append((start, get_time()))
+
+    def drain_server(self) -> None:
+        """Moves the replicas of one server while another fails, and then moves them back."""
+        drained, faulty = self.random.sample(self.cluster.servers, 2)
+        if self.cluster.run_admin("drain", drained.address, "--no-wait").returncode == 0:
+            self.log_fault(drained, "drain", 0)
+        self.run_schedules({faulty: [self.draw_fault(faulty, TRANSIENT_FAULTS, 1) for _ in range(3)]})
+        wait_until(
+            lambda: self.cluster.run_admin("drain", drained.address, "--cancel").returncode == 0,
+            "a cancelled drain",
+        )
+
     def run_episode(self, kind: str) -> None:
         print(f"{get_time():.3f} episode: {kind}", flush=True)
         servers, managers = self.cluster.servers, self.cluster.managers
         if kind == "restart-all":
             self.restart_all_nodes(has_disk_faults=True)
+        elif kind == "wipe-two":
+            self.wipe_two_servers()
+        elif kind == "drain":
+            self.drain_server()
+        elif kind == "no-managers":  # Healthy partitions must keep serving.
+            self.run_schedules({node: [(0, "kill", MAX_OUTAGE_SECONDS + 2)] for node in managers})
+            self.history.multiple_fault_intervals.pop()
         elif kind == "long":  # Outlasts the permitted outage, so that only a reconfiguration can end it.
             node = self.random.choice(servers)
             fault = self.draw_fault(node, TRANSIENT_FAULTS + DISK_FAULTS, 0)[1]
