@@ -18,14 +18,42 @@ had 13 failures. All of them broke liveness. A later run of 30,000 seeds had 9 f
 | `offloaded_read_of_expired_key_never_ends` | A read that runs in a job meets an expired key. 3 of 32 seeds | The read becomes a write. Its result was discarded with the request for a version, so it was offloaded again, forever |
 | `snapshot_after_failed_checkpoint` | A checkpoint's sync fails although the batch has reached the engine, and a snapshot was queued behind it. 1 of 30,000 seeds | **Safety.** The snapshot was labelled with the previous applied version, and the learner installed it. The `state` oracle found it at the installation. A failed store now opens no snapshot |
 | `consecutive_wall_clock_jumps` | A server dies with its clock an hour ahead. 430 ms later another server's clock jumps | The dead server's sample counted for 1 s, so two wrong clocks outvoted the primary. A sample now ends when its peer is silent, which shortens the window but does not close it |
-| `former_manager_leader_transfers_leadership` | A leader that servers cannot reach has just been deposed. 1 of 30,000 seeds | It still requests a transfer, which Raft forwards in a message that the codec rejects with a panic |
-| `repaired_replica_still_reported_damaged` | A store with a damaged log is readmitted, then restarts while the other members lose their disks. Probably also a second seed of the 30,000 | The damage flag belongs to the store and outlives the repair of one replica, so recovery refuses the only intact log |
+| `former_manager_leader_transfers_leadership` | A leader that servers cannot reach has just been deposed. 1 of 30,000 seeds | It still requests a transfer, which Raft forwards in a message that the codec rejects with a panic. The request now needs the leader role |
+| `repaired_replica_still_reported_damaged` | A store with a damaged log is readmitted, then restarts while the other members lose their disks. Probably also a second seed of the 30,000 | The damage flag belongs to the store and outlives the repair of one replica, so recovery refuses the only intact log. See "Damage belongs to an incarnation" |
+| `separated_members_get_no_third_target` | Two members reach the manager but not each other, and the third target is unavailable. 1 of 560 seeds, once that outage existed | The planner saw two working targets, and the members took the role from each other every 230 ms, which would also abort any longer copy. The manager now detects a stalled partition, adds a target and spaces the failovers. The first version used `is_serving` alone, and missed a primary that holds its lease from a backup with a stalled disk |
+| The same plan, and the script `learner_whose_disk_stalls_during_an_urgent_copy_is_replaced` | A learner's disk stalls during its snapshot. 3 of 3,000 seeds after the previous fix | A learner logs nothing during a copy, so it never became unfit and the copy waited forever. An overdue engine write now logs a probe record |
+| `activation_revives_removed_store` | `activate` is decided for a removed store just before an empty disk registers at its address. 1 of 6,000 seeds | Two stores were current at one address, and recovery waited for the one that was gone. A removed store now stays removed while its address is taken |
+| Script `primary_appointed_with_data_loss_is_an_intact_member_after_a_restart` | The primary that an operator appointed restarts before its next checkpoint. Found by reading; 3,000 seeds did not reach it | It had adopted the recovery epoch only in memory, so it reported its log as part of the abandoned history. The adoption is now a log record |
+| Script `native_writes_succeed_while_partition_time_is_an_hour_ahead` | All wall clocks jump an hour ahead and return | Partition time never decreases, so every envelope was expired on arrival. The client now dates envelopes from the time in the refusal |
 
 The first, second and fifth rows share a pattern: a failure detector that watches only the work that the failure itself prevents. They were
 found by the phase that leaves one machine broken and still demands service. Healing everything first hides all three.
 
+## Damage belongs to an incarnation
+
+The obvious fix was a flag per replica, cleared when the learner has caught up. It has two holes. A replica that existed
+only in the lost part of the log has no record to flag. And the learner cannot tell when it has caught up: the primary
+may still advance its commit point on an acknowledgement of the previous incarnation, after the message that the learner
+took as proof. Clearing the flag at the admission is too late, because the restart in the plan comes 17 ms after it.
+
+The store now records the first incarnation that registered after the damage, and acknowledges nothing until that is
+durable. A member is damaged if the configuration names an earlier incarnation. The admission itself thus clears the
+mark, atomically and for one partition.
+
+## Malformed input
+
+Edits of real frames found no panic in the manager. Reading the server found assertions that a peer could trip: an
+acknowledgement beyond the log, an entry from a future epoch, and a map delta that skips a partition or names an unknown
+store. `validation.rs` and `is_delta_valid` now refuse these. Edits of log records with corrected checksums found two
+panics within a second: a commit point beyond the entry that carries it, in the server's log and in the manager's.
+
+Frames between nodes had no checksum, so without TLS one flipped bit that TCP missed would have been logged by a backup.
+They now carry a CRC-32C. Its cost was not measured.
+
 ## Bugs in the simulator
 
+- **Bit flips hit the padding.** A batch is padded to 4 KiB, so only 16 of 1,237 injected flips made a server report
+  damage. They now start within the used bytes: 637 of 2,396.
 - **Inconclusive histories.** 11 of the first 500 seeds ended without a verdict, with up to 91 uncertain writes on one
   hash key, and the 500 seeds took 57 s on 12 processes. Clients now stop writing to a hash key that has 8 unresolved
   writes. 3,000 seeds then took 12 s. With up to 48 unfinished reads per client, 2 of 30,000 seeds exceeded 5 million
@@ -52,5 +80,6 @@ The first run caught 25 of 30 through a safety check, most of them within 10 see
   reading. The planted bug now uses the reading of the previous turn. That also escaped 4,000 seeds, for two reasons in
   the simulator. A thawed node received its inputs in arrival order, so it always saw its demotion before a newer read;
   and clients reached their limit of unfinished requests before the failover. Requests may now overtake frames, and the
-  limit applies only to writes. It is now caught after 4,919 seeds, by far the most of any planted bug, because only
-  the history check can see it.
+  limit applies only to writes. It was then caught after 4,919 seeds, by far the most of any planted bug, because the
+  history check sees it only if the successor has changed the very key that is read. An oracle now flags any read by a
+  primary whose successor has been appointed.

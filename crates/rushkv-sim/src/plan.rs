@@ -305,6 +305,12 @@ pub enum OutageKind {
     Isolate(LinkDirection),
     /// Writes that allocate space are refused.
     FillDisk,
+    /// Each job takes this many more milliseconds.
+    SlowDiskMs(u64),
+    /// This percentage of the frames to and from all other machines is lost.
+    LosePercent(u64),
+    /// Frames to and from the managers are lost.
+    CutOffFromManagers,
     /// Frames between the target's machines are lost. All their other links work.
     Separate,
 }

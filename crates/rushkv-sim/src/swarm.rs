@@ -427,6 +427,9 @@ impl FaultGenerator<'_> {
                 OutageKind::Freeze,
                 OutageKind::StallDisk,
                 OutageKind::FillDisk,
+                OutageKind::SlowDiskMs(draw_magnitude(&mut self.random, 20, 2_000)),
+                OutageKind::LosePercent(self.random.draw_between(20, 90)),
+                OutageKind::CutOffFromManagers,
                 OutageKind::Isolate(self.draw_direction()),
             ];
             if self.random.draw_chance(percent, 100) {

@@ -241,6 +241,17 @@ impl Injector {
                 world.machines[machine].device.is_full.set(true);
                 self.machines[machine].disk_full_until = Time::MAX;
             }
+            OutageKind::SlowDiskMs(delay_ms) => {
+                world.machines[machine].disk_delay = (delay_ms * MILLISECOND, Time::MAX)
+            }
+            OutageKind::LosePercent(percent) => {
+                let sides = (vec![machine], (0..self.machines.len()).collect());
+                add_link_rule(world, sides, LinkDirection::Both, LinkEffect::LosePercent(percent), Time::MAX);
+            }
+            OutageKind::CutOffFromManagers => {
+                let sides = (vec![machine], scope.cluster.get_managers().collect());
+                add_link_rule(world, sides, LinkDirection::Both, LinkEffect::Drop, Time::MAX);
+            }
             OutageKind::Separate => add_link_rule(
                 world,
                 (vec![machine], targets.to_vec()),
@@ -264,6 +275,7 @@ impl Injector {
             world.freeze_process(machine, 0);
             world.stall_disk(machine, 0);
             world.machines[machine].device.is_full.set(false);
+            world.machines[machine].disk_delay = (0, 0);
             (self.machines[machine].down_until, self.machines[machine].disk_full_until) = (0, 0);
             self.set_timer(world, world.now, Timer::StartNode(machine));
         }
