@@ -6,11 +6,14 @@ use rushkv_resp::native::{self, Tag};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Address, Duration, Instant, Random};
 
+use super::pacing::SendPacer;
 use super::{ServerIndex, Transport, draw_backoff};
 use crate::ClientSettings;
 
 /// Further calls wait in the queue while this many bytes are unsent.
 const MAX_OUTPUT_BYTES: usize = 256 << 10;
+/// Output of this size gains nothing from further batching.
+const FULL_BATCH_BYTES: usize = 4 << 10;
 /// A monitored server that has been silent for this long gets a ping.
 const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
 /// A subscribed server gets a ping at least this often, which keeps the cluster time estimate fresh.
@@ -48,6 +51,7 @@ pub(super) struct Link {
     pub input: Vec<u8>,
     pub output: Vec<u8>,
     output_offset: usize,
+    pub pacer: SendPacer,
     pub reconnect_at: Instant,
     pub failure_count: u32,
     timeout_count: u32,
@@ -109,10 +113,20 @@ impl Link {
     pub fn reset_connection(&mut self, now: Instant, random: &mut Random) {
         self.state = LinkState::Disconnected;
         self.generation = self.generation.wrapping_add(1);
+        self.pacer = SendPacer::default();
         (self.input, self.output, self.output_offset) = (Vec::new(), Vec::new(), 0);
         (self.is_blocked, self.sent_count, self.probe_started_at) = (false, 0, None);
         self.failure_count = self.failure_count.saturating_add(1);
         self.reconnect_at = now + draw_backoff(self.failure_count, MAX_RECONNECT_DELAY, random);
+    }
+
+    /// Returns the time until which the output should wait for more calls.
+    pub fn get_flush_time(&self) -> Instant {
+        if self.output.len() >= FULL_BATCH_BYTES {
+            Instant::ZERO
+        } else {
+            self.pacer.get_flush_time(self.sent_count)
+        }
     }
 
     /// Passes unsent bytes to `transport`.

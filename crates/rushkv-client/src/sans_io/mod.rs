@@ -26,6 +26,7 @@
 
 mod calls;
 mod link;
+mod pacing;
 mod receive;
 mod sessions;
 mod timers;
@@ -131,6 +132,8 @@ pub struct ClientCore<Token> {
     /// The servers that count as route sources, oldest first.
     subscriptions: Vec<ServerIndex>,
     dirty_servers: Vec<ServerIndex>,
+    /// Dirty servers whose output is being batched until the given time.
+    flush_timers: BinaryHeap<Reverse<(Instant, ServerIndex)>>,
     connections_to_close: Vec<ConnectionId>,
     retry_timers: BinaryHeap<Reverse<(Instant, Tag)>>,
     /// Whether a route changed or a connection was lost since calls were last checked against both.
@@ -157,6 +160,7 @@ impl<Token> ClientCore<Token> {
             server_indexes: BTreeMap::new(),
             subscriptions: Vec::new(),
             dirty_servers: Vec::new(),
+            flush_timers: BinaryHeap::new(),
             connections_to_close: Vec::new(),
             retry_timers: BinaryHeap::new(),
             needs_reroute: false,
@@ -292,6 +296,7 @@ impl<Token> ClientCore<Token> {
         let link = &mut self.links[call.server as usize];
         call.phase = Phase::Sent(link.generation);
         link.sent_count += 1;
+        link.pacer.record_call(tag, call.is_write);
         let (watches, commands) = call.request.split_at(call.watch_bytes as usize);
         let frame = Call {
             tag,

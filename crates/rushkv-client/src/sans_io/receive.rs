@@ -111,9 +111,13 @@ impl<Token> ClientCore<Token> {
             self.links[server as usize].record_answer();
             match frame {
                 ServerFrame::Reply { tag, version, reply } => {
+                    self.links[server as usize].pacer.record_answer(tag, now);
                     self.handle_reply(now, server, tag, version, reply, complete);
                 }
-                ServerFrame::Redirect { tag, route } => self.handle_redirect(now, server, tag, route),
+                ServerFrame::Redirect { tag, route } => {
+                    self.links[server as usize].pacer.record_answer(tag, now);
+                    self.handle_redirect(now, server, tag, route);
+                }
                 ServerFrame::Routes { partition_count, routes } => {
                     self.handle_routes(partition_count, &routes)?
                 }

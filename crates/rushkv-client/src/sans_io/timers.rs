@@ -42,11 +42,19 @@ impl<Token> ClientCore<Token> {
         for connection in self.connections_to_close.drain(..) {
             transport.close_connection(connection);
         }
-        while let Some(server) = self.dirty_servers.pop() {
+        while let Some(&Reverse((_, server))) = self.flush_timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.flush_timers.pop();
             self.flush_link(now, server, transport);
         }
+        while let Some(server) = self.dirty_servers.pop() {
+            match self.links[server as usize].get_flush_time() {
+                flush_time if flush_time > now => self.flush_timers.push(Reverse((flush_time, server))),
+                _ => self.flush_link(now, server, transport),
+            }
+        }
+        let next_flush_at = self.flush_timers.peek().map_or(Instant::NEVER, |timer| timer.0.0);
         let next_retry_at = self.retry_timers.peek().map_or(Instant::NEVER, |timer| timer.0.0);
-        self.next_tick_at.min(next_retry_at).min(self.get_oldest_deadline())
+        self.next_tick_at.min(next_retry_at).min(next_flush_at).min(self.get_oldest_deadline())
     }
 
     fn get_oldest_deadline(&self) -> Instant {
@@ -171,6 +179,7 @@ impl<Token> ClientCore<Token> {
             }
             let link = &mut self.links[server as usize];
             link.flush_output(server, transport);
+            link.pacer.record_flush(now);
             if link.queue.is_empty() || !link.can_send() {
                 return;
             }
