@@ -47,7 +47,7 @@ shrinker tries each candidate with up to 8 latency seeds for the same reason.
 The release profile aborts on panic, and a second profile would rebuild RocksDB. Workers are processes that receive
 plans over a pipe. This also reports stack overflows and endless loops with their seed.
 
-## The fleet scenarios skip the per-turn replica oracles
+## The fleet scenarios cannot afford the replica oracles everywhere
 
 In a profile of `fleet`, inspecting about 20 replicas after every turn took 32% of the samples, mostly as cache misses.
-The fleet scenarios therefore keep only the manager oracles, the validation of every reply, and a small checked history.
+The fleet scenarios therefore check only a sample of the partitions; see `fleet-simulation.md`.

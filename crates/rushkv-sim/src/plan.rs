@@ -329,6 +329,18 @@ impl Plan {
                 plan.topology
             ));
         }
+        if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, .. }) = plan.benchmark
+            && (scenario == Scenario::Swarm
+                || rate_ops_per_s == 0
+                || client_count == 0
+                || !padding.scale.is_power_of_two()
+                || padding.scale > 1_024)
+        {
+            return Err(format!(
+                "{:?} needs a fleet scenario, a rate, a client, and a scale that is a power of two of at most 1024",
+                plan.benchmark
+            ));
+        }
         Ok(plan)
     }
 

@@ -115,7 +115,8 @@ impl Simulation {
 impl Fleet<'_> {
     fn run_script(&mut self) -> ScriptResult {
         match self.benchmark.scenario {
-            Scenario::Swarm | Scenario::Fleet => self.run_peak(),
+            Scenario::Swarm => unreachable!("a swarm plan has no benchmark"),
+            Scenario::Fleet => self.run_peak(),
             Scenario::FrozenBackup => self.run_frozen_backup(),
             Scenario::FrozenPrimary => self.run_frozen_primary(),
             Scenario::StalledDisk => self.run_stalled_disk(),

@@ -12,7 +12,7 @@ pub enum HardwareProfile {
     /// Servers on one 32-core machine, over loopback.
     #[default]
     Loopback,
-    /// Small virtual machines, with a round trip of 2 ms and expensive system calls.
+    /// Small virtual machines with three servers each, a round trip of 2 ms, and network stalls.
     SmallMachines,
 }
 
@@ -39,11 +39,11 @@ impl HardwareProfile {
         match self {
             Self::Loopback => loopback,
             Self::SmallMachines => Hardware {
-                network_latency_us: 1_000,
-                sync_latency_us: 200,
+                network_latency_us: 1_100,
+                sync_latency_us: 1_000,
                 event_cost_ns: 50_000,
                 calibration: loopback.calibration.map(|calibration| Calibration {
-                    network_tail: LatencyTail { frequency: 16, factor: 4 },
+                    network_tail: LatencyTail { frequency: 1, factor: 40 },
                     ..calibration
                 }),
                 ..loopback

@@ -20,7 +20,7 @@ use crate::trace::{Recorder, Recording};
 
 /// The wall time after which a run counts as hung.
 const RUN_TIMEOUT: Duration = Duration::from_secs(120);
-const BENCHMARK_TIMEOUT: Duration = Duration::from_secs(3_600);
+const BENCHMARK_TIMEOUT: Duration = Duration::from_secs(4 * 3_600);
 
 /// One run for a worker.
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,67 @@
+//! Runs the small size of every fleet scenario. Time is virtual, so the targets hold on any machine.
+
+use rushkv_sim::fleet::FleetReport;
+use rushkv_sim::plan::Plan;
+use rushkv_sim::report::ViolationKind;
+use rushkv_sim::run_plan;
+use rushkv_sim::scenarios::{FleetOptions, FleetSize, Scenario};
+
+fn create_small_plan(scenario: Scenario) -> Plan {
+    scenario.create_plan(1, &FleetOptions { size: FleetSize::Small, ..FleetOptions::default() })
+}
+
+fn run_passing_scenario(scenario: Scenario) -> FleetReport {
+    let report = run_plan(&create_small_plan(scenario));
+    assert_eq!(report.violation, None, "{}", report.benchmark.unwrap_or_default());
+    assert!(report.operation_count > 10_000, "only {} operations completed", report.operation_count);
+    report.benchmark.unwrap()
+}
+
+/// Defines tests that each run a scenario, and require one figure to show that its event took place.
+macro_rules! define_scenario_tests {
+    ($($name:ident: $scenario:ident, $figure:literal > $minimum:literal;)*) => {$(
+        #[test]
+        fn $name() {
+            let report = run_passing_scenario(Scenario::$scenario);
+            let figure = report.figures.iter().find(|figure| figure.name == $figure).unwrap();
+            assert!(figure.value > $minimum, "{report}");
+        }
+    )*};
+}
+
+define_scenario_tests! {
+    frozen_backup_is_evicted_and_returns: FrozenBackup, "backup_write_outage_ms" > 25.0;
+    frozen_primary_is_replaced: FrozenPrimary, "primary_outage_ms" > 150.0;
+    primary_with_a_stalled_disk_hands_over: StalledDisk, "primary_outage_ms" > 50.0;
+    lost_server_is_replaced: ServerLoss, "repair_copy_count" > 15.0;
+    restarts_and_a_drain_cause_no_pause: Maintenance, "drain_copy_count" > 15.0;
+    partitions_serve_without_managers: ManagersDown, "outage_ms" > 0.0;
+    failover_survives_the_loss_of_the_manager_leader: LeaderLoss, "primary_outage_ms" > 150.0;
+    partition_with_one_member_is_copied_urgently: DoubleFailure, "copy_count" > 2.0;
+    copy_is_fast_and_leaves_latency_low: PartitionCopy, "partition_writes_per_s" > 100.0;
+    new_servers_receive_few_copies: ScaleOut, "copy_count" > 50.0;
+    swaps_even_out_the_primaries: Rebalance, "role_swap_count" > 20.0;
+    balancer_follows_a_shift_and_then_settles: ShiftingLoad, "skewed_role_swap_count" > 0.0;
+    overload_causes_no_reconfiguration: Overload, "peak_ops_per_s" > 10_000.0;
+    steady_load_causes_no_failover: Endurance, "write_p99_ms" > 0.0;
+    unreliable_server_stops_causing_stalls: FlappingServer, "flapping_stalled_seconds_of_40" > 0.0;
+    zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 150.0;
+    larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 150.0;
+}
+
+#[test]
+fn report_of_the_peak_load_has_an_html_form() {
+    let html = run_passing_scenario(Scenario::Fleet).format_html("peak");
+    assert!(["<svg", "write_p99_ms", "server-11"].iter().all(|text| html.contains(text)));
+}
+
+#[test]
+fn missed_target_is_a_violation_and_keeps_the_figures() {
+    let mut plan = create_small_plan(Scenario::Fleet);
+    plan.hardware.sync_latency_us = 5_000;
+    let report = run_plan(&Plan::parse_json(&plan.format_json()).unwrap());
+    let violation = report.violation.unwrap();
+    assert_eq!(violation.kind, ViolationKind::MissedTarget);
+    assert!(violation.message.starts_with("write_p99_ms"), "{violation}");
+    assert_eq!(report.benchmark.unwrap().figures.iter().filter(|figure| figure.is_missed()).count(), 1);
+}
