@@ -54,6 +54,7 @@ impl Estimator {
 pub struct LoadTable {
     estimators: Vec<Estimator>,
     published_at: Option<Instant>,
+    was_steady: bool,
 }
 
 impl LoadTable {
@@ -91,7 +92,13 @@ impl LoadTable {
 
     /// Returns the current size and the latest steady rate of each partition.
     pub fn publish_loads(&mut self, now: Instant) -> Vec<PartitionLoad> {
-        if now - *self.published_at.get_or_insert(now) >= MAX_PUBLICATION_DELAY || self.is_steady() {
+        let is_steady = self.is_steady();
+        // A shift also changes many rates by about their tolerance. Those would stay stale, and then be noticed
+        // one at a time, causing moves long after the shift. All rates are therefore measured again.
+        if std::mem::replace(&mut self.was_steady, is_steady) && !is_steady {
+            self.estimators.iter_mut().for_each(|estimator| estimator.sample_count = 0);
+        }
+        if now - *self.published_at.get_or_insert(now) >= MAX_PUBLICATION_DELAY || is_steady {
             self.published_at = Some(now);
             self.estimators
                 .iter_mut()

@@ -33,6 +33,7 @@ struct WaitState {
     waiting_since: Instant,
     waiting_count: u32,
     has_failed: bool,
+    longest_outage: Duration,
 }
 
 /// Accumulates a [`Measurement`]. It ignores requests that are scheduled outside the measured period.
@@ -67,6 +68,11 @@ impl Recorder {
         let measurement = &mut self.measurement;
         measurement.duration_ms = (self.end - self.start).as_nanos().div_ceil(1_000_000) as u64;
         measurement.timeline.truncate(measurement.duration_ms.div_ceil(measurement.interval_ms) as usize);
+    }
+
+    /// Returns the longest outage of the reads and of the writes of each partition.
+    pub fn list_longest_outages(&self) -> Vec<[Duration; 2]> {
+        self.wait_states.iter().map(|states| states.map(|state| state.longest_outage)).collect()
     }
 
     /// Records that a request is waiting. Requests must begin in the order of their scheduled times.
@@ -114,6 +120,7 @@ impl Recorder {
                 partition: label.partition,
             };
         }
+        state.longest_outage = state.longest_outage.max(outage);
         state.waiting_count -= 1;
         state.has_failed = server_index.is_none();
         let Some(server_index) = server_index.map(|index| index as usize) else {

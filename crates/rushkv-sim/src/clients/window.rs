@@ -23,6 +23,8 @@ pub struct WindowResult {
     pub measurement: Measurement,
     /// The figures of `measurement`.
     pub summary: Summary,
+    /// The longest outage of the reads and of the writes of each partition.
+    pub partition_outages: Vec<[Duration; 2]>,
     hottest_partition_count: u64,
     busiest_server_count: u64,
 }
@@ -74,10 +76,12 @@ impl Window {
     }
 
     pub fn finish_window(self, get_server_name: impl Fn(u32) -> String) -> WindowResult {
+        let partition_outages = self.recorder.list_longest_outages();
         let measurement = self.recorder.finish_measurement(get_server_name);
         WindowResult {
             summary: measurement.compute_summary(),
             measurement,
+            partition_outages,
             hottest_partition_count: self.partition_counts.into_iter().max().unwrap_or(0),
             busiest_server_count: self.server_counts.into_iter().max().unwrap_or(0),
         }

@@ -55,7 +55,8 @@ impl Fleet<'_> {
         self.add_marker("the load is steady".to_owned());
         self.traffic.0 = peak_workload;
         self.lower_rate(10, "the steady phase");
-        self.run_for(self.select_by_size(40, 20) * SECOND)?;
+        // This is a shift too. The manager needs a few seconds to notice it, and 16 more to fix its estimates.
+        self.run_for(40 * SECOND)?;
         self.wait_until_settled(60 * SECOND)?;
         self.take_counters()?;
         let result = self.measure_for(self.select_by_size(600, 20) * SECOND)?;

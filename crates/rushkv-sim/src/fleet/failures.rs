@@ -116,7 +116,8 @@ impl Fleet<'_> {
         self.lower_rate(10, "the whole run");
         self.start_load(240 * SECOND)?;
         let freeze = (FaultKind::Freeze, 400 * MILLISECOND);
-        let slow_disk = (FaultKind::SlowDiskMs(50), SECOND);
+        // The repetitions overlap, so the disk is slow without interruption.
+        let slow_disk = (FaultKind::SlowDiskMs(50), 2 * SECOND);
         for (name, partition_index, (kind, duration)) in
             [("flapping", 0, freeze), ("slow_disk", 1, slow_disk)]
         {
@@ -159,15 +160,27 @@ impl Fleet<'_> {
     }
 
     fn require_short_eviction(&mut self, results: &TrialResults) -> ScriptResult {
-        let summary = &results.lost_backup.summary;
-        self.require_at_most("backup_write_outage_ms", summary.writes.longest_outage.duration_ms, 60.0);
+        let find_longest_ms = |is_swapped: bool, kind_index: usize| {
+            let outages = (0..).zip(&results.lost_backup.partition_outages);
+            let selected =
+                outages.filter(|(partition, _)| results.swapped_partitions.contains(partition) == is_swapped);
+            selected.map(|(_, outages)| outages[kind_index]).max().unwrap_or_default().as_secs_f64() * 1e3
+        };
+        self.require_at_most("backup_write_outage_ms", find_longest_ms(false, 1), 60.0);
+        self.require_at_most("backup_read_outage_ms", find_longest_ms(false, 0), PAUSE_THRESHOLD_MS);
+        self.add_figure("backups_promoted_during_their_fault", results.swapped_partitions.len() as f64, None);
         self.require_at_most(
-            "backup_read_outage_ms",
-            summary.reads.longest_outage.duration_ms,
-            PAUSE_THRESHOLD_MS,
+            "promoted_backup_outage_ms",
+            find_longest_ms(true, 0).max(find_longest_ms(true, 1)),
+            300.0,
         );
         self.require_at_most("return_time_ms", convert_to_ms(results.longest_return), 1_000.0);
         self.add_slow_request_count(&results.lost_backup);
+        let outage = results.lost_backup.summary.reads.longest_outage;
+        let (partition, start_s) = (outage.partition, outage.start_s);
+        self.report.notes.push(format!(
+            "the longest read outage without a backup is in partition {partition} at {start_s} s"
+        ));
         let counters = self.take_counters()?;
         self.require_at_most("copy_count", counters.copies as f64, 0.0);
         Ok(())

@@ -44,6 +44,9 @@ pub(super) struct TrialResults {
     pub lost_backup: WindowResult,
     /// The requests of partitions that lost two members.
     pub lost_two_members: WindowResult,
+    /// The partitions in `lost_backup` whose victim was their primary after all, because a role swap
+    /// coincided with the start of the fault.
+    pub swapped_partitions: BTreeSet<PartitionId>,
     /// The longest time from the end of a fault until its partitions were complete.
     pub longest_return: Time,
     /// The most primaries that one server inherited from one victim.
@@ -55,6 +58,8 @@ struct Trial {
     partitions: BTreeSet<PartitionId>,
     /// The partitions that lost their primary. It is emptied when the fault is about to end.
     orphaned_partitions: Vec<PartitionId>,
+    /// The partitions that lost a backup, each with that backup.
+    lost_backups: Vec<(PartitionId, StoreId)>,
 }
 
 /// The windows of partitions that lost a primary, a backup and two members.
@@ -79,6 +84,7 @@ impl Fleet<'_> {
         let (mut trials, mut past_victims) = (Vec::<Trial>::new(), BTreeSet::new());
         let (mut started_count, mut longest_return, mut max_inherited_count) = (0, 0, 0);
         let (mut next_start_time, mut progress_time) = (self.get_time(), self.get_time());
+        let mut swapped_partitions = BTreeSet::new();
         while started_count < plan.count || !trials.is_empty() {
             let now = self.get_time();
             if started_count < plan.count && now >= next_start_time {
@@ -92,6 +98,7 @@ impl Fleet<'_> {
                         (started_count + 1, now + plan.interval, now);
                 }
             }
+            swapped_partitions.extend(trials.iter().flat_map(|trial| self.find_swapped_partitions(trial)));
             for trial in trials.iter_mut().filter(|trial| now + 2 * POLL_INTERVAL >= trial.end_time) {
                 let orphaned_partitions = std::mem::take(&mut trial.orphaned_partitions);
                 max_inherited_count =
@@ -127,6 +134,7 @@ impl Fleet<'_> {
             lost_primary: self.close_window(windows[0])?,
             lost_backup: self.close_window(windows[1])?,
             lost_two_members: self.close_window(windows[2])?,
+            swapped_partitions,
             longest_return,
             max_inherited_count,
         })
@@ -165,7 +173,7 @@ impl Fleet<'_> {
 
     fn start_trial(&mut self, plan: &TrialPlan, victims: &[StoreId], windows: TrialWindows) -> Trial {
         let partitions: BTreeSet<_> = victims.iter().flat_map(|&store| self.list_partitions(store)).collect();
-        let mut orphaned_partitions = Vec::new();
+        let (mut orphaned_partitions, mut lost_backups) = (Vec::new(), Vec::new());
         for &partition in &partitions {
             let configuration = self.get_configuration(partition);
             let window = if victims.iter().filter(|&&store| configuration.contains_store(store)).count() > 1 {
@@ -174,6 +182,12 @@ impl Fleet<'_> {
                 orphaned_partitions.push(partition);
                 windows[0]
             } else {
+                lost_backups.extend(
+                    victims
+                        .iter()
+                        .filter(|&&store| configuration.contains_store(store))
+                        .map(|&store| (partition, store)),
+                );
                 windows[1]
             };
             self.get_load().set_partition_included(window, partition, true);
@@ -182,7 +196,15 @@ impl Fleet<'_> {
         if plan.victims == Victims::PrimaryAndManagerLeader {
             self.inject_fault(Target::ManagerLeader, plan.kind.clone(), plan.duration);
         }
-        Trial { end_time: self.get_time() + plan.duration, partitions, orphaned_partitions }
+        Trial { end_time: self.get_time() + plan.duration, partitions, orphaned_partitions, lost_backups }
+    }
+
+    /// Returns the partitions whose lost backup has become their primary while its fault lasts.
+    fn find_swapped_partitions(&self, trial: &Trial) -> Vec<PartitionId> {
+        let is_swapped = |&&(partition, store): &&(PartitionId, StoreId)| {
+            self.get_time() < trial.end_time && self.get_configuration(partition).primary.store == store
+        };
+        trial.lost_backups.iter().filter(is_swapped).map(|lost| lost.0).collect()
     }
 
     /// Returns the largest number of `partitions` that have the same primary.

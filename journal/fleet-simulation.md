@@ -1,0 +1,81 @@
+# Simulating the fleet
+
+The problem: show the targets for stalls, copies and balance at 300 servers, 3 TB and 850,000 ops/s, on one thread, at 0.1
+times real time and in 16 GB. The first version took 15.6 s of user time per loaded simulated second, and 10.7 GB for 2 s
+of load. It had no bulk data, no replica oracles and no targets. All times here are CPU times on a machine with a load
+average of 40 to 110 on 16 cores, from single runs, so they are noisy and pessimistic.
+
+## Memory: the log's padding
+
+The log pads each batch to 4 KiB, the fleet syncs about 400,000 batches per second, and the simulated file system kept
+a cached and a durable copy. Clearing new pages was 29% of the profile. Files now store pages without their trailing zeros
+and share them between the two copies: 2.4 GB for 5 s of load. That also made the default segment size affordable.
+
+## Speed
+
+The profile is flat and bound by memory latency, because each turn runs on a server that no cache holds. With the oracles
+back on, `fleet` took 98 s. These changes together brought it to 66 s; they were not timed separately:
+
+- A received frame found its peer through two B-trees (`is_current`, then the peer index). That was 5% of the loaded
+  profile and 15% at a low rate. It is now a binary search of about 30 linked peers, in the product too.
+- An idle event loop wakes after 50 µs and clients send every 100 µs, as the real ones roughly do. This batches inputs.
+- 4 clients instead of 16, and 16 watched partitions instead of 64 where there are no faults.
+- No table of 330 × 330 arrival times, no string comparison per frame, and a prefetch of the node and of the next event.
+
+An idle fleet still costs about 0.7 s per second, nearly all of it beacons. That bounds the long scenarios: lowering the rate
+below a twentieth gains little.
+
+## 3 TB
+
+| Option | Verdict |
+|---|---|
+| Report 1.5 GB to the planner, and copy only the stored bytes | Rejected: copies take no time, so nothing is learned about pacing |
+| Pass 1.5 GB of zeros through the product per copy | Kept for the two scenarios about one copy. 86 such copies cost very roughly 150 s, so 540 are too many |
+| The same chunks at 1/256 of their size, charged at full size | Kept for the rest. `scale-out` takes 500 s |
+
+A wrong guess: that sizes needed no preparation. A replica learns its size at its first checkpoint, and checkpoints have
+jitter, so for 10 s some partitions had 1.5 GB and others 0, and the planner moved data to balance bytes. Before that
+checkpoint the log also reaches back to version 0, so a "copy" took no snapshot. Every scenario now idles for 20 s first,
+with the balancer paused.
+
+The disk and the link were single queues, so a digest of 1.5 GB would have blocked the log for 1.5 s. Real devices
+interleave requests, and so does the model now.
+
+## Trials
+
+Twenty runs of 4.5 s would take about 20 minutes. Twenty trials in one run, on servers that share no partition, take 9 s of
+simulated time. They are harder than isolated trials, because the balancer returns primaries to earlier victims while
+later ones fail.
+
+## What the scenarios found in the product
+
+| Scenario | Finding | Change | Result |
+|---|---|---|---|
+| `rebalance` | 300 swaps at once paused partitions for 19 ms. Each involved store receives the changes of all | At most 64 swaps in progress | 7.6 ms against a baseline of 6.4; balancing takes 0.96 s instead of 0.21 |
+| `zone-loss` | 119 copies when the zone returned after 70 s. The last servers were lost, and no longer a mass failure | The replacement timeout restarts when a mass failure ends | 0 copies, with the returns spread over 5 s |
+| `partition-copy` | Read p99 rose 1.73 times. A tick released a burst of chunks in one turn, and pacing watches only the log | One chunk per call, clocked by the learner's replies | 1.10 times; 255 MB/s instead of 238 |
+| `shifting-load`, small | After a shift the busiest server stayed at up to 1.19 in 4 of 6 seeds. Rates that changed by about their tolerance stayed stale | A shift restarts all estimates | 1.07 to 1.15 in the 6 seeds |
+| `flapping-server` | The eviction timeout adapted to a disk that was always 50 ms slow: 15 to 23 of 40 seconds had a stall | See below | 5 of 40 |
+
+For the slow disk I first gave a member the minimum timeout if its last four samples were all four times those of the
+others. That left 10 to 12 stalled seconds. It was dropped for `slow_disk.rs`, in which the server declares itself unfit. The
+comparison was not fair: the scenario then left a gap between its one-second faults, in which the disk was fast.
+
+## What was wrong in the model or the scripts
+
+- The execution cost per byte was also charged for sending frames. The manager sends one cached frame to 300 servers, so
+  mass swaps seemed to pause partitions for 52 to 71 ms.
+- A turn read a client's whole backlog, so `overload` had long turns and 251 evictions. With the runtime's bounds of 32 KiB
+  per read and 1 ms per turn it had none, though the product's tolerance of saturation arrived in the same step.
+- The small `shifting-load` called the load steady 20 s after a shift, when the estimates were still converging. It now waits
+  40 s, like the full size.
+- The small `partition-copy` drained 24 replicas from 11 senders, so the measured copy shared its sender's rate (92 to
+  97 MB/s). It now has 12 partitions.
+
+## Calibration
+
+From the bare round trip and sync times of the small machines alone, the model predicted p50/p99 of 2.5/5.0 ms for reads and
+6.2/9.4 ms for writes. The cluster measured 2.8/17 and 8.4/41. The medians were near; the tails are network stalls of tens of
+milliseconds, which delay everything behind them on a connection. One message in 1,024 with a delay of up to 45 ms
+reproduces p99. Two to three with up to 60 ms gave a read p99 of 47 ms. The fitted sync time of 1 ms is five times the
+measured one, and stands for three servers competing for a machine's cores.
