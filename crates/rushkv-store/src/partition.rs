@@ -1,6 +1,8 @@
 //! One promoted partition: its cache, its pending writes and its waiting requests.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::{Change, Keyspace, Mutation, MutationBuffer};
 use rushkv_types::storage::{Engine, StorageResult};
@@ -89,6 +91,8 @@ pub(crate) struct Waiter {
 /// See the module documentation.
 pub(crate) struct Partition {
     pub promotion: Promotion,
+    /// Tells the jobs of this promotion that the engine may no longer match the cache.
+    pub is_demoted: Arc<AtomicBool>,
     /// A placeholder until `is_open`.
     pub cache: Cache,
     pub is_open: bool,
@@ -126,6 +130,7 @@ impl Partition {
     pub fn new(promotion: Promotion, applied_version: Version, last_version: Version) -> Self {
         Self {
             promotion,
+            is_demoted: Arc::default(),
             cache: Cache::new(PartitionState::default(), 0, 0),
             is_open: false,
             offloaded_bytes: 0,

@@ -1,5 +1,7 @@
 //! The work that a [`Store`] does outside the event loop: promotion, loads, scans and deallocation.
 
+use std::sync::atomic::Ordering;
+
 use rushkv_commands::{Key, match_glob};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
@@ -25,7 +27,7 @@ pub(super) enum Completion {
     /// A cache, and the request that was executed on it, if any.
     Opened(Promotion, Box<Cache>, Option<Box<(Ticket, Execution)>>),
     Loaded(Vec<(Promotion, Load, Loaded)>),
-    KeysScanned(PartitionId, Ticket, KeyPage),
+    KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
     Freed,
 }
@@ -68,6 +70,7 @@ impl Store {
     /// Forgets a partition and its pending writes, if it is promoted. Its waiting requests become ready.
     pub fn demote_partition(&mut self, host: &mut dyn Host, id: PartitionId) {
         let Some(partition) = self.partitions.get_mut(id as usize).and_then(Option::take) else { return };
+        partition.is_demoted.store(true, Ordering::SeqCst);
         self.promoted_partitions.remove(&id);
         self.statistics.used_bytes -= partition.get_byte_count();
         self.dirty_partition_count -= usize::from(partition.has_unpersisted_writes());
@@ -79,18 +82,18 @@ impl Store {
     }
 
     /// Starts one step of a key scan, which [`StoreEvent::KeysScanned`] answers. `payloads` yields the entries
-    /// after the applied version. The result is valid only if the partition is still promoted when it arrives.
+    /// after the applied version. After a demotion, [`StoreEvent::Ready`] asks for another attempt instead.
     pub fn start_key_scan(&mut self, host: &mut dyn Host, scan: KeyScan, payloads: PayloadSource) -> Ticket {
         let partition = get_partition(&self.partitions, scan.partition);
-        let (replica, committed_version) = (partition.promotion.replica, partition.committed_version);
+        let (promotion, committed_version) = (partition.promotion, partition.committed_version);
         let scan = KeyScan { wall_time: scan.wall_time.max(partition.cache.state.time), ..scan };
         self.last_ticket += 1;
         let ticket = self.last_ticket;
         submit_job(host, JobLane::Bulk, move |engine| {
-            let mut page = scan::scan_keys(engine, replica, &scan, payloads, committed_version)?;
+            let mut page = scan::scan_keys(engine, promotion.replica, &scan, payloads, committed_version)?;
             page.keys
                 .retain(|(name, _)| scan.pattern.as_ref().is_none_or(|pattern| match_glob(pattern, name)));
-            Ok(Completion::KeysScanned(scan.partition, ticket, page))
+            Ok(Completion::KeysScanned(promotion, ticket, page))
         });
         ticket
     }
@@ -111,8 +114,13 @@ impl Store {
                     .into_iter()
                     .for_each(|(promotion, load, loaded)| self.finish_load(promotion, load, loaded));
             }
-            Ok(Ok(Completion::KeysScanned(id, ticket, page))) => {
-                self.events.push_back((id, StoreEvent::KeysScanned(ticket, page)));
+            Ok(Ok(Completion::KeysScanned(promotion, ticket, page))) => {
+                let event = if self.is_current(promotion) {
+                    StoreEvent::KeysScanned(ticket, page)
+                } else {
+                    StoreEvent::Ready(ticket)
+                };
+                self.events.push_back((promotion.partition, event));
             }
             Ok(Ok(Completion::Swept(promotion, ticket, page))) => {
                 self.finish_sweep_step(host, promotion, ticket, page)

@@ -4,7 +4,11 @@
 //! continue. While the partition is closed, its requests wait, and its commits and finished loads are deferred.
 //!
 //! A request in a job always sees pending writes. A checkpoint may apply those writes to the engine while the job
-//! reads from it, and the overlays hide exactly the parts that can change.
+//! reads from it, and the overlays hide exactly the parts that can change. After a demotion anything can change, so
+//! the job ends before it uses what it has read since.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rushkv_commands::{Environment, Keyspace, MutationBuffer, OwnedRequest, Request};
 use rushkv_resp::limits::check_limit;
@@ -40,6 +44,7 @@ pub(super) struct OffloadedRequest {
     pending_state: PartitionState,
     ticket: Ticket,
     written_version: Version,
+    is_demoted: Arc<AtomicBool>,
 }
 
 /// The result of a request that ran in a job. It waits for the request's next attempt.
@@ -68,7 +73,7 @@ impl OffloadedRequest {
         cache: &mut Cache,
         settings: &StoreSettings,
         workspace: &mut Workspace,
-    ) -> StorageResult<(Ticket, Execution)> {
+    ) -> StorageResult<Option<(Ticket, Execution)>> {
         let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
         let limits = ViewLimits::for_job(JOB_PAGE_FACTOR * settings.page_elements);
         let (initial_bytes, max_bytes) =
@@ -76,7 +81,7 @@ impl OffloadedRequest {
         let check_loaded_bytes = |cache: &Cache| {
             check_limit("uncached data", cache.get_byte_count().saturating_sub(initial_bytes), max_bytes)
         };
-        let (outcome, dependency) = self.request.visit_request(|request| {
+        let result = self.request.visit_request(|request| {
             loop {
                 let load_error = check_loaded_bytes(cache).err();
                 let mut view = CacheView::new(cache, true, limits);
@@ -90,7 +95,7 @@ impl OffloadedRequest {
                 );
                 let (dependency, mut loads) = (view.dependency.get(), view.loads.into_inner());
                 if let Ok(outcome) = result {
-                    return StorageResult::Ok((outcome, dependency));
+                    return StorageResult::Ok(Some((outcome, dependency)));
                 }
                 // In key order, the read-ahead of one load makes the next ones unnecessary.
                 loads.sort();
@@ -102,17 +107,21 @@ impl OffloadedRequest {
                     {
                         let loaded =
                             load.read_engine(engine, promotion.replica, settings.whole_load_elements)?;
+                        if self.is_demoted.load(Ordering::SeqCst) {
+                            return Ok(None);
+                        }
                         loaded.merge_into(cache, load.get_key(), self.ticket, workspace);
                         next_load = load.continue_after(loaded);
                     }
                 }
             }
         })?;
+        let Some((outcome, dependency)) = result else { return Ok(None) };
         let state = PartitionState { time: self.environment.now, ..self.pending_state };
         let write = (!mutations.is_empty())
             .then(|| (self.environment.next_version, PreparedWrite::new(cache, state, &mutations)));
         let (reply_version, written_version) = (outcome.version, self.written_version);
-        Ok((self.ticket, Execution { reply, reply_version, dependency, written_version, write }))
+        Ok(Some((self.ticket, Execution { reply, reply_version, dependency, written_version, write })))
     }
 }
 
@@ -134,6 +143,7 @@ impl Store {
             return self.block_request(call);
         }
         let (pending_state, written_version) = (partition.pending_state, partition.written_version);
+        let is_demoted = partition.is_demoted.clone();
         let environment = Environment {
             now: call.wall_time.max(pending_state.time),
             partition_time: partition.cache.state.time,
@@ -141,7 +151,8 @@ impl Store {
             seed,
         };
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
-        let offloaded = OffloadedRequest { request, environment, pending_state, ticket, written_version };
+        let offloaded =
+            OffloadedRequest { request, environment, pending_state, ticket, written_version, is_demoted };
         self.close_partition(call.partition, Offload::Request(Box::new(offloaded)));
         ticket
     }
@@ -167,13 +178,9 @@ impl Store {
                 let mut workspace =
                     Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() };
                 let execution = match offload {
-                    Offload::Request(request) => Some(request.execute_request(
-                        engine,
-                        promotion,
-                        &mut cache,
-                        &settings,
-                        &mut workspace,
-                    )?),
+                    Offload::Request(request) => {
+                        request.execute_request(engine, promotion, &mut cache, &settings, &mut workspace)?
+                    }
                     Offload::Commit(version, payload) => {
                         cache.commit_payload(&payload, version, &mut workspace).map(|()| None)?
                     }
