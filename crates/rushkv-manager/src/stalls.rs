@@ -15,7 +15,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 struct Outage {
     started_at: Instant,
     is_stalled: bool,
-    is_copying: bool,
+    /// The bytes that the current primary has reported for its copies.
+    copied_bytes: Option<u64>,
+    /// Until this time, a copy counts as making progress.
+    copying_until: Instant,
     next_failover_at: Instant,
 }
 
@@ -30,18 +33,28 @@ impl StallDetector {
     pub fn record_report(&mut self, report: &PrimaryReport, now: Instant) {
         if report.is_serving && !report.is_blocked {
             self.outages.remove(&report.partition);
-        } else {
-            self.record_outage(report.partition, Some(!report.copies.is_empty()), now);
+            return;
+        }
+        let outage = self.record_outage(report.partition, now);
+        let copied_bytes =
+            report.copies.iter().map(|(_, byte_count)| *byte_count).reduce(u64::saturating_add);
+        if copied_bytes > std::mem::replace(&mut outage.copied_bytes, copied_bytes) {
+            outage.copying_until = now + STALL_TIMEOUT;
+            // A copy that advances explains the outage, and ends it without another target.
+            if copied_bytes > Some(0) {
+                outage.started_at = now;
+            }
         }
     }
 
     /// Returns whether a backup that has no other backup may replace a working primary now. A delay is always
     /// safe, and the proposer retransmits.
     pub fn permits_failover(&mut self, partition: PartitionId, now: Instant) -> bool {
-        let outage = self.record_outage(partition, None, now);
-        let is_permitted = !outage.is_stalled || (!outage.is_copying && now >= outage.next_failover_at);
+        let outage = self.record_outage(partition, now);
+        let is_permitted =
+            now >= outage.copying_until && (!outage.is_stalled || now >= outage.next_failover_at);
         if is_permitted {
-            (outage.is_copying, outage.next_failover_at) = (false, now + STALL_TIMEOUT);
+            (outage.copied_bytes, outage.next_failover_at) = (None, now + STALL_TIMEOUT);
         }
         is_permitted
     }
@@ -51,20 +64,16 @@ impl StallDetector {
         self.outages.iter().filter(|(_, outage)| outage.is_stalled).map(|(partition, _)| *partition).collect()
     }
 
-    fn record_outage(
-        &mut self,
-        partition: PartitionId,
-        is_copying: Option<bool>,
-        now: Instant,
-    ) -> &mut Outage {
-        let new_outage =
-            Outage { started_at: now, is_stalled: false, is_copying: false, next_failover_at: now };
+    fn record_outage(&mut self, partition: PartitionId, now: Instant) -> &mut Outage {
+        let new_outage = Outage {
+            started_at: now,
+            is_stalled: false,
+            copied_bytes: None,
+            copying_until: now,
+            next_failover_at: now,
+        };
         let outage = self.outages.entry(partition).or_insert(new_outage);
-        outage.is_copying = is_copying.unwrap_or(outage.is_copying);
-        // A copy explains the outage, and ends it without another target.
-        if outage.is_copying {
-            outage.started_at = now;
-        }
+
         outage.is_stalled |= now - outage.started_at >= STALL_TIMEOUT;
         outage
     }

@@ -171,6 +171,11 @@ fn apply_record(image: &mut Image, bytes: &[u8]) -> Option<()> {
     match postcard::from_bytes(bytes).ok()? {
         Record::Image(replacement) => {
             check_entries(&replacement, replacement.applied.index, &replacement.entries, replacement.ballot)?;
+            let managers = &replacement.state.managers;
+            let has_voter = managers.is_empty() || managers.values().any(|record| record.is_voter);
+            if replacement.id == 0 || managers.contains_key(&0) || !has_voter {
+                return None;
+            }
             *image = replacement;
         }
         Record::Append { ballot, entries } => {
