@@ -28,6 +28,9 @@ Write ratios from 0.46 to 5.24 show that the disk's other users outweighed the c
 writes. The read ratio follows the rate, and the log latency does not see it, because its cause is presumably processor time on
 the primary. The default is therefore the latency policy with a ceiling of 128 MiB/s. `--fixed-copy-rate` keeps the other.
 
+In tmpfs, that default then ran at only 46 MB/s (p99 2.0 and 3.3 ms), and the fixed 128 MiB/s at 127 MB/s (1.9 and 3.2 ms), one copy
+each. The policy was slowing down for no gain, so it now also tolerates a rise of 1 ms. That last change has not been measured.
+
 ## An urgent copy
 
 | Change | Size | Longest request after two members die |

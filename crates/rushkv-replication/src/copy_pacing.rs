@@ -11,6 +11,8 @@ const LARGE_COPY_SLOTS: u32 = 16;
 pub(crate) const SENDER_SLOTS: u32 = 32;
 pub(crate) const RECEIVER_SLOTS: u32 = 64;
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// On a fast disk, a quarter of the log latency is less than its noise. See `journal/copy-pacing.md`.
+const LATENCY_TOLERANCE: Duration = Duration::from_millis(1);
 
 pub(crate) fn compute_slot_count(size_bytes: u64) -> u32 {
     if size_bytes >= LARGE_COPY_BYTES { LARGE_COPY_SLOTS } else { 1 }
@@ -84,7 +86,7 @@ impl CopyScheduler {
             settings.max_copy_rate
         } else if latency
             .zip(self.baseline_latency)
-            .is_some_and(|(latency, baseline)| latency > baseline * 5 / 4)
+            .is_some_and(|(latency, baseline)| latency > baseline * 5 / 4 + LATENCY_TOLERANCE)
         {
             self.rate * 3 / 4
         } else {
