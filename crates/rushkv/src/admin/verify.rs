@@ -19,6 +19,8 @@ const MAX_CONCURRENCY: usize = 512;
 
 /// How long a partition that is reconfiguring is retried.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a partition's digests are awaited. It equals the time that a primary allows for a comparison.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The reply to `RKV.VERIFY`.
@@ -76,9 +78,9 @@ pub async fn verify_partitions(
         {
             let Some(partition) = queues.get_mut(&address).and_then(Vec::pop) else { continue };
             let client = client.clone();
-            tasks.spawn(
-                async move { (fetch_digests(&client, &address, partition).await, partition, address) },
-            );
+            tasks.spawn(async move {
+                (fetch_digests(&client, &address, partition, RETRY_TIMEOUT).await, partition, address)
+            });
         }
         let Some(result) = tasks.join_next().await else { break };
         let (result, partition, address) = result?;
@@ -115,11 +117,14 @@ async fn fetch_digests(
     client: &AdminClient,
     address: &str,
     partition: PartitionId,
+    retry_timeout: Duration,
 ) -> anyhow::Result<Verification> {
     let arguments = ["RKV.VERIFY".to_owned(), partition.to_string()];
-    let deadline = Instant::now() + RETRY_TIMEOUT;
+    let started_at = Instant::now();
+    let mut deadline = started_at + retry_timeout;
     let mut address = address.to_owned();
     loop {
+        let sent_at = Instant::now();
         let error = match client.get_pool().execute_on_primary(&address, &arguments).await {
             Ok(Reply::Bulk(json)) => {
                 let found: Verification = serde_json::from_slice(&json)?;
@@ -134,6 +139,10 @@ async fn fetch_digests(
                 error.to_string()
             }
         };
+        // Waiting for digests does not count. They can outlast several requests, which join one comparison.
+        if started_at.elapsed() < COMPARISON_TIMEOUT {
+            deadline += sent_at.elapsed();
+        }
         let is_denied = error.starts_with("NOAUTH") || error.starts_with("NOPERM");
         ensure!(Instant::now() < deadline && !is_denied, error);
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -150,4 +159,39 @@ fn format_report(report: &Report, addresses: &BTreeMap<&str, &str>) -> String {
     }
     lines.push(format!("{} partitions have identical members", report.verified));
     lines.join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_client::ClientConfig;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn comparison_may_outlast_the_retry_timeout() {
+        let retry_timeout = Duration::from_secs(1);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let finish_time = tokio::time::Instant::now() + 2 * retry_timeout;
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                tokio::spawn(async move {
+                    stream.read_exact(&mut [0; b"*1\r\n$4\r\nPING\r\n".len()]).await?;
+                    stream.write_all(b"+PONG\r\n").await?;
+                    stream.read_u8().await?;
+                    tokio::time::sleep_until(finish_time).await;
+                    let digest = r#"{"store":"1","digest":"2"}"#;
+                    let json = format!(r#"{{"partition":0,"version":7,"digests":[{digest},{digest}]}}"#);
+                    stream.write_all(format!("${}\r\n{json}\r\n", json.len()).as_bytes()).await?;
+                    stream.read_to_end(&mut Vec::new()).await
+                });
+            }
+        });
+        let mut config = ClientConfig::new(vec![address.clone()]);
+        config.settings.call_timeout = rushkv_types::Duration::from_millis(500);
+        let found = fetch_digests(&AdminClient::new(config), &address, 0, retry_timeout).await.unwrap();
+        assert_eq!(found.version, 7);
+    }
 }
