@@ -79,3 +79,11 @@ From the bare round trip and sync times of the small machines alone, the model p
 milliseconds, which delay everything behind them on a connection. One message in 1,024 with a delay of up to 45 ms
 reproduces p99. Two to three with up to 60 ms gave a read p99 of 47 ms. The fitted sync time of 1 ms is five times the
 measured one, and stands for three servers competing for a machine's cores.
+
+## An open miss
+
+At full size `frozen-backup` has one read outage of 137 to 150 ms, in a run whose longest write outage is 41 ms. Two guesses
+were wrong. No role swap promoted the frozen server: the script now counts such swaps, and found none. And ending the 200 ms
+allowance of a new link at the first acknowledgement, so that silence is noticed before the lease lapses, changed nothing; it
+was reverted. Not yet tested: clients that still route to the frozen server as the former primary, since neither a swap nor an
+eviction starts a sweep of the map.
