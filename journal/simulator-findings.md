@@ -48,6 +48,7 @@ Edits of real frames found no panic in the manager. Reading the server found ass
 acknowledgement beyond the log, an entry from a future epoch, and a map delta that skips a partition or names an unknown
 store. `validation.rs` and `is_delta_valid` now refuse these. Edits of log records with corrected checksums found two
 panics within a second: a commit point beyond the entry that carries it, in the server's log and in the manager's.
+libFuzzer added three that the seeded test had missed, all in a manager's image: no voter, and the id 0 in two fields.
 
 Frames between nodes had no checksum, so without TLS one flipped bit that TCP missed would have been logged by a backup.
 They now carry a CRC-32C. Its cost was not measured.
