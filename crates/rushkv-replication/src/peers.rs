@@ -191,6 +191,11 @@ impl Peer {
         }
     }
 
+    /// Returns whether the peer is ineffective, but still receives leases for its frames.
+    pub fn is_refusal_pending(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        self.ineffective_since.is_some() && now - self.granted_at < settings.grace_period / 2
+    }
+
     /// Stops granting leases to a peer whose frames arrive but which cannot serve: it does not hear this
     /// server, or it needs a manager that only this server reaches. Its backups then take over.
     pub fn update_refusal(&mut self, now: RunTime, has_manager: bool, settings: &ReplicationSettings) {

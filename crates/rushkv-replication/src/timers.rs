@@ -94,12 +94,16 @@ impl Replicator {
             tracing::info!(is_unfit, is_stalled, is_slow = context.health.disk.is_slow, "fitness changed");
             context.health.unfit_since = is_unfit.then_some(now);
         }
-        let has_manager = context.manager.is_responsive(now, settings);
+        // A few lost heartbeats must not restart the period before a refusal.
+        let has_manager = context.manager.has_answered_within(settings.heartbeat_interval * 4, now);
         let mut lapsing_count = 0;
         for position in 0..context.peers.linked.len() {
             let index = context.peers.linked[position];
             let peer = &mut context.peers[index];
             peer.update_refusal(now, has_manager, settings);
+            if peer.is_refusal_pending(now, settings) {
+                context.manager.request_contact();
+            }
 
             has_changes |= peer.update_suspicion(now, settings);
             lapsing_count += usize::from(peer.is_lapsing && peer.is_current);
