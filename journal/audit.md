@@ -1,0 +1,91 @@
+# Independent audit
+
+`tests/audit` was written from the documents, by a model that wrote none of the product. It shares no code with
+`rushkv-check` or `rushkv-chaos`. Unlike `rushkv chaos`, it overlaps faults, and checks the proxy, scans, large objects and
+backups.
+
+```sh
+RUSHKV=$PWD/target/release/rushkv tests/audit/run --duration 300 --seed 7
+```
+
+## Method
+
+Each write appends a unique token to the log of its hash key, and updates a hash, a set, a sorted set and a string in the
+same transaction. The final log is the order of the writes, and every reply gives an index in it. So the checker needs
+neither a search nor a model of the commands. The cost is a narrow command mix.
+
+Clients use raw sockets and record each attempt: cluster clients with timeouts from 50 ms to 20 s, proxy clients, and one
+reader per server that ignores `MOVED`. Servers have 128 MiB and the cluster 64 MiB of values that are read at random.
+
+| Episode | Faults |
+|---|---|
+| `few`, `many` | Two, or up to all, servers and some managers each get three faults at once: SIGKILL, SIGTERM, freeze, stalled or slow disk, isolation in one or both directions, a cut link. One server and one manager are wiped, rolled back, or get a damaged log |
+| `restart-all` | Every node is killed. One server and one manager get a disk fault |
+| `wipe-two` | Two servers are wiped, if every partition has a member elsewhere |
+| `long`, `no-managers` | One server is faulty, or all managers are dead, for 12 s |
+| `drain` | A server drains while another fails |
+
+## Promises
+
+| Promise | Check |
+|---|---|
+| P1 Durability | Every acknowledged token is in the final log, at the index of its reply |
+| P2 Linearizability | The indexes of reads and writes agree with real time, and each read names the token at its index |
+| P3 Order | A key's version grows with the index. A partition's write versions are unique and agree with real time |
+| P4 Atomicity | All keys of a hash key reflect the same writes, also a 1 MiB value and all 17,000 scores of a sorted set |
+| P5 Availability; serving without managers | Every proxy request succeeds within 10 s. Time in episodes with several faulty nodes does not count |
+| Retryable errors | No token that only got `MOVED`, `TRYAGAIN` or `CLUSTERDOWN` is in a log. An undocumented error is a violation |
+| Exactly-once | No token appears twice. Any client may repeat an `RKV.ONCE` request, also concurrently, and gets the first reply |
+| Expiry | A key expires within 50 ms of its deadline, and never returns |
+| Old, empty or damaged disks; healing | After each episode: three members everywhere and all managers voting within 90 s, `admin verify` passes, no node exits or panics |
+| Scans through the proxy | Each `SCAN` during faults returns all 2,048 constant keys. Afterwards `DBSIZE` equals `KEYS`, and `FLUSHALL` survives a restart of all nodes |
+| Backup and restore | A server is killed during each. The restored keys are checked as reads that lasted as long as the backup. A cluster with keys is refused |
+| Limits, errors, users | `test_limits.py`, on a server and the proxy: each size at and above its limit, `CROSSSLOT`, `CONFLICT`, `NOAUTH`, roles, key prefixes, file modes |
+
+Tried once, outside the suite, with the documented result: a non-loopback address without credentials; plaintext or a foreign
+authority against TLS; a node with foreign credentials; a locked data directory; `admin` without the role; `remove` of a
+running server; `init` with another partition count; an altered backup file.
+
+Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full disk, `WATCH`, pipeline order, RESP3,
+`admin recover`, and the native client other than through the proxy.
+
+## The checker can fail
+
+`test_checker.py` alters a correct history in 17 ways, and requires exactly the expected kind of violation for each. In a
+real run that rolled back all ten nodes together, which the assumptions exclude, the checker reported 3,916 lost writes,
+3,302 linearizability violations, 1,124 order violations and one early expiry.
+
+## Results
+
+Measured on 16 cores shared with other work, at a load average of 50 to 110, with data in memory-backed files. The outage is
+the longest proxy request, without the time in which several nodes were faulty. Runs before seed 7 had only `few`, `many`,
+`restart-all` and `long`; damaged logs start with seed 8.
+
+| Seed | Servers, managers, partitions | Faults | Attempts | Outage, s | Violations |
+|---|---|---|---|---|---|
+| 3 | 4, 5, 16 | 154 | 161,674 | 1.16 | 0 |
+| 4 | 5, 5, 32 | 43 | 48,401 | 0.53 | 0 |
+| 5 | 5, 5, 32 | 167 | 149,101 | 0.87 | 0 |
+| 6 | 5, 3, 128 | 109 | 176,781 | 0.91 | 0 |
+| 7 | 5, 5, 32 | 51 | 135,463 | 1.15 | 0 |
+| 8 | 4, 5, 64 | 266 | 191,240 | 1.17 | 0 |
+| 9 | 3, 5, 8 | 150 | 206,741 | 2.12 | 0 |
+| 10 | 6, 5, 2,048, beside `bench` at 20,000 ops/s | 44 | 123,734 | 3.52 | 1: `admin verify` timed out |
+| 11 | 5, 5, 4 | 248 | 190,497 | 1.18 | 0 |
+| 12 | 5, 5, 32 | 263 | 273,964 | 0.92 | 0 |
+| 13 | 6, 5, 2,048 | 62 | 187,722 | 0.81 | 1: `admin verify` timed out |
+ROWS
+Seeds 1 and 2 were lost to the launcher: its shell exited while a server was frozen, and the kernel sent SIGHUP to the
+orphaned process group.
+
+## Findings
+
+1. **`admin verify` failed on a healthy cluster.** It keeps up to 512 comparisons open, and digests run at a low priority. On
+   starved cores about 40 finished per second, so some took longer than two requests of 15 s. The command counted that wait
+   against its 20 s retry timeout, although a primary allows 2 minutes. It now waits as long as the primary. Seeds 14 and
+   later ran with the fix.
+2. **A damaged table file is not repaired automatically.** The server hands over and exits when it reads the block, and all
+   replies stayed correct. The operator must empty its directory, which `docs/operations.md` now says.
+3. **Not diagnosed.** In seed 10, `bench` saw one partition complete no write for 8.6 s while no fault was active. Replicas were
+   being rebuilt or verified after two wipes, the load average was about 100, and up to 80,000 requests were waiting. No
+   request failed.
