@@ -74,16 +74,21 @@ the longest proxy request, without the time in which several nodes were faulty. 
 | 11 | 5, 5, 4 | 248 | 190,497 | 1.18 | 0 |
 | 12 | 5, 5, 32 | 263 | 273,964 | 0.92 | 0 |
 | 13 | 6, 5, 2,048 | 62 | 187,722 | 0.81 | 1: `admin verify` timed out |
-ROWS
-Seeds 1 and 2 were lost to the launcher: its shell exited while a server was frozen, and the kernel sent SIGHUP to the
+| 14 | 6, 5, 2,048 | 70 | 195,290 | 0.66 | 0 |
+| 15 | 5, 3, 32 | 200 | 250,582 | 0.76 | 0 |
+| 16 | 5, 5, 32 | 134 | 110,554 | 0.85 | 0 |
+| 17 | 4, 3, 256 | 76 | 103,252 | 1.54 | 0 |
+| 1, the default run of 45 s | 5, 5, 32 | 46 | 17,700 | 0.44 | 0 |
+
+The first two runs were lost to the launcher: its shell exited while a server was frozen, and the kernel sent SIGHUP to the
 orphaned process group.
 
 ## Findings
 
 1. **`admin verify` failed on a healthy cluster.** It keeps up to 512 comparisons open, and digests run at a low priority. On
    starved cores about 40 finished per second, so some took longer than two requests of 15 s. The command counted that wait
-   against its 20 s retry timeout, although a primary allows 2 minutes. It now waits as long as the primary. Seeds 14 and
-   later ran with the fix.
+   against its 20 s retry timeout, although a primary allows 2 minutes. It now waits as long as the primary. The last five
+   rows ran with the fix, but on a less loaded machine, so only its unit test shows that it works.
 2. **A damaged table file is not repaired automatically.** The server hands over and exits when it reads the block, and all
    replies stayed correct. The operator must empty its directory, which `docs/operations.md` now says.
 3. **Not diagnosed.** In seed 10, `bench` saw one partition complete no write for 8.6 s while no fault was active. Replicas were
