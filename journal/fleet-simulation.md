@@ -85,5 +85,7 @@ measured one, and stands for three servers competing for a machine's cores.
 At full size `frozen-backup` has one read outage of 137 to 150 ms, in a run whose longest write outage is 41 ms. Two guesses
 were wrong. No role swap promoted the frozen server: the script now counts such swaps, and found none. And ending the 200 ms
 allowance of a new link at the first acknowledgement, so that silence is noticed before the lease lapses, changed nothing; it
-was reverted. Not yet tested: clients that still route to the frozen server as the former primary, since neither a swap nor an
-eviction starts a sweep of the map.
+was reverted. A third guess is that clients still route to the frozen server as the former primary, since neither a swap nor an
+eviction starts a sweep of the map. With a sweep after every change of the map, the same seed had a longest read outage of
+2.0 ms. That is one run with different timing, so it is not proof. The change was not kept, because sweeps were made rare for
+the sake of the real fleet.
