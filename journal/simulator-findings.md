@@ -69,6 +69,13 @@ They now carry a CRC-32C. Its cost was not measured.
   availability check.
 - **A status reply that never arrived.** Through a 64-byte socket buffer it took longer than the operator's 1 s timeout.
 
+## A slow link set the wall time back
+
+Seed 13059 returned a key 263 ms after its deadline, while earlier reads were already waiting to report it as expired.
+A peer's clock was sampled from any frame younger than the lease, as if the frame had no delay. With 310 ms of inbound
+delay, both peers seemed 310 ms behind and outvoted the primary. A sample is now an interval, bounded by the age of the
+echo, and a peer confirms the local clock if that lies within it (`slow_link_sets_wall_time_back.json`).
+
 ## What the planted bugs changed
 
 The first run caught 25 of 30 through a safety check, most of them within 10 seeds.

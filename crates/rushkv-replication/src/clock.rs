@@ -45,8 +45,19 @@ impl Clock {
     }
 
     /// Returns `wall_time` minus the monotonic clock, in milliseconds.
-    pub fn compute_wall_offset(&self, wall_time: WallTime) -> i64 {
+    fn compute_wall_offset(&self, wall_time: WallTime) -> i64 {
         (wall_time as i64).wrapping_sub(get_milliseconds(self.now))
+    }
+
+    /// Returns the offset of a peer whose wall clock showed `wall_time` at most `max_age` ago. Within that
+    /// uncertainty the peer confirms the local clock, or else the trusted time, so a slow link moves nothing.
+    pub fn estimate_peer_offset(&self, wall_time: WallTime, max_age: Duration) -> i64 {
+        let lowest = self.compute_wall_offset(wall_time);
+        let highest = lowest.saturating_add(max_age.as_millis() as i64);
+        if (lowest..=highest).contains(&self.local_wall_offset) {
+            return self.local_wall_offset;
+        }
+        self.trusted_wall_offset.unwrap_or(self.local_wall_offset).clamp(lowest, highest)
     }
 
     pub fn set_local_wall_time(&mut self, wall_time: WallTime) {
@@ -157,6 +168,14 @@ mod tests {
         let deadline = Instant::ZERO + Duration::from_millis(25);
         clock.advance_to(Instant::ZERO + Duration::from_secs(3), deadline, Duration::from_millis(5));
         assert_eq!(clock.run_time - RunTime::default(), Duration::from_millis(30));
+    }
+
+    #[test]
+    fn a_delayed_frame_does_not_set_the_time_back() {
+        let mut clock = Clock::default();
+        clock.set_local_wall_time(5000);
+        assert_eq!(clock.estimate_peer_offset(4880, Duration::from_millis(130)), 5000);
+        assert_eq!(clock.estimate_peer_offset(4880, Duration::from_millis(10)), 4890);
     }
 
     #[test]

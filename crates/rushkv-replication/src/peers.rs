@@ -109,7 +109,7 @@ impl Peer {
             self.answered_at = self.answered_at.max(clock.run_time);
             // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
             if clock.now - header.echo < lease {
-                let offset = clock.compute_wall_offset(header.wall_time);
+                let offset = clock.estimate_peer_offset(header.wall_time, clock.now - header.echo);
                 let previous = self.wall_offset.replace(offset);
                 changes.has_wall_clock_step = previous.is_none_or(|previous| previous.abs_diff(offset) > 100);
             }
