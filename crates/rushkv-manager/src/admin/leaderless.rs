@@ -8,6 +8,7 @@ use rushkv_types::{ClusterId, Duration, Instant};
 
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
+use crate::state::ClusterState;
 
 /// A request that is still retransmitted after this time has evidently reached no leader.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -85,7 +86,8 @@ impl LeaderlessHandler {
             Ok(_) if is_stuck => AdminReply::Error { message: describe_outage(is_stale_leader).to_owned() },
             Ok(_) => return Ok(()),
         };
-        let frame = encode_reply_frame(consensus.get_state(), own_address, request_id, &reply);
+        // The reply names no cluster: a server would join it durably, and a new cluster may not be synced yet.
+        let frame = encode_reply_frame(&ClusterState::default(), own_address, request_id, &reply);
         host.send_frame(&message.reply_address, FrameLane::Control, &frame);
         Ok(())
     }
