@@ -83,7 +83,9 @@ def render_plot(intervals: list[Row], markers: list[Marker]) -> str:
     for time, label in markers:
         x = scale_time(time)
         parts.append(f'<path d="M{x} {PLOT_TOP}V{bottom}" stroke="#999" stroke-dasharray="3"/>')
-        parts.append(f'<text transform="translate({x} {PLOT_TOP - 4}) rotate(-55)">{html.escape(label)}</text>')
+        parts.append(
+            f'<text transform="translate({x} {PLOT_TOP - 4}) rotate(-55)">{html.escape(label)}</text>'
+        )
     for index, (name, color) in enumerate(PLOT_SERIES.items()):
         points = " ".join(f"{scale_time(row['time'])},{scale_value(row[name])}" for row in intervals)
         parts.append(f'<polyline points="{points}" fill="none" stroke="{color}"/>')

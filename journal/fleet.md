@@ -1,0 +1,80 @@
+# Running on separate machines
+
+**Problem.** Everything had been tuned on one machine, where a round trip takes 0.07 ms and packets are free. The
+test machines have round trips of 2 ms and more, stall for 30-100 ms now and then, and pass every packet through a
+single-threaded tunnel. [docs/fleet.md](../docs/fleet.md) has the current figures. All figures here are measured, from
+single runs, because the fleet is expensive; the builds also differ in unrelated changes. Only large effects are claimed.
+
+## A stale read that was not ours
+
+The first run reported a stale read after a network split, and the isolated machine's counters showed 21 reads served
+after its lease had ended. A review of the lease generations found no path to it. The executable had been copied from
+another working tree, to save a build, eight seconds after that tree had reverted a planted infinite lease. Later runs
+with clean builds repeated the split without a violation. It was an accidental positive control: the recorder finds this
+bug on separate machines in one split. Always build what you measure.
+
+The same run had a 12 s outage in a rolling restart. The script started a server as soon as `/proc/PID/exe` had
+vanished, which is before the last thread releases the directory lock. Five servers on two machines stayed down.
+
+## Evictions without faults
+
+With 30 servers at 85,000 ops/s, an ordinary second had about 45 evictions and the second after a checkpoint had 350.
+
+| Cause | Change |
+|---|---|
+| All servers start together, so all checkpoints ran at the same moment, three per disk | Each interval is shortened by a random 0-50% |
+| The timeout follows one peer's recent peak, but each stall hits a different peer | `TimeoutFloor`: an eviction whose subject catches up within `max-eviction-timeout` raises the server's timeout by a quarter, and the increase decays in a minute |
+| Each eviction doubled the time for which the balancer avoids a server, up to 256 s | An eviction restarts that period and does not lengthen it |
+| Each change was pushed to all servers within 15 ms | Only failovers are. Other changes ride on heartbeat replies |
+
+Together they gave 65 evictions in 40 s. They were not measured separately. A server-wide peak with a long half-life was
+considered and dropped: one outlier would have doubled the outage of the next real fault.
+
+The floor has a price. On these machines it settles near its bound, so a frozen backup stalls writes for about 120 ms and
+not 60. At 300 servers 37 evictions per second remain, since the 99.9th percentile of a bare round trip is 112 ms there.
+
+## Congestion collapse from beacons
+
+300 idle servers on 10 machines send about 32,000 beacons per second and machine, more than a machine can pass. The
+cluster then made 70,280 failovers in 45 s. Nearly all were between the last two members of a partition, back and forth,
+and each brought probes, map pushes, and heartbeats to all five managers.
+
+- From the third failover of a partition within 4 s, the backup waits longer, up to 1.5 s. A longer grace period is always
+  safe.
+- A server that has just lost three quarters of its peers waits 600 ms longer. After its own link stalls, the manager's
+  reply can arrive before the primary's beacon.
+- A follower was probed after 10 ms, which is less than an ordinary write here. The delay is now a third of the learned
+  eviction timeout.
+
+@PACKED@
+
+A configurable lease would remove the cause. It was not built: a server that restarts with a shorter grace period must
+still honor the leases of its previous run, so the value has to be stored and agreed.
+
+## Hot keys run out of packets
+
+The hottest key of the workload takes 25,000 requests per second. Its server used a third of a core, but each request was
+its own packet. Queueing delayed the beacons beyond the lease, and reads stalled until the queue drained.
+
+| 300 servers, 850,000 ops/s | Round trip p50 / p99, ms | Read p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|---|
+| 50 load machines | 10.6 / 65 | 16.5 / 293 | 32 / 356 |
+| 90 load machines | 4.7 / 59 | 7.2 / 979 | 25 / 1,427 |
+| 90 load machines, with `SendPacer` | 4.8 / 49 | 7.3 / 65 | 25 / 160 |
+
+The first row includes 0.35% of reads that count as failed, because one machine's preload was cut short.
+
+The first guess was that the load machines were the limit. They were, for the median, but adding more made the tail three
+times worse: congested load machines had been batching by accident. TCP does not help, since each of the 90 senders is far
+below its window. The client now times one read per connection, and spaces its packets by two thirds of the queueing
+delay above 2 ms. Nagle's algorithm was rejected because it adds up to a round trip on an uncongested link.
+
+## Not solved
+
+- A primary whose round trips exceed the lease, but whose beacons still arrive, serves nothing and is not replaced. This
+  caused fault-free outages of up to 2.4 s. Declaring such a server unfit would move a hot partition, and its congestion, to
+  the next machine, so it needs a measurement that there was no time for.
+- A partition with two members cannot hand over at once, so a slow disk stalled its writes for 1.2 s. An unfit primary
+  now ignores the readmission delay of its learner.
+- One machine in the first 110 needed a whole core for 4,000 packets per second. Its servers stayed without primaries, and
+  were evicted and readmitted for as long as it ran. Nothing replaces such a machine automatically; we removed it.
