@@ -193,6 +193,10 @@ impl Leader {
     ) -> Instant {
         let state = consensus.get_state();
         effects.involved_stores.iter().for_each(|store| self.publisher.prioritize_store(*store));
+        // Stores that are still waiting for the placement look unfit, and must not be repaired.
+        if effects.has_placed_partitions {
+            self.supervisor.postpone_runs(now + state.map.estimate_distribution_time());
+        }
         if effects.has_unannounced_primary {
             self.publisher.request_sweep();
         }

@@ -21,7 +21,10 @@ const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 const SWEEP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
 const MAX_FRAMES_PER_TURN: usize = 64;
-const MAX_BYTES_PER_TURN: usize = 1 << 20;
+/// The assumed speed of the leader's link, 64 MB/s. Large maps are sent no faster, so they do not queue in
+/// front of heartbeat replies and Raft messages, and are not mistaken for lost and sent again.
+const SEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
+const MAX_LINK_BACKLOG: Duration = Duration::from_millis(16);
 /// The pause after a turn that reached its bound.
 const TURN_PAUSE: Duration = Duration::from_micros(500);
 
@@ -51,6 +54,8 @@ pub struct Publisher {
     sweep_queue: VecDeque<StoreId>,
     needs_sweep: bool,
     next_sweep_at: Instant,
+    /// When the frames sent so far will have left the link.
+    link_idle_at: Instant,
     /// The frames that lead to `cached_revision`, by base revision. Emptied when the queues are.
     cached_frames: BTreeMap<u64, Vec<u8>>,
     cached_revision: u64,
@@ -128,6 +133,9 @@ impl Publisher {
         own_address: &str,
         now: Instant,
     ) -> Instant {
+        if self.link_idle_at > now + MAX_LINK_BACKLOG {
+            return now + (self.link_idle_at - now - MAX_LINK_BACKLOG);
+        }
         let revision = state.map.revision;
         if self.cached_revision != revision {
             self.cached_revision = revision;
@@ -139,7 +147,7 @@ impl Publisher {
                 now + MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32);
             self.sweep_queue.extend(self.subscribers.keys());
         }
-        let (mut frame_count, mut byte_count) = (0, 0);
+        let mut frame_count = 0;
         while let Some(store) = self.urgent_queue.pop_front().or_else(|| self.sweep_queue.pop_front()) {
             let Some(subscriber) = self.subscribers.get_mut(&store) else { continue };
             let is_urgent = std::mem::take(&mut subscriber.is_urgent);
@@ -166,8 +174,8 @@ impl Publisher {
             subscriber.outstanding = Some((expected, if is_large { lost_at } else { earlier_lost_at }));
             subscriber.sent_revision = revision;
             frame_count += 1;
-            byte_count += frame.len();
-            if frame_count >= MAX_FRAMES_PER_TURN || byte_count >= MAX_BYTES_PER_TURN {
+            self.link_idle_at = self.link_idle_at.max(now) + SEND_TIME_PER_BYTE * frame.len() as u32;
+            if frame_count >= MAX_FRAMES_PER_TURN || self.link_idle_at > now + MAX_LINK_BACKLOG {
                 return now + TURN_PAUSE;
             }
         }

@@ -37,6 +37,7 @@ pub struct Supervisor {
     /// The time at which the current run counts as overdue. Absent between runs.
     overdue_at: Option<Instant>,
     finished_at: Instant,
+    postponed_until: Instant,
     is_busy: bool,
     partition_count: u32,
     /// The Raft index of the last command. The next run must see its effect.
@@ -55,10 +56,16 @@ impl Supervisor {
         self.is_busy = true;
     }
 
+    /// Starts no run before `time`.
+    pub fn postpone_runs(&mut self, time: Instant) {
+        self.postponed_until = time;
+    }
+
     /// Returns whether a run should start now, and if so counts it as started.
     pub fn try_start_run(&mut self, applied_index: u64, now: Instant) -> bool {
         let interval = if self.is_busy { BUSY_INTERVAL } else { IDLE_INTERVAL };
-        let is_due = now - self.finished_at >= interval + INTERVAL_PER_PARTITION * self.partition_count;
+        let is_due = now >= self.postponed_until
+            && now - self.finished_at >= interval + INTERVAL_PER_PARTITION * self.partition_count;
         if self.overdue_at.is_some() || !is_due || applied_index < self.awaited_index {
             return false;
         }

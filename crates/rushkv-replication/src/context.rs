@@ -58,6 +58,8 @@ pub(crate) struct Health {
     pub blocked_at: Option<RunTime>,
     /// Most peers have recently been silent at once, so the fault was probably on this server's own link.
     pub link_suspected_until: RunTime,
+    /// Until then a silent peer may still be waiting for the initial placement, and is not accused.
+    pub placement_pending_until: RunTime,
     pub saturation: SaturationDetector,
     pub disk: SlowDiskDetector,
 }

@@ -214,6 +214,9 @@ impl Replica {
             return false;
         }
         let (now, grace_period) = (context.get_run_time(), context.settings.grace_period);
+        if now < context.health.placement_pending_until {
+            return true;
+        }
         let mut delay = grace_period + context.settings.beacon_interval * 2 * succession_index as u32;
         if context.health.unfit_since.is_some() {
             delay += grace_period * 5;

@@ -64,8 +64,13 @@ impl Replicator {
             context.count_event("replication_map_gap");
             context.manager.request_contact();
         }
+        let was_unplaced = context.map.partitions.is_empty();
         let Some(partitions) = context.map.apply_delta(delta) else { return };
         let was_registered = context.member.incarnation != 0;
+        if was_registered && was_unplaced {
+            context.health.placement_pending_until =
+                context.get_run_time() + context.map.estimate_distribution_time();
+        }
         let store = context.member.store;
         match context.map.stores.get(&store) {
             Some(record) if record.state == StoreState::Removed => {

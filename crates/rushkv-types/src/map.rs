@@ -115,6 +115,11 @@ pub struct MapDelta {
 }
 
 impl ClusterMap {
+    /// Returns a generous estimate of the time that a manager needs to send this whole map to every store.
+    pub fn estimate_distribution_time(&self) -> crate::Duration {
+        crate::Duration::from_micros(2 * self.partitions.len() as u64 * self.stores.len() as u64)
+    }
+
     /// Returns whether `member` is the latest incarnation of a store whose data is not gone.
     pub fn is_current(&self, member: Member) -> bool {
         self.get_current_member(member.store) == Some(member)

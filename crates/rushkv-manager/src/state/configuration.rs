@@ -40,6 +40,7 @@ impl ClusterState {
             self.assign_succession(&mut configuration);
             self.map.partitions.push(configuration);
         }
+        effects.has_placed_partitions = true;
         let description = format!("placed {} partitions", self.map.partitions.len());
         self.events.record_event(description, None, effects);
     }

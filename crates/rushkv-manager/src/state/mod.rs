@@ -116,6 +116,8 @@ pub struct Effects {
     pub involved_stores: Vec<StoreId>,
     /// A partition has a new primary that its previous primary may not know, so cannot redirect clients to.
     pub has_unannounced_primary: bool,
+    /// The initial placement was applied.
+    pub has_placed_partitions: bool,
     /// Stores that lost a primary role through a fault.
     pub faulty_stores: Vec<StoreId>,
     /// Stores that were evicted as backups.
