@@ -26,7 +26,7 @@ with six writers. Checkpoints and compaction write to the same queue. So the lim
 | Change | Result | Kept |
 |---|---|---|
 | Review membership only when something changed | The review was 4% of the profile | Yes |
-| Prefetch the objects of the next 16 requests | User time of the loops fell from 3.9 to 3.1 cores (one run each) | Yes |
+| Prefetch the objects of the next 16 requests | User time of the loops fell from 3.9 to 3.1 cores (one run each). On a single hot key, where nothing misses, saturation fell from 2.0 to 1.6 million reads/s, mostly for this reason | Yes |
 | Pace turns: a busy loop starts one turn per 400 µs and sleeps without watching sockets (commit 95ff7e0) | CPU at 600,000 ops/s fell from 7.7 to 6.6 cores. *Quiet*, at 850,000: writes rose from 2.7-2.9/7.1-7.3 to 4.1-4.2/9.4-10.2, reads from 0.45/1.2-1.4 to 0.7/2.7-3.0 | No |
 | Rate-limited compaction, 128 MiB checkpoints, 256 KiB writeback, heap populated in the background | *Quiet*, two runs each: read p99 fell from 325-470 to 5-96 in the first 15 s after the preload, and from 5.6-12.6 to 2.7-3.0 in the next 15 s. The four were measured only together | Yes |
 | Universal compaction and default time slices, together | *Quiet*: write p99 rose from 7.1-7.3 to 11.4-11.8 | No |
@@ -45,6 +45,12 @@ with six writers. Checkpoints and compaction write to the same queue. So the lim
   used 2.4 to 3.4 cores for 9 s. With no idle core left, the event loops waited for cores, and read p99 reached 165 ms.
 - **A rate limit suits every server.** At `--memory 256MiB` checkpoints are small and frequent. A preload took 37 s with
   the limit against 30 s on an earlier build without it, and stopped for whole seconds. Small budgets have no limit.
+
+- **Huge pages are simply faster.** On this kind of virtual machine the host backs each fresh huge page on demand. Just
+  after a preload, at 400,000 ops/s, a cluster with them (`--memory 4GiB`) had made 1,498 evictions and even delayed the
+  load generator by 105 ms at p99; without them (`--memory 1900MiB`), 124 and 7 ms. Without them, however, the loops were
+  saturated at 850,000 ops/s (writes 7.8/98). They stay on from 2 GiB. The larger checkpoints probably make the seconds
+  after a bulk load worse than they were in the baseline, since they need more fresh memory; that was not isolated.
 
 ## Not tried
 
