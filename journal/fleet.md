@@ -9,7 +9,8 @@ single runs, because the fleet is expensive; the builds also differ in unrelated
 
 The first run reported a stale read after a network split, and the isolated machine's counters showed 21 reads served
 after its lease had ended. A review of the lease generations found no path to it. The executable had been copied from
-another working tree, to save a build, eight seconds after that tree had reverted a planted infinite lease. Later runs
+another working tree, to save a build, eight seconds after that tree had reverted a planted infinite lease, which almost
+certainly was still in it. Later runs
 with clean builds repeated the split without a violation. It was an accidental positive control: the recorder finds this
 bug on separate machines in one split. Always build what you measure.
 
@@ -18,7 +19,7 @@ vanished, which is before the last thread releases the directory lock. Five serv
 
 ## Evictions without faults
 
-With 30 servers at 85,000 ops/s, an ordinary second had about 45 evictions and the second after a checkpoint had 350.
+With 30 servers at 85,000 ops/s, an ordinary second had tens of evictions and the second after a checkpoint had 350.
 
 | Cause | Change |
 |---|---|
@@ -27,11 +28,11 @@ With 30 servers at 85,000 ops/s, an ordinary second had about 45 evictions and t
 | Each eviction doubled the time for which the balancer avoids a server, up to 256 s | An eviction restarts that period and does not lengthen it |
 | Each change was pushed to all servers within 15 ms | Only failovers are. Other changes ride on heartbeat replies |
 
-Together they gave 65 evictions in 40 s. They were not measured separately. A server-wide peak with a long half-life was
+Together they gave 65 evictions in 40 s, and 230 in 30 s on other machines. They were not measured separately. A server-wide peak with a long half-life was
 considered and dropped: one outlier would have doubled the outage of the next real fault.
 
-The floor has a price. On these machines it settles near its bound, so a frozen backup stalls writes for about 120 ms and
-not 60. At 300 servers 37 evictions per second remain, since the 99.9th percentile of a bare round trip is 112 ms there.
+The floor has a price. On these machines it rises toward its bound, so a frozen backup should stall writes for about 120 ms
+and not 60; that was not measured alone. At 300 servers 37 evictions per second remain, since the 99.9th percentile of a bare round trip is 112 ms there.
 
 ## Congestion collapse from beacons
 
@@ -46,14 +47,15 @@ and each brought probes, map pushes, and heartbeats to all five managers.
 - A follower was probed after 10 ms, which is less than an ordinary write here. The delay is now a third of the learned
   eviction timeout.
 
-@PACKED@
+The repeated run made 27,269 failovers in the same time, and did not recover: 285 partitions served after 30 s, against
+764 before. Damping reduces the storm, but it is no cure for a network that cannot carry the beacons.
 
 A configurable lease would remove the cause. It was not built: a server that restarts with a shorter grace period must
 still honor the leases of its previous run, so the value has to be stored and agreed.
 
 ## Hot keys run out of packets
 
-The hottest key of the workload takes 25,000 requests per second. Its server used a third of a core, but each request was
+The hottest key of the workload takes 25,000 requests per second. Its machine's three servers used about one core, but each request was
 its own packet. Queueing delayed the beacons beyond the lease, and reads stalled until the queue drained.
 
 | 300 servers, 850,000 ops/s | Round trip p50 / p99, ms | Read p50 / p99, ms | Write p50 / p99, ms |
@@ -69,10 +71,20 @@ times worse: congested load machines had been batching by accident. TCP does not
 below its window. The client now times one read per connection, and spaces its packets by two thirds of the queueing
 delay above 2 ms. Nagle's algorithm was rejected because it adds up to a round trip on an uncongested link.
 
+## The first map of 1,000 servers
+
+`admin init` with 16,384 partitions never finished. The map takes many seconds to reach everyone. Its first recipients
+evicted or replaced the peers that were still waiting, so each later delta was nearly the whole map. The resend timeout
+also assumed that a frame has the link to itself. The leader sent 5.3 GB in 70 s, and reached revision 227,899.
+
+The leader now sends at most 64 MB/s. After the initial placement, servers accuse nobody and the planner waits, for 2 µs
+per partition and server (33 s here, 25 ms for a development cluster). The cluster then served after 24 s, with no
+eviction and no failover.
+
 ## Not solved
 
 - A primary whose round trips exceed the lease, but whose beacons still arrive, serves nothing and is not replaced. This
-  caused fault-free outages of up to 2.4 s. Declaring such a server unfit would move a hot partition, and its congestion, to
+  caused fault-free outages of up to 2.6 s, as far as the counters show. Declaring such a server unfit would move a hot partition, and its congestion, to
   the next machine, so it needs a measurement that there was no time for.
 - A partition with two members cannot hand over at once, so a slow disk stalled its writes for 1.2 s. An unfit primary
   now ignores the readmission delay of its learner.

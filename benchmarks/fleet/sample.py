@@ -15,13 +15,16 @@ from collections import Counter
 from pathlib import Path
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-COUNTER_PATTERN = re.compile(r'^rushkv_(?:events_total\{event="(\w+)"\}|(reads|writes)_total) (\d+)', re.M)
+COUNTER_PATTERN = re.compile(
+    r'^rushkv_(?:events_total\{event="(\w+)"\}|(reads|writes)_total) (\d+)', re.MULTILINE
+)
 
 
 def read_machine_counters() -> dict[str, int]:
     """Returns the busy clock ticks of all cores, and the number of TCP segments sent."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    names, values = (line.split() for line in Path("/proc/net/snmp").open() if line.startswith("Tcp:"))
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
     counters = dict(zip(names[1:], map(int, values[1:]), strict=True))
     return {
         "machine_ticks": sum(ticks) - ticks[3] - ticks[4],
