@@ -71,8 +71,10 @@ def render_plot(intervals: list[Row], markers: list[Marker]) -> str:
         return round(bottom - math.log10(max(milliseconds, 1)) / 4 * PANEL_HEIGHT)
 
     parts = [
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {PLOT_WIDTH} {bottom + 50}" '
-        'font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>'
+        (
+            f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {PLOT_WIDTH} {bottom + 50}" '
+            'font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>'
+        )
     ]
     for value in (1, 10, 100, 1000, 10_000):
         y = scale_value(value)
