@@ -26,7 +26,7 @@ had 13 failures. All of them broke liveness. A later run of 30,000 seeds had 9 f
 | `offloaded_request_outlives_demotion` | A request waits in a job on a slow disk while its primary is demoted and applies its successor's entries. 1 of 3,000 seeds | The job mixed the old cache with the new engine state, and its key count underflowed: a panic, although the result would have been discarded. The job now ends at the first read after a demotion. Reading this code also showed that a key scan could outlive a demotion and a second promotion; it is now repeated |
 | `lost_heartbeats_keep_deaf_primary` | The primary receives nothing, and the manager leader loses 40% of its frames. 1 of 20,000 seeds | Backups stop granting leases after three grace periods in which they reach a manager, and one lost heartbeat restarted that period. They now tolerate three, and send heartbeats faster meanwhile |
 | `cluster_id_announced_before_sync` | A sole manager answers `admin init`, and the sync of the new cluster fails. 1 of 9,000 seeds | The reply carried the cluster id, so a server joined a cluster that no manager had, and `admin init` was refused from then on. Only a leader's frames carry the id now |
-| `open/lossy_primary_keeps_its_role` | The primary loses 52% of its frames for good. 1 of 50,000 seeds | **Not fixed.** No silence lasts for a grace period, so the backups never take over, and the primary evicts and readmits them in turn. A primary that is often without its lease should count as unfit and hand over; that is untried |
+| `open/lossy_primary_keeps_its_role` | The primary loses 52% of its frames for good. 1 of 50,000 seeds | **Reduced, not fixed.** The plan failed with 14% of its latency seeds. Resending a rejected entry without a second probe gave 9%. A saturated server also probed four times less often; without that, 0.25%. No silence lasts for a grace period, so the backups never take over, and the primary evicts and readmits them in turn. A primary that is often without its lease should count as unfit and hand over; that is untried |
 | `activation_revives_removed_store` | `activate` is decided for a removed store just before an empty disk registers at its address. 1 of 6,000 seeds | Two stores were current at one address, and recovery waited for the one that was gone. A removed store now stays removed while its address is taken |
 | Script `primary_appointed_with_data_loss_is_an_intact_member_after_a_restart` | The primary that an operator appointed restarts before its next checkpoint. Found by reading; 3,000 seeds did not reach it | It had adopted the recovery epoch only in memory, so it reported its log as part of the abandoned history. The adoption is now a log record |
 | Script `native_writes_succeed_while_partition_time_is_an_hour_ahead` | All wall clocks jump an hour ahead and return | Partition time never decreases, so every envelope was expired on arrival. The client now dates envelopes from the time in the refusal |

@@ -300,6 +300,16 @@ impl Replica {
             Some(position.commit_version.clamp(base_version, self.log.get_last().version))
         };
         match common_version {
+            // On a lossy link, the two further messages of a probe would make each repair four times rarer.
+            Some(version)
+                if follower.is_required()
+                    && self.log.get_id(version) == Some(last_entry)
+                    && position.rejected_version.is_some() =>
+            {
+                follower.stream = Stream::Replicating;
+                follower.next_version = version.max(follower.acknowledged.matched_version) + 1;
+                self.send_entries(context, index);
+            }
             Some(version) => {
                 follower.stream = Stream::Probing;
                 follower.next_version = version + 1;
@@ -414,7 +424,7 @@ impl Replica {
             Some(context.settings.get_tick_interval() * 2)
         } else if known.durable_version < last.version {
             // An acknowledgement is far more often slow than lost, and probes add to the congestion.
-            Some(context.compute_lag_timeout(Duration::ZERO) / 3)
+            Some(context.compute_lag_timeout(Duration::ZERO).min(context.settings.max_eviction_timeout) / 3)
         } else {
             (known.commit_version < commit_version).then_some(context.settings.beacon_interval)
         }
