@@ -297,7 +297,7 @@ impl Leader {
                 .proposed_registrations
                 .get(&store)
                 .is_none_or(|index| *index <= consensus.get_applied_index())
-            && replaced_stores.all(|other| self.liveness.get_silence(other, now) >= HEARTBEAT_WINDOW)
+            && !replaced_stores.any(|other| self.liveness.is_recently_active(other, HEARTBEAT_WINDOW, now))
     }
 
     fn handle_proposals(

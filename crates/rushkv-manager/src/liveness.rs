@@ -243,6 +243,12 @@ impl Liveness {
         now - heard_at.unwrap_or(Instant::ZERO).max(self.listening_since)
     }
 
+    /// Returns whether `store` has sent a heartbeat or has registered within `period`.
+    pub fn is_recently_active(&self, store: StoreId, period: Duration, now: Instant) -> bool {
+        self.get_silence(store, now) < period
+            || self.stores.get(&store).is_some_and(|activity| now - activity.working_at < period)
+    }
+
     /// Returns a view of every store in `map`.
     pub fn build_views(&mut self, map: &ClusterMap, now: Instant) -> BTreeMap<StoreId, StoreView> {
         let (absence_timeout, replacement_timeout) = (self.absence_timeout, self.replacement_timeout);

@@ -17,6 +17,7 @@ use crate::jobs::Completion;
 use crate::primary::Stream;
 use crate::replica::{Replica, Role};
 use crate::roles::is_fully_replicated;
+use crate::shared_log::LogRecord;
 use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
 
 const NO_SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -29,6 +30,7 @@ const DIGEST_DELAY: Duration = Duration::from_millis(200);
 /// checkpoint once the previous one is `REPLAY_DELAY` old.
 const MAX_REPLAY_ENTRIES: u64 = 2048;
 const REPLAY_DELAY: Duration = Duration::from_secs(5);
+const PROBE_DELAY: Duration = Duration::from_millis(500);
 
 struct ReplicaUpdate {
     partition: PartitionId,
@@ -284,6 +286,21 @@ impl Replicator {
             drop(checkpoint);
             Completion::Released
         });
+    }
+
+    /// Writes to an idle log while a checkpoint is overdue, because only a late log write marks the disk as stalled.
+    pub(crate) fn probe_stalled_checkpoint(&mut self) {
+        let partition = self.iter_partitions().next();
+        let context = &mut self.context;
+        if matches!(context.checkpoint.stage, Stage::Writing)
+            && context.get_run_time() - context.checkpoint.captured_at >= PROBE_DELAY
+            && context.health.failure.is_none()
+            && context.log.get_oldest_unsynced().is_none()
+            && let Some(replica) = partition.and_then(|partition| self.replicas.get_mut(partition))
+        {
+            context.count_event("replication_disk_probed");
+            replica.write_record(context, &LogRecord::Probe, &[]);
+        }
     }
 
     /// Starts a checkpoint if a change of primary would have to replay too many entries.

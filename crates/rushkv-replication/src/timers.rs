@@ -144,6 +144,7 @@ impl Replicator {
         self.update_wall_clock();
         self.trim_entries();
         self.limit_replay();
+        self.probe_stalled_checkpoint();
         self.watch_all_replicas();
         let context = &mut self.context;
         let now = context.get_run_time();

@@ -217,6 +217,8 @@ impl World {
                 self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Closed);
                 return None;
             }
+            // Bytes written after a reset follow a gap, and TCP never delivers them.
+            StreamEvent::Data(_) if connection.has_received_end => return None,
             StreamEvent::Data(bytes) => {
                 connection.received.push_back(bytes);
                 if connection.received.len() > 1 {
