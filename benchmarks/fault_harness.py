@@ -176,7 +176,8 @@ class Harness:
         arguments, trace_path = self.arguments, self.cluster.directory / "trace"
         command = [arguments.bench_binary or arguments.binary, "bench", "--address", self.cluster.address]
         command += ["--workload", arguments.workload, "--rate", arguments.rate, "--duration", 86_400]
-        command += ["--seed", time.time_ns(), "--threads", 2, "--trace", trace_path]
+        thread_count = max(2, arguments.rate // 100_000)
+        command += ["--seed", time.time_ns(), "--threads", thread_count, "--trace", trace_path]
         with run_process(command, arguments.load_cpus) as process:
             time.sleep(arguments.warmup)
             yield

@@ -19,6 +19,8 @@ from clusters import (
 )
 
 PROTOCOL_OPTIONS = {"rushkv": [], "valkey-volatile": ["--stock"], "valkey-durable": ["--stock", "--waitaof"]}
+# With fewer connections, a WAITAOF of durable Valkey can wait for up to 1 s.
+DURABLE_CONNECTION_COUNT = 96
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -28,8 +30,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--servers", type=int, default=6, help="RushKV servers, or Valkey primaries")
     parser.add_argument("--memory", default="4GiB", help="the memory of each RushKV server")
     parser.add_argument("--workload", default=str(REPOSITORY / "workloads/peak.json"))
-    parser.add_argument("--rates", type=int, nargs="+", default=[850_000], help="operations per second")
-    parser.add_argument("--duration", type=int, default=60, help="measured seconds per rate")
+    parser.add_argument(
+        "--rates", nargs="+", default=["850000"], metavar="RATE[:SECONDS]", help="operations per second"
+    )
+    parser.add_argument("--duration", type=int, default=60, help="measured seconds of a rate without its own")
     parser.add_argument("--warmup", type=int, default=5, help="unmeasured seconds per rate")
     parser.add_argument("--dev-options", default="", help="more options for `rushkv dev`")
     parser.add_argument("--bench-options", default="", help="more options for `rushkv bench`")
@@ -43,10 +47,12 @@ def start_cluster(arguments: argparse.Namespace) -> AbstractContextManager[Clust
     return start_rushkv(arguments, options)
 
 
-def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int) -> str:
-    options = ["--workload", arguments.workload, "--preloaded", "--rate", rate, "--seed", rate]
-    options += ["--warmup", arguments.warmup, "--duration", arguments.duration]
+def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int, duration_s: int) -> str:
+    options = ["--workload", arguments.workload, "--preloaded", "--rate", rate, "--seed", rate + duration_s]
+    options += ["--warmup", arguments.warmup, "--duration", duration_s]
     options += [*PROTOCOL_OPTIONS[arguments.system], *arguments.bench_options.split()]
+    if arguments.system == "valkey-durable" and "--connections" not in options:
+        options += ["--connections", DURABLE_CONNECTION_COUNT]
     start_time, start_cpu_seconds = time.monotonic(), cluster.read_cpu_seconds()
     result = run_bench(arguments, cluster, options)
     core_count = (cluster.read_cpu_seconds() - start_cpu_seconds) / (time.monotonic() - start_time)
@@ -66,8 +72,11 @@ def main() -> None:
         options = ["--workload", arguments.workload, "--preload", "--rate", 1000, "--duration", 1]
         run_bench(arguments, cluster, options + PROTOCOL_OPTIONS[arguments.system][:1])
         print("Latencies are p50/p99/p99.9 in milliseconds.")
-        for rate in arguments.rates:
-            print(measure_rate(arguments, cluster, rate), flush=True)
+        for step in arguments.rates:
+            rate, _, duration = step.partition(":")
+            print(
+                measure_rate(arguments, cluster, int(rate), int(duration or arguments.duration)), flush=True
+            )
 
 
 if __name__ == "__main__":
