@@ -83,6 +83,17 @@ the longest proxy request, without the time in which several nodes were faulty. 
 The first two runs were lost to the launcher: its shell exited while a server was frozen, and the kernel sent SIGHUP to the
 orphaned process group.
 
+## The final code
+
+Two new seeds ran once each for 300 s, at the same time, on the commit "List the open availability failures". The data was on
+disk, and the load average was 14 to 53. A model that wrote neither the product nor the audit ran them. The 21 tests of
+the checker and the limits passed before each.
+
+| Seed | Servers, managers, partitions | Faults | Attempts | Outage, s | Violations |
+|---|---|---|---|---|---|
+| 101 | 5, 5, 32 | 485 | 418,809 | 0.90 | 0 |
+| 102 | 5, 5, 32 | 473 | 401,306 | 1.41 | 0 |
+
 ## Findings
 
 1. **`admin verify` failed on a healthy cluster.** It keeps up to 512 comparisons open, and digests run at a low priority. On

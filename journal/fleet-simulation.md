@@ -72,6 +72,18 @@ comparison was not fair: the scenario then left a gap between its one-second fau
 - The small `partition-copy` drained 24 replicas from 11 senders, so the measured copy shared its sender's rate (92 to
   97 MB/s). It now has 12 partitions.
 
+## Review of the corrected scripts
+
+A model that wrote none of the scripts compared them with their earlier versions.
+
+| Change | Verdict |
+|---|---|
+| The slow disk of `flapping-server` has no gaps | The same limits, and the fault that the scenario names |
+| The small `shifting-load` waits 40 s | The same assertions. It no longer requires convergence within 20 s, which the product does not promise |
+| The small `partition-copy` has 12 partitions | The same limits, but an easier load: it no longer covers a copy that shares its sender. With `--partitions 96`, seed 1 misses the target, at 67 MB/s |
+| A backup that is promoted during its fault has a limit of 300 ms, not 10 and 60 | Weaker, and not needed: the runs that were checked had no such swap, and no limit applies to their number |
+| `shifting-load` gives the balancer 12 s, not 4 and 8 | Weaker. It agrees with the 8 s for which the load must be steady before the planner sees it |
+
 ## Calibration
 
 From the bare round trip and sync times of the small machines alone, the model predicted p50/p99 of 2.5/5.0 ms for reads and

@@ -1,6 +1,6 @@
 # Membership, restart and reconciliation
 
-**Problem.** The design has separate rules for restarted backups, restarted primaries, empty disks, old
+**Problem.** The initial design had separate rules for restarted backups, restarted primaries, empty disks, old
 disks, learners and rejected proposals. Each separate code path is a place for one of the published
 failures of this protocol family.
 
