@@ -81,7 +81,7 @@ A model that wrote none of the scripts compared them with their earlier versions
 | The slow disk of `flapping-server` has no gaps | The same limits, and the fault that the scenario names |
 | The small `shifting-load` waits 40 s | The same assertions. It no longer requires convergence within 20 s, which the product does not promise |
 | The small `partition-copy` has 12 partitions | The same limits, but an easier load: it no longer covers a copy that shares its sender. With `--partitions 96`, seed 1 misses the target, at 67 MB/s |
-| A backup that is promoted during its fault has a limit of 300 ms, not 10 and 60 | Weaker, and not needed: the runs that were checked had no such swap, and no limit applies to their number |
+| A backup that is promoted during its fault has a limit of 300 ms, not 10 and 60 | Weaker, and not needed: the runs that were checked had no such swap, and no limit applied to their number. The scenario now requires that number to be 0 |
 | `shifting-load` gives the balancer 12 s, not 4 and 8 | Weaker. It agrees with the 8 s for which the load must be steady before the planner sees it |
 
 ## Calibration

@@ -89,6 +89,9 @@ Seeds 5,000,000 to 5,099,999 had eight failures, none of them a wrong answer or 
 | 5091544 | The simulated stream delivered bytes that a client wrote after a reset, behind the gap. The server rightly refused them | Simulator fixed: TCP delivers nothing after a gap (`bytes_delivered_after_a_reset`) |
 | 5028819, 5099104, 5074231, 5088299, 5035814 | A primary or a manager leader that loses 45 to 81% of its frames, or a disk at 303 ms per operation, keeps its role | Open; see `docs/testing.md`. Counting lost frames would recognize only the first. A detector based on late answers would cover real congestion too, but could mark a whole congested fleet as unfit, so it needs a fleet run |
 
+After those fixes, seeds 7,000,000 to 7,099,999 had one failure: in 7061558 a primary whose disk takes 362 ms per operation
+misses the deadline. It was shrunk but not diagnosed further.
+
 ## What the planted bugs changed
 
 The first run caught 25 of 30 through a safety check, most of them within 10 seeds.

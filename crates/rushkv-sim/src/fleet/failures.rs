@@ -168,7 +168,11 @@ impl Fleet<'_> {
         };
         self.require_at_most("backup_write_outage_ms", find_longest_ms(false, 1), 60.0);
         self.require_at_most("backup_read_outage_ms", find_longest_ms(false, 0), PAUSE_THRESHOLD_MS);
-        self.add_figure("backups_promoted_during_their_fault", results.swapped_partitions.len() as f64, None);
+        self.require_at_most(
+            "backups_promoted_during_their_fault",
+            results.swapped_partitions.len() as f64,
+            0.0,
+        );
         self.require_at_most(
             "promoted_backup_outage_ms",
             find_longest_ms(true, 0).max(find_longest_ms(true, 1)),
