@@ -55,3 +55,12 @@ violation. The longest outage includes faults such as `kill-all`, during which n
 | 5, 3, 64 | 32 MiB per server | 480 s | 183 | 1,554,627 | 5.3 s | 4.3 s |
 
 Only the last run had the pinned readers and the separate two-way split.
+
+## The two 30-minute runs
+
+Both used `--rate 3000` on eight cores of a busy machine.
+
+| Commit | Seed | Faults | Checked requests | Longest outage | Violations |
+|---|---|---|---|---|---|
+| f8c3d2a | 20270107 | 723 | 5,160,275 | 3.98 s | 0 |
+| c20e986 | 7012027 | 726 | 5,179,139 | 4.33 s | 0 |
