@@ -1,0 +1,121 @@
+//! The [`Engine`] implementation on RocksDB.
+
+mod read;
+mod write;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fs, io};
+
+use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
+use rust_rocksdb::{DB, ErrorKind, LogLevel, Options, Range, Snapshot};
+
+/// The settings of a [`RocksEngine`].
+#[derive(Clone, Copy, Debug)]
+pub struct EngineSettings {
+    /// The size of the block cache, which also holds the indexes and the filters.
+    pub block_cache_bytes: usize,
+    /// Bypass the page cache, so that the memory budget covers all cached data. It is off by default, because
+    /// spare memory makes loads several times faster. Turn it on when the machine is shared, or to measure
+    /// reads from the device. See `journal/cold-reads.md`.
+    pub uses_direct_io: bool,
+}
+
+/// One RocksDB instance with one column family.
+pub struct RocksEngine {
+    // Declared before `database`, because the snapshots borrow from it and must be dropped first.
+    snapshots: Mutex<SnapshotTable>,
+    database: Box<DB>,
+    options: Options,
+    /// The lock serializes writers, which share the staging file.
+    staging_path: Mutex<PathBuf>,
+}
+
+#[derive(Default)]
+struct SnapshotTable {
+    last_id: SnapshotId,
+    open: BTreeMap<SnapshotId, Arc<Snapshot<'static>>>,
+}
+
+impl RocksEngine {
+    /// Opens or creates the engine in the directory `path`.
+    pub fn open(path: &Path, settings: EngineSettings) -> StorageResult<Self> {
+        fs::create_dir_all(path).map_err(convert_io_error)?;
+        let options = build_options(settings);
+        let database = Box::new(write::open_database(path, &options, settings)?);
+        let staging_path = Mutex::new(path.join(write::STAGING_FILE_NAME));
+        Ok(Self { snapshots: Mutex::default(), database, options, staging_path })
+    }
+}
+
+impl Engine for RocksEngine {
+    fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
+        self.database.get(key).map_err(convert_error)
+    }
+
+    fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()> {
+        self.scan_tables(scan, visit)
+    }
+
+    fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
+        self.ingest_batch(batch)
+    }
+
+    fn open_snapshot(&self) -> SnapshotId {
+        // SAFETY: the database is boxed, so its address is stable. Snapshots are reachable only through `self`,
+        // and the field order drops them before the database.
+        let database: &'static DB = unsafe { &*std::ptr::from_ref(&*self.database) };
+        let snapshot = Arc::new(database.snapshot());
+        let mut table = lock_mutex(&self.snapshots);
+        table.last_id += 1;
+        let id = table.last_id;
+        table.open.insert(id, snapshot);
+        id
+    }
+
+    fn close_snapshot(&self, snapshot: SnapshotId) {
+        lock_mutex(&self.snapshots).open.remove(&snapshot);
+    }
+
+    fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64 {
+        let sizes = self.database.get_approximate_sizes(&[Range::new(start, end)]);
+        sizes.map_or(0, |sizes| sizes.iter().sum())
+    }
+}
+
+fn build_options(settings: EngineSettings) -> Options {
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    read::set_read_options(&mut options, settings);
+    write::set_write_options(&mut options, settings);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds an engine lock")
+}
+
+fn convert_io_error(error: io::Error) -> StorageError {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StorageError::NoSpace,
+        _ => StorageError::Io(error.to_string()),
+    }
+}
+
+fn convert_error(error: rust_rocksdb::Error) -> StorageError {
+    let is_corruption = error.kind() == ErrorKind::Corruption;
+    let message = error.into_string();
+    if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
+        StorageError::NoSpace
+    } else if is_corruption {
+        StorageError::Corrupt(message)
+    } else {
+        StorageError::Io(message)
+    }
+}

@@ -1,0 +1,70 @@
+//! Reads, and the table format and caches that serve them. The measurements are in `journal/cold-reads.md`.
+
+use std::sync::Arc;
+
+use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
+use rust_rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, Options, ReadOptions, SliceTransform, Snapshot,
+};
+
+use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
+
+impl RocksEngine {
+    pub(super) fn scan_tables(
+        &self,
+        scan: Scan<'_>,
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> StorageResult<()> {
+        let snapshot = scan.snapshot.map(|id| self.find_snapshot(id)).transpose()?;
+        if scan.start >= scan.end {
+            return Ok(());
+        }
+        let mut options = ReadOptions::default();
+        options.set_iterate_lower_bound(scan.start);
+        options.set_iterate_upper_bound(scan.end);
+        // A scan within one object skips the tables whose filters lack it.
+        match scan.start.get(..OBJECT_PREFIX_BYTES).filter(|_| !scan.is_reverse) {
+            Some(prefix) if scan.end.starts_with(prefix) => options.set_prefix_same_as_start(true),
+            _ => options.set_total_order_seek(true),
+        }
+        if let Some(snapshot) = &snapshot {
+            options.set_snapshot(snapshot);
+            options.fill_cache(false);
+        }
+        let mut iterator = self.database.raw_iterator_opt(options);
+        if scan.is_reverse {
+            iterator.seek_to_last()
+        } else {
+            iterator.seek(scan.start)
+        }
+        while iterator.item().is_some_and(|(key, value)| visit(key, value)) {
+            if scan.is_reverse { iterator.prev() } else { iterator.next() }
+        }
+        iterator.status().map_err(convert_error)
+    }
+
+    fn find_snapshot(&self, id: SnapshotId) -> StorageResult<Arc<Snapshot<'static>>> {
+        let snapshot = lock_mutex(&self.snapshots).open.get(&id).cloned();
+        snapshot.ok_or_else(|| StorageError::Io(format!("snapshot {id} is not open")))
+    }
+}
+
+pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_lru_cache(settings.block_cache_bytes));
+    table.set_block_size(8 << 10);
+    // The filters have one entry per object, not per element. Level 0 alone has several to consult per load.
+    table.set_bloom_filter(12.0, false);
+    table.set_whole_key_filtering(false);
+    // Partitioned indexes and filters keep a cache miss small when the data is much larger than the memory.
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_top_level_index_and_filter(true);
+
+    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
+    options.set_use_direct_reads(settings.uses_direct_io);
+    options.set_block_based_table_factory(&table);
+    options.set_max_file_opening_threads(2);
+    options.set_max_open_files(2048);
+}

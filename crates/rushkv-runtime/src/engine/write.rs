@@ -1,0 +1,125 @@
+//! Writes and compaction.
+//!
+//! A [`WriteBatch`] is already sorted, so it is written as one table file and ingested. Ingestion is atomic
+//! and durable, and bypasses the memtable and the write-ahead log, which both stay empty. The measurements
+//! behind this choice are in `journal/engine-writes.md`.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use rushkv_types::storage::{StorageError, StorageResult, WriteBatch};
+use rust_rocksdb::{DB, DBCompressionType, IngestExternalFileOptions, Options, SstFileWriter};
+
+use super::{EngineSettings, RocksEngine, convert_error, convert_io_error, lock_mutex};
+use crate::system::lower_thread_priority;
+
+/// The table file under construction. RocksDB ignores files whose names it does not recognize.
+pub(super) const STAGING_FILE_NAME: &str = "batch.staging";
+/// Ingestion is exempt from the write stalls of RocksDB, so a write waits here for compaction.
+const MAX_LEVEL_ZERO_FILES: u64 = 32;
+/// The longest wait of one write for compaction, which cannot make progress on a full disk.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Compaction has the priority of checkpoints. At the lowest one it would starve on saturated cores, also while
+/// it holds a mutex that reads need.
+const COMPACTION_NICE_INCREMENT: i32 = 5;
+
+/// The limit of compaction writes starts low and rises to this many bytes per second while it is reached. Servers
+/// under equal load compact at the same time, and without a limit those bursts saturate the cores of a host.
+const MAX_COMPACTION_RATE: i64 = 400 << 20;
+const COMPACTION_REFILL_MICROSECONDS: i64 = 5_000;
+/// With a smaller memory budget, checkpoints are small, and level 0 fills faster than the limit rises.
+const MIN_RATE_LIMITED_CACHE_BYTES: usize = 64 << 20;
+/// The size of one write to the device. A sync of the log may have to wait behind it.
+const WRITEBACK_BYTES: u64 = 256 << 10;
+
+impl RocksEngine {
+    pub(super) fn ingest_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
+        if batch.iter_operations().len() == 0
+            && batch.get_deleted_ranges().iter().all(|range| range.is_empty())
+        {
+            return Ok(());
+        }
+        let path = lock_mutex(&self.staging_path);
+        self.wait_for_compaction();
+        // After a crash the staging name may still be a hard link to a live table, which must not be truncated.
+        remove_staging_file(&path)?;
+        let result = self.write_table(&path, batch).and_then(|()| self.ingest_table(&path));
+        let result = result.map_err(convert_error);
+        if result == Err(StorageError::NoSpace) {
+            remove_staging_file(&path)?;
+            // A compaction or a manifest write that ran out of space stops all writes until this succeeds.
+            if let Err(error) = self.database.resume() {
+                tracing::debug!(%error, "the engine cannot resume writes yet");
+            }
+        }
+        result
+    }
+
+    fn write_table(&self, path: &Path, batch: &WriteBatch) -> Result<(), rust_rocksdb::Error> {
+        let mut writer = SstFileWriter::create(&self.options);
+        writer.open(path)?;
+        // A range deletion does not cover the point operations of its own file.
+        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
+            writer.delete_range(&range.start, &range.end)?;
+        }
+        for (key, value) in batch.iter_operations() {
+            match value {
+                Some(value) => writer.put(key, value)?,
+                None => writer.delete(key)?,
+            }
+        }
+        writer.finish()
+    }
+
+    fn ingest_table(&self, path: &Path) -> Result<(), rust_rocksdb::Error> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.database.ingest_external_file_opts(&options, vec![path])
+    }
+
+    fn wait_for_compaction(&self) {
+        let deadline = Instant::now() + COMPACTION_TIMEOUT;
+        let count_files = || self.database.property_int_value("rocksdb.num-files-at-level0").ok().flatten();
+        while count_files().is_some_and(|count| count >= MAX_LEVEL_ZERO_FILES) && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+pub(super) fn open_database(path: &Path, options: &Options, settings: EngineSettings) -> StorageResult<DB> {
+    // The background threads of RocksDB inherit the priority of the thread that opens it.
+    let open_database = || {
+        // Only compaction is limited. Checkpoints are written with `options`, which has no limiter.
+        let mut options = options.clone();
+        if settings.block_cache_bytes >= MIN_RATE_LIMITED_CACHE_BYTES {
+            options.set_auto_tuned_ratelimiter(MAX_COMPACTION_RATE, COMPACTION_REFILL_MICROSECONDS, 10);
+        }
+        lower_thread_priority(COMPACTION_NICE_INCREMENT);
+        DB::open(&options, path).map_err(convert_error)
+    };
+    let database = thread::scope(|scope| scope.spawn(open_database).join());
+    database.expect("opening the engine does not panic")
+}
+
+pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings) {
+    options.set_use_direct_io_for_flush_and_compaction(settings.uses_direct_io);
+    // Each input of a compaction has a buffer of this size.
+    options.set_compaction_readahead_size(256 << 10);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_max_background_jobs(2);
+    // Every checkpoint spans the whole key range, so each level-0 compaction rewrites the base level.
+    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_max_bytes_for_level_base(512 << 20);
+    // Incremental writeback keeps the final sync of a table from delaying the syncs of the log.
+    options.set_bytes_per_sync(WRITEBACK_BYTES);
+    options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
+    options.set_allow_fallocate(false);
+}
+
+fn remove_staging_file(path: &Path) -> StorageResult<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(convert_io_error(error)),
+        _ => Ok(()),
+    }
+}
