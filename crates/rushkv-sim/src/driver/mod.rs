@@ -82,6 +82,9 @@ pub struct Calibration {
     pub network_tail: LatencyTail,
     /// The outliers of the disk latencies.
     pub disk_tail: LatencyTail,
+    /// The scale of the stalls of each endpoint's packet path, or 0 for none.
+    #[serde(default)]
+    pub network_stall_us: u64,
 }
 
 /// The outliers of a latency distribution.
@@ -103,6 +106,7 @@ impl Hardware {
             client_read_bytes: usize::MAX,
             network_tail: tail,
             disk_tail: tail,
+            network_stall_us: 0,
         })
     }
 }

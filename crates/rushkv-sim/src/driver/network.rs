@@ -60,6 +60,9 @@ pub struct Network {
     bytes_per_microsecond: u64,
     tail: LatencyTail,
     egress_queues: Vec<BandwidthQueue>,
+    stall_scale: Time,
+    /// The start and the end of each endpoint's current or next stall.
+    stalls: Vec<(Time, Time)>,
     /// For each source, the destination, lane and arrival time of the latest frame of each link that has
     /// one in flight. A later frame must not overtake it.
     frames_in_flight: Vec<Vec<(Endpoint, FrameLane, Time)>>,
@@ -76,6 +79,8 @@ impl Network {
             bytes_per_microsecond: hardware.link_bytes_per_us,
             tail: hardware.get_calibration().network_tail,
             egress_queues: vec![BandwidthQueue::default(); endpoint_count],
+            stall_scale: hardware.get_calibration().network_stall_us * MICROSECOND,
+            stalls: vec![(0, 0); endpoint_count],
             frames_in_flight: vec![Vec::new(); endpoint_count],
             rules: Vec::new(),
         }
@@ -94,14 +99,31 @@ impl Network {
     /// Queues `byte_count` bytes at the egress of `source`, and returns when the last one arrives.
     fn transmit_bytes(
         &mut self,
-        source: Endpoint,
+        (source, destination): (Endpoint, Endpoint),
         departure_time: Time,
         byte_count: usize,
         is_bulk: bool,
     ) -> Time {
+        let stall_end =
+            self.wait_for_stall(source, departure_time).max(self.wait_for_stall(destination, departure_time));
         let queue = &mut self.egress_queues[source];
-        queue.queue_transfer(departure_time, byte_count as u64, self.bytes_per_microsecond, is_bulk)
+        queue
+            .queue_transfer(departure_time, byte_count as u64, self.bytes_per_microsecond, is_bulk)
+            .max(stall_end)
             + self.draw_latency()
+    }
+
+    /// Returns the first moment from `time` on at which the packet path of `endpoint` is not stalled. It is stalled
+    /// for 30% of the time, for durations with a Pareto distribution of shape 4.
+    fn wait_for_stall(&mut self, endpoint: Endpoint, time: Time) -> Time {
+        let (scale, stall) = (self.stall_scale, &mut self.stalls[endpoint]);
+        while scale > 0 && stall.1 < time {
+            let start_time = stall.1 + self.random.draw_below(scale * 14 / 9);
+            // The fourth root of a uniform fraction, in units of 2^-16.
+            let root = self.random.draw_u64().isqrt().isqrt().max(1);
+            *stall = (start_time, start_time + (scale << 16) / root - scale);
+        }
+        if time >= stall.0 { time.max(stall.1) } else { time }
     }
 
     /// Returns the arrival times of a frame and of its duplicate.
@@ -117,7 +139,8 @@ impl Network {
         if self.egress_queues[source].get_idle_time(is_bulk) > departure_time + MAX_EGRESS_BACKLOG {
             return [None, None];
         }
-        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count, is_bulk);
+        let mut arrival_time =
+            self.transmit_bytes((source, destination), departure_time, byte_count, is_bulk);
         let (mut reorder_delay, mut duplicate_delay) = (0, None);
         let random = &mut self.random;
         for rule in self.rules.iter().filter(|rule| rule.matches_link(source, destination)) {
@@ -149,7 +172,7 @@ impl Network {
         departure_time: Time,
         byte_count: usize,
     ) -> Time {
-        let mut arrival_time = self.transmit_bytes(source, departure_time, byte_count, false);
+        let mut arrival_time = self.transmit_bytes((source, destination), departure_time, byte_count, false);
         for rule in self.rules.iter().filter(|rule| rule.matches_link(source, destination)) {
             match rule.effect {
                 LinkEffect::DelayMs(delay_ms) => arrival_time += delay_ms * MILLISECOND,

@@ -14,6 +14,8 @@ pub enum HardwareProfile {
     Loopback,
     /// Small virtual machines with three servers each, a round trip of 2 ms, and network stalls.
     SmallMachines,
+    /// The same machines with saturated packet paths: a round trip takes 50 ms at p99 and 110 ms at p99.9.
+    Congested,
 }
 
 impl HardwareProfile {
@@ -34,6 +36,7 @@ impl HardwareProfile {
                 client_read_bytes: 32 << 10,
                 network_tail: LatencyTail { frequency: 16, factor: 16 },
                 disk_tail: LatencyTail { frequency: 8, factor: 9 },
+                network_stall_us: 0,
             }),
         };
         match self {
@@ -47,6 +50,12 @@ impl HardwareProfile {
                     ..calibration
                 }),
                 ..loopback
+            },
+            Self::Congested => Hardware {
+                calibration: loopback
+                    .calibration
+                    .map(|calibration| Calibration { network_stall_us: 15_000, ..calibration }),
+                ..Self::SmallMachines.create_hardware()
             },
         }
     }
