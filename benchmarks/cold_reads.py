@@ -6,6 +6,8 @@ The servers bypass the page cache unless `--page-cache` is given, so every load 
 
 import argparse
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
 
 from clusters import (
     REPOSITORY,
@@ -19,6 +21,21 @@ from clusters import (
 )
 
 SERVER_COUNT = 3
+
+
+def count_engine_reads(servers: list[dict[str, Any]]) -> int:
+    """Returns the number of read system calls that the load threads of `servers` have made."""
+    tasks = [task for server in servers for task in Path(f"/proc/{server['pid']}/task").iterdir()]
+    counters = [(task / "io").read_text().split() for task in tasks if (task / "comm").read_text() == "read\n"]
+    return sum(int(fields[fields.index("syscr:") + 1]) for fields in counters)
+
+
+def take_peak_mebibytes(servers: list[dict[str, Any]]) -> int:
+    """Returns the highest resident size of `servers` since the previous call."""
+    peak_bytes = max(read_memory_bytes(server, "VmHWM") for server in servers)
+    for server in servers:
+        Path(f"/proc/{server['pid']}/clear_refs").write_text("5")
+    return peak_bytes >> 20
 
 
 def main() -> None:
@@ -39,8 +56,10 @@ def main() -> None:
         for workload in [cold, cached]:
             run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
         run_bench(arguments, cluster, [*cold, "--preloaded", "--rate", 5_000, "--duration", 3])
+        preload_peak = take_peak_mebibytes(servers)
         alone = run_bench(arguments, cluster, [*cached, "--preloaded", "--warmup", 1, "--duration", 3])
         old_seconds, old_metrics = read_thread_seconds(servers), fetch_metrics(servers)
+        old_read_count = count_engine_reads(servers)
         timing = ["--preloaded", "--duration", arguments.duration]
         beside = executor.submit(run_bench, arguments, cluster, [*cached, *timing])
         result = run_bench(arguments, cluster, [*cold, *timing, "--rate", SERVER_COUNT * arguments.rate])
@@ -50,15 +69,12 @@ def main() -> None:
         miss_count = metrics["cache_misses_total"] - old_metrics["cache_misses_total"]
         costs = {name: (seconds[name] - old_seconds[name]) / miss_count * 1e6 for name in sorted(seconds)}
         stored_bytes = sum(path.stat().st_size for path in cluster.directory.glob("server-0/engine/*.sst"))
-        peak_bytes = max(read_memory_bytes(server, "VmHWM") for server in servers)
-        waiting_s = read_thread_seconds(servers, is_waiting=True)["rocksdb:low"]
-        lines.append(
-            f"compaction: ran for {seconds['rocksdb:low']:.2f} s, waited for a core {waiting_s:.2f} s"
-        )
+        reads_per_miss = (count_engine_reads(servers) - old_read_count) / miss_count
+        peak = take_peak_mebibytes(servers)
     print(*lines, sep="\n")
     summary = ", ".join(f"{name} {cost:.1f}" for name, cost in costs.items() if cost >= 0.1)
-    print(f"{miss_count:.0f} misses; CPU microseconds per miss, by thread: {summary}")
-    print(f"per server: {stored_bytes >> 20} MiB of tables, {peak_bytes >> 20} MiB resident at the peak")
+    print(f"{miss_count:.0f} misses; per miss: {reads_per_miss:.2f} file reads, CPU microseconds {summary}")
+    print(f"per server: {stored_bytes >> 20} MiB of tables; peak resident {peak} MiB, preload {preload_peak} MiB")
 
 
 if __name__ == "__main__":

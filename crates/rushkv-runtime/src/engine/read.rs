@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, Options, ReadOptions, SliceTransform, Snapshot,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, Options, ReadOptions,
+    SliceTransform, Snapshot,
 };
 
 use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
@@ -23,7 +24,7 @@ impl RocksEngine {
         options.set_iterate_lower_bound(scan.start);
         options.set_iterate_upper_bound(scan.end);
         // A scan within one object skips the tables whose filters lack it.
-        match scan.start.get(..OBJECT_PREFIX_BYTES).filter(|_| !scan.is_reverse) {
+        match scan.start.get(..OBJECT_PREFIX_BYTES) {
             Some(prefix) if scan.end.starts_with(prefix) => options.set_prefix_same_as_start(true),
             _ => options.set_total_order_seek(true),
         }
@@ -33,7 +34,7 @@ impl RocksEngine {
         }
         let mut iterator = self.database.raw_iterator_opt(options);
         if scan.is_reverse {
-            iterator.seek_to_last()
+            iterator.seek_for_prev(scan.end)
         } else {
             iterator.seek(scan.start)
         }
@@ -61,6 +62,8 @@ pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) 
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_top_level_index_and_filter(true);
+    // Every load consults the filters of all level-0 tables. Pinned partitions need no cache lookup.
+    table.set_partition_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
 
     options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
     options.set_use_direct_reads(settings.uses_direct_io);

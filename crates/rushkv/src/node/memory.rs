@@ -47,12 +47,6 @@ pub(super) fn configure_allocators(memory_bytes: usize) {
             libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64);
             mimalloc::mi_option_set(mimalloc::mi_option_allow_thp, 0);
         }
-        // RocksDB uses malloc. Its cached blocks move between threads, and each arena would keep its own peak.
-        #[cfg(target_env = "gnu")]
-        {
-            libc::mallopt(libc::M_ARENA_MAX, if uses_huge_pages { 4 } else { 1 });
-            libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
-        }
     }
 }
 
