@@ -11,6 +11,9 @@ pub enum Cause {
     /// The client already holds its maximum number of calls or request bytes.
     #[error("the client's call queue is full")]
     QueueFull,
+    /// The server answers calls more slowly than they arrive, and this one would exceed `max_queue_delay`.
+    #[error("the server is overloaded")]
+    Overloaded,
     /// The request does not fit in one frame.
     #[error("the request of {size} bytes exceeds the limit of {limit} bytes")]
     TooLarge {

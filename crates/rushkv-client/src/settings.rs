@@ -42,6 +42,9 @@ pub struct ClientSettings {
     pub expiry_margin: Duration,
     /// The number of servers that push routes to this client.
     pub subscription_count: usize,
+    /// While a server is overloaded, calls that would wait for longer than this are refused. Overload means
+    /// that its replies have taken longer for four times this duration, and that its backlog has grown.
+    pub max_queue_delay: Duration,
     /// The largest number of unfinished calls.
     pub max_call_count: usize,
     /// The largest total size of the requests of unfinished calls.
@@ -58,6 +61,7 @@ impl ClientSettings {
             connection_timeout: Duration::from_secs(1),
             expiry_margin: Duration::from_secs(30),
             subscription_count: 3,
+            max_queue_delay: Duration::from_millis(250),
             max_call_count: 1 << 18,
             max_request_bytes: 256 << 20,
         }

@@ -6,6 +6,7 @@ use rushkv_resp::native::{self, Tag};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Address, Duration, Instant, Random};
 
+use super::admission::AdmissionControl;
 use super::pacing::SendPacer;
 use super::{ServerIndex, Transport, draw_backoff};
 use crate::ClientSettings;
@@ -52,6 +53,7 @@ pub(super) struct Link {
     pub output: Vec<u8>,
     output_offset: usize,
     pub pacer: SendPacer,
+    pub admission: AdmissionControl,
     pub reconnect_at: Instant,
     pub failure_count: u32,
     timeout_count: u32,

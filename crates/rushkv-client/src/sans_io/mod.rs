@@ -24,6 +24,7 @@
 //! overtake or fall behind another call. A call submitted after another has returned a reply or
 //! [`CallError::NotApplied`] takes effect after it. Use a transaction to order commands in one round trip.
 
+mod admission;
 mod calls;
 mod link;
 mod pacing;
@@ -40,6 +41,7 @@ use rushkv_types::{
     Address, Duration, Epoch, Instant, PartitionId, Random, Slot, Version, WallTime, get_partition,
 };
 
+use self::admission::Backlog;
 use self::calls::{CallIndex, CallTable, Phase};
 use self::link::Link;
 use self::sessions::{ClusterClock, SessionSlots};
@@ -105,6 +107,8 @@ pub struct ClientCounters {
     pub redirect_count: u64,
     /// Connections that failed or timed out.
     pub connection_failure_count: u64,
+    /// Calls that were refused with [`Cause::Overloaded`].
+    pub shed_count: u64,
 }
 
 #[derive(Clone, Default)]
@@ -195,6 +199,10 @@ impl<Token> ClientCore<Token> {
         {
             return Err((token, CallError::NotApplied(Cause::QueueFull)));
         }
+        if !self.admit_call(now, request.slot) {
+            self.counters.shed_count += 1;
+            return Err((token, CallError::NotApplied(Cause::Overloaded)));
+        }
         let index = self.calls.insert_call(&request, now + self.settings.call_timeout, token);
         self.next_tick_at = self.next_tick_at.min(now + timers::BUSY_TICK_INTERVAL);
         self.route_call(index);
@@ -250,6 +258,17 @@ impl<Token> ClientCore<Token> {
 
     fn get_partition_index(&self, slot: Slot) -> usize {
         get_partition(slot, self.partitions.len() as u32) as usize
+    }
+
+    /// Returns false if the primary of `slot` is overloaded, and its backlog is at the limit.
+    fn admit_call(&mut self, now: Instant, slot: Slot) -> bool {
+        let route = self.partitions.get(self.get_partition_index(slot)).filter(|state| state.epoch > 0);
+        let Some(link) = route.map(|state| &mut self.links[state.server as usize]) else { return true };
+        let backlog = Backlog {
+            server_count: u64::from(link.sent_count) + link.queue.len() as u64,
+            client_count: self.calls.get_call_count() as u64 + self.counters.shed_count,
+        };
+        link.admission.admit_call(now, backlog, self.settings.max_queue_delay)
     }
 
     /// Sends or queues a call that has no attempt in progress, if its partition has a route.

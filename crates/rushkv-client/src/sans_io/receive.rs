@@ -177,6 +177,8 @@ impl<Token> ClientCore<Token> {
         // An error with a version is the logged result of the command. One without is a refusal.
         let Some(code) = get_error_code(reply).filter(|_| version == 0) else {
             self.end_attempt(index, true);
+            let latency = now + self.settings.call_timeout - self.calls.get_call(index).deadline;
+            self.links[server as usize].admission.record_reply(now, latency, self.settings.max_queue_delay);
             return complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
         };
         self.end_attempt(index, code != b"UNCERTAIN");

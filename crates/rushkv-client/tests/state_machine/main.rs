@@ -148,6 +148,28 @@ fn wrong_password_fails_calls_at_once() {
 }
 
 #[test]
+fn calls_for_an_overloaded_server_are_shed_and_not_applied() {
+    let mut cluster = Cluster::start_connected();
+    // The connection delivers about one reply per millisecond.
+    cluster.network.max_chunk_bytes = 28;
+    let first_call = cluster.results.len();
+    for _ in 0..5_000 {
+        (0..3).for_each(|_| _ = cluster.submit_call(1, true));
+        cluster.advance_time(1);
+    }
+    let unaffected_call = cluster.submit_call(2, true);
+    cluster.advance_time(10);
+    assert_reply(&cluster, unaffected_call, ":1");
+    cluster.network.max_chunk_bytes = usize::MAX;
+    cluster.advance_time(1_000);
+    let shed_result = Some(Err(CallError::NotApplied(Cause::Overloaded)));
+    let results = &cluster.results[first_call..unaffected_call];
+    let shed_count = results.iter().filter(|&result| *result == shed_result).count();
+    assert!(shed_count > 5_000, "only {shed_count} calls were shed");
+    assert_eq!(cluster.partitions[1].log.len(), results.len() - shed_count);
+}
+
+#[test]
 fn full_queue_refuses_calls_until_earlier_ones_finish() {
     let mut cluster = Cluster::new(1, |settings| settings.max_call_count = 2);
     let calls = [0, 1, 2].map(|partition| cluster.submit_call(partition, true));

@@ -24,13 +24,20 @@ pub(super) struct NativeClient<Token> {
     endpoint: Endpoint,
     core: ClientCore<Token>,
     links: Links,
+    /// The calls of a [`Session`] that the core refused in this turn.
+    refused_calls: Vec<(Token, CallError)>,
 }
 
 impl<Token> NativeClient<Token> {
     pub fn new(endpoint: Endpoint, addresses: Vec<Address>, timeout_ms: u64, seed: u64) -> Self {
         let call_timeout = Duration::from_millis(timeout_ms);
         let settings = ClientSettings { call_timeout, ..ClientSettings::new(addresses) };
-        Self { endpoint, core: ClientCore::new(settings, seed), links: Links::default() }
+        Self {
+            endpoint,
+            core: ClientCore::new(settings, seed),
+            links: Links::default(),
+            refused_calls: Vec::new(),
+        }
     }
 
     fn read_clock(&self, world: &World) -> Instant {
@@ -104,7 +111,8 @@ impl Session for NativeClient<usize> {
             watches: Watches::parse_watches(&watches).expect("the watches were just encoded"),
             commands: &commands,
         };
-        self.submit_call(world, call, operation).expect("the load stays within the client's limits");
+        let refusal = self.submit_call(world, call, operation).err();
+        self.refused_calls.extend(refusal);
     }
 
     fn handle_stream(
@@ -121,6 +129,8 @@ impl Session for NativeClient<usize> {
     }
 
     fn finish_turn(&mut self, world: &mut World, completions: &mut Vec<Completion>) -> Time {
+        let refusals = self.refused_calls.drain(..);
+        completions.extend(refusals.map(|(operation, error)| (operation, convert_result(Err(error)))));
         self.flush_output(world, &mut |operation, result| {
             completions.push((operation, convert_result(result)))
         })
