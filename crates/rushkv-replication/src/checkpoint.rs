@@ -29,7 +29,9 @@ const DIGEST_DELAY: Duration = Duration::from_millis(200);
 /// A new primary replays its unapplied entries before it serves. A replica with more than this many starts a
 /// checkpoint once the previous one is `REPLAY_DELAY` old.
 const MAX_REPLAY_ENTRIES: u64 = 2048;
-const REPLAY_DELAY: Duration = Duration::from_secs(5);
+const REPLAY_DELAY: Duration = Duration::from_secs(8);
+/// An estimate of one replica's size takes about 100 µs, so this spacing limits them to 1% of a core.
+const ESTIMATION_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
 const PROBE_DELAY: Duration = Duration::from_millis(500);
 
 struct ReplicaUpdate {
@@ -78,9 +80,12 @@ pub(crate) struct CheckpointState {
     stored_position: Option<LogPosition>,
     retired: Vec<ReplicaId>,
     captured_at: RunTime,
-    /// A random part of the interval that the next checkpoint skips. Without it, servers that started
-    /// together would load the disk that they share, and the members of a partition, at the same moment.
-    interval_jitter: Duration,
+    /// The random percentage by which the limits of age and size are lowered for the next checkpoint. Without it,
+    /// servers under equal load would occupy the cores and the disk of their host at the same moment.
+    jitter_percent: u32,
+    /// When the sizes of the replicas are estimated next, if a checkpoint has changed them.
+    estimation_time: RunTime,
+    has_changed_sizes: bool,
     stage: Stage,
 }
 
@@ -100,14 +105,18 @@ impl CheckpointState {
         self.get_unapplied_bytes() > settings.checkpoint_bytes * 4 + (64 << 20)
     }
 
+    fn has_reached_age(&self, now: RunTime, limit: Duration) -> bool {
+        now - self.captured_at >= limit * (100 - self.jitter_percent) / 100
+    }
+
     fn is_due(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
         let age = now - self.captured_at;
         self.is_requested
             || (self.has_due_digest && age >= DIGEST_DELAY)
-            || self.logged_bytes >= settings.checkpoint_bytes
+            || self.logged_bytes >= settings.checkpoint_bytes * u64::from(100 - self.jitter_percent) / 100
             || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
             || ((self.has_changes || self.logged_bytes > 0)
-                && age + self.interval_jitter >= settings.checkpoint_interval)
+                && self.has_reached_age(now, settings.checkpoint_interval))
     }
 }
 
@@ -118,9 +127,20 @@ impl Checkpoint {
         engine: &dyn Engine,
         apply_payloads: ApplyPayloads,
     ) -> StorageResult<Vec<SnapshotId>> {
-        let entries = self.updates.iter().flat_map(|update| update.committed_entries.iter_entries());
-        // Engine keys repeat the name of their object, which a payload holds once.
-        let mut batch = WriteBatch::with_capacity(entries.map(|(_, payload)| 2 * payload.len()).sum());
+        let (mut updates, mut payloads, mut has_catalog) = (self.updates.iter(), Vec::new(), false);
+        engine.write_parts(&mut |batch| {
+            if !std::mem::replace(&mut has_catalog, true) {
+                self.append_catalog(batch);
+            }
+            let Some(update) = updates.next() else { return Ok(false) };
+            payloads.clear();
+            payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
+            apply_payloads(engine, update.replica, &payloads, batch).map(|()| true)
+        })?;
+        Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
+    }
+
+    fn append_catalog(&self, batch: &mut WriteBatch) {
         let mut records: Vec<(ReplicaId, Option<Vec<u8>>)> = Vec::new();
         for &replica in &self.retired {
             batch.delete_range(get_replica_range(replica));
@@ -142,14 +162,6 @@ impl Checkpoint {
             batch.push_operation(&[&build_replica_key(replica)], value.as_deref());
         }
         batch.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)));
-        let mut payloads = Vec::new();
-        for update in &self.updates {
-            payloads.clear();
-            payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
-            apply_payloads(engine, update.replica, &payloads, &mut batch)?;
-        }
-        engine.write_batch(&batch)?;
-        Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
     }
 }
 
@@ -199,8 +211,7 @@ impl Replicator {
         let state = &mut context.checkpoint;
         state.captured_bytes = std::mem::take(&mut state.logged_bytes);
         state.captured_at = context.clock.run_time;
-        state.interval_jitter =
-            context.settings.checkpoint_interval * context.random.draw_below(500) as u32 / 1000;
+        state.jitter_percent = context.random.draw_below(50) as u32;
         state.has_changes = has_changes;
         (state.is_requested, state.has_due_digest) = (false, false);
         let (store, first_intact_incarnation) = (context.member.store, state.first_intact_incarnation);
@@ -215,6 +226,7 @@ impl Replicator {
         if self.context.health.failure.is_some() {
             return;
         }
+        self.estimate_sizes(now);
         let state = &mut self.context.checkpoint;
         if let Some(log_position) = state.stored_position.take() {
             self.context.log.file.trim_segments(host, log_position);
@@ -260,6 +272,7 @@ impl Replicator {
         let context = &mut self.context;
         context.checkpoint.stage = Stage::Idle;
         context.checkpoint.captured_bytes = 0;
+        context.checkpoint.has_changed_sizes = true;
         context.checkpoint.stored_cluster = checkpoint.store_record.cluster;
         context.checkpoint.has_unbounded_damage =
             checkpoint.store_record.first_intact_incarnation == UNKNOWN_INCARNATION;
@@ -280,7 +293,6 @@ impl Replicator {
             }
         }
         self.trim_entries();
-        self.estimate_sizes();
         // The checkpoint now holds the last reference to most entries, and freeing them takes time.
         self.context.submit_job(JobLane::Bulk, move |_| {
             drop(checkpoint);
@@ -308,7 +320,7 @@ impl Replicator {
         let is_long =
             |replica: &Replica| replica.commit_version - replica.applying_version > MAX_REPLAY_ENTRIES;
         let (state, now) = (&mut self.context.checkpoint, self.context.clock.run_time);
-        state.is_requested |= now - state.captured_at >= REPLAY_DELAY && self.replicas.iter().any(is_long);
+        state.is_requested |= state.has_reached_age(now, REPLAY_DELAY) && self.replicas.iter().any(is_long);
     }
 
     /// Frees applied entries, except those that an absent or lagging replica may still need.
@@ -339,7 +351,12 @@ impl Replicator {
         }
     }
 
-    fn estimate_sizes(&mut self) {
+    fn estimate_sizes(&mut self, now: RunTime) {
+        let state = &mut self.context.checkpoint;
+        if now < state.estimation_time || !std::mem::take(&mut state.has_changed_sizes) {
+            return;
+        }
+        state.estimation_time = now + ESTIMATION_INTERVAL_PER_REPLICA * self.replicas.get_count() as u32;
         let replicas: Vec<_> = self.replicas.iter().map(|replica| (replica.partition, replica.id)).collect();
         self.context.submit_job(JobLane::Bulk, move |storage| {
             let estimate_size = |(partition, replica)| {

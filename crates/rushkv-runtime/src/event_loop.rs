@@ -13,6 +13,7 @@ use mio::{Events, Poll, Waker};
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node};
 use rushkv_types::{Duration, Instant, WallTime};
 
+use crate::affinity::LoopCpu;
 use crate::clients::Clients;
 use crate::faults::{DiskFaults, watch_fault_file};
 use crate::lanes::{Lanes, SharedStorage};
@@ -53,6 +54,8 @@ pub struct DriverSettings {
     /// A file that lists faults to inject. It lets tests stall disks and cut links without privileges, and
     /// is off by default because whoever can write it can stop the node. See `journal/event-loop.md`.
     pub fault_file: Option<PathBuf>,
+    /// The core on which the event loop runs alone.
+    pub loop_cpu: Option<LoopCpu>,
 }
 
 /// Lets other threads control a running [`Driver`].
@@ -136,6 +139,7 @@ pub struct Driver {
     peer_buffers: ReadBuffers,
     client_buffers: ReadBuffers,
     host: RuntimeHost,
+    loop_cpu: Option<LoopCpu>,
     shutdown_deadline: Instant,
 }
 
@@ -182,6 +186,7 @@ impl Driver {
             peer_buffers: ReadBuffers::new(PEER_READ_BYTES),
             client_buffers: ReadBuffers::new(CLIENT_READ_BYTES),
             host,
+            loop_cpu: settings.loop_cpu,
             shutdown_deadline: Instant::NEVER,
         })
     }
@@ -199,6 +204,7 @@ impl Driver {
     ) -> anyhow::Result<()> {
         let mut node_deadline = Instant::ZERO;
         system::request_time_slice(TIME_SLICE);
+        self.loop_cpu.map(LoopCpu::pin_thread).transpose()?;
 
         loop {
             self.wait_for_events(node_deadline)?;

@@ -5,6 +5,7 @@
 //! about replication or commands; it moves bytes, runs jobs and reads clocks.
 
 mod absent_engine;
+mod affinity;
 mod clients;
 mod data_directory;
 mod disk;
@@ -24,6 +25,7 @@ mod stream;
 mod system;
 
 pub use absent_engine::AbsentEngine;
+pub use affinity::{LoopCpu, list_allowed_cpus, set_allowed_cpus};
 pub use data_directory::DataDirectory;
 pub use disk::FileDisk;
 pub use engine::{EngineSettings, RocksEngine};

@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use ring::rand::{SecureRandom, SystemRandom};
 use rushkv_types::{Instant, WallTime};
 
+use crate::affinity::leave_loop_cpu;
+
 /// Reads `CLOCK_BOOTTIME`, which unlike `CLOCK_MONOTONIC` advances while the machine is suspended.
 #[inline]
 pub(crate) fn read_clock() -> Instant {
@@ -71,7 +73,11 @@ pub(crate) fn wait_until_readable(poll: &mio::Poll, timeout: Duration) {
     unsafe { libc::ppoll(&mut descriptor, 1, &timeout, std::ptr::null()) };
 }
 
-/// Starts a named thread.
+/// Starts a named thread, which does not share the reserved core of the event loop.
 pub(crate) fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-    std::thread::Builder::new().name(name.to_owned()).spawn(body).map(drop)
+    let run_thread = || {
+        leave_loop_cpu();
+        body();
+    };
+    std::thread::Builder::new().name(name.to_owned()).spawn(run_thread).map(drop)
 }

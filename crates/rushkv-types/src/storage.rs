@@ -65,6 +65,9 @@ pub struct Scan<'a> {
     pub snapshot: Option<SnapshotId>,
 }
 
+/// Appends the next operations of a write to a batch, and returns whether more follow.
+pub type AppendPart<'a> = &'a mut dyn FnMut(&mut WriteBatch) -> StorageResult<bool>;
+
 /// An ordered key-value store.
 pub trait Engine {
     /// Returns the latest value of `key`.
@@ -73,6 +76,13 @@ pub trait Engine {
     fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()>;
     /// Applies `batch` atomically. The batch is durable on success, and absent after `NoSpace`.
     fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()>;
+    /// Like [`Self::write_batch`], for a batch that `append_part` builds in parts until it returns false. An engine
+    /// may remove the parts that it has written from the batch, so that a large write needs little memory.
+    fn write_parts(&self, append_part: AppendPart<'_>) -> StorageResult<()> {
+        let mut batch = WriteBatch::default();
+        while append_part(&mut batch)? {}
+        self.write_batch(&batch)
+    }
     /// Opens a snapshot of the latest state.
     fn open_snapshot(&self) -> SnapshotId;
     /// Releases a snapshot. A later scan of it returns an error.
@@ -146,6 +156,13 @@ impl WriteBatch {
         let key_length = (self.bytes.len() - offset) as u32;
         self.bytes.extend_from_slice(value.unwrap_or_default());
         self.operations.push(Operation { offset, key_length, value_length: value.map(|v| v.len() as u32) });
+    }
+
+    /// Removes all operations, and keeps the capacity.
+    pub fn clear(&mut self) {
+        self.deleted_ranges.clear();
+        self.bytes.clear();
+        self.operations.clear();
     }
 
     /// Returns the range deletions.

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
-use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
-use rust_rocksdb::{DB, ErrorKind, LogLevel, Options, Range, Snapshot};
+use rushkv_types::storage::{AppendPart, Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
+use rust_rocksdb::{DB, EnvOptions, ErrorKind, LogLevel, Options, Range, Snapshot};
 
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +28,7 @@ pub struct RocksEngine {
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
     options: Options,
+    file_options: EnvOptions,
     /// The lock serializes writers, which share the staging file.
     staging_path: Mutex<PathBuf>,
 }
@@ -45,7 +46,13 @@ impl RocksEngine {
         let options = build_options(settings);
         let database = Box::new(write::open_database(path, &options, settings)?);
         let staging_path = Mutex::new(path.join(write::STAGING_FILE_NAME));
-        Ok(Self { snapshots: Mutex::default(), database, options, staging_path })
+        Ok(Self {
+            snapshots: Mutex::default(),
+            database,
+            options,
+            file_options: write::build_file_options(settings),
+            staging_path,
+        })
     }
 }
 
@@ -59,7 +66,19 @@ impl Engine for RocksEngine {
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
-        self.ingest_batch(batch)
+        self.ingest_table(|table| table.append_batch(batch))
+    }
+
+    fn write_parts(&self, append_part: AppendPart<'_>) -> StorageResult<()> {
+        self.ingest_table(|table| {
+            let (mut batch, mut has_more) = (WriteBatch::default(), true);
+            while has_more {
+                batch.clear();
+                has_more = append_part(&mut batch)?;
+                table.append_batch(&batch)?;
+            }
+            Ok(())
+        })
     }
 
     fn open_snapshot(&self) -> SnapshotId {

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use rushkv_types::storage::{StorageError, StorageResult, WriteBatch};
-use rust_rocksdb::{DB, DBCompressionType, IngestExternalFileOptions, Options, SstFileWriter};
+use rust_rocksdb::{DB, DBCompressionType, EnvOptions, IngestExternalFileOptions, Options, SstFileWriter};
 
 use super::{EngineSettings, RocksEngine, convert_error, convert_io_error, lock_mutex};
 use crate::system::lower_thread_priority;
 
-/// The table file under construction. RocksDB ignores files whose names it does not recognize.
+/// The file of a [`TableWriter`]. RocksDB ignores files whose names it does not recognize.
 pub(super) const STAGING_FILE_NAME: &str = "batch.staging";
 /// Ingestion is exempt from the write stalls of RocksDB, so a write waits here for compaction.
 const MAX_LEVEL_ZERO_FILES: u64 = 32;
@@ -33,19 +33,43 @@ const MIN_RATE_LIMITED_CACHE_BYTES: usize = 64 << 20;
 /// The size of one write to the device. A sync of the log may have to wait behind it.
 const WRITEBACK_BYTES: u64 = 256 << 10;
 
-impl RocksEngine {
-    pub(super) fn ingest_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
-        if batch.iter_operations().len() == 0
-            && batch.get_deleted_ranges().iter().all(|range| range.is_empty())
-        {
-            return Ok(());
+/// The table file under construction. It is created by the first operation, since a table cannot be empty.
+pub(super) struct TableWriter<'a> {
+    writer: SstFileWriter<'a>,
+    path: &'a Path,
+    is_open: bool,
+}
+
+impl TableWriter<'_> {
+    pub fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
+        let mut ranges = batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()).peekable();
+        if !self.is_open && (ranges.peek().is_some() || batch.iter_operations().len() > 0) {
+            self.writer.open(self.path).map_err(convert_error)?;
+            self.is_open = true;
         }
+        // A range deletion does not cover the point operations of its own file.
+        let result = ranges.try_for_each(|range| self.writer.delete_range(&range.start, &range.end));
+        let write_operation = |(key, value)| match value {
+            Some(value) => self.writer.put(key, value),
+            None => self.writer.delete(key),
+        };
+        result.and_then(|()| batch.iter_operations().try_for_each(write_operation)).map_err(convert_error)
+    }
+}
+
+impl RocksEngine {
+    /// Ingests the table that `write_table` fills, unless it stays empty.
+    pub(super) fn ingest_table(
+        &self,
+        write_table: impl FnOnce(&mut TableWriter<'_>) -> StorageResult<()>,
+    ) -> StorageResult<()> {
         let path = lock_mutex(&self.staging_path);
         self.wait_for_compaction();
         // After a crash the staging name may still be a hard link to a live table, which must not be truncated.
         remove_staging_file(&path)?;
-        let result = self.write_table(&path, batch).and_then(|()| self.ingest_table(&path));
-        let result = result.map_err(convert_error);
+        let writer = SstFileWriter::create_with_env_options(&self.options, &self.file_options);
+        let mut table = TableWriter { writer, path: &path, is_open: false };
+        let result = write_table(&mut table).and_then(|()| self.finish_table(table).map_err(convert_error));
         if result == Err(StorageError::NoSpace) {
             remove_staging_file(&path)?;
             // A compaction or a manifest write that ran out of space stops all writes until this succeeds.
@@ -56,26 +80,14 @@ impl RocksEngine {
         result
     }
 
-    fn write_table(&self, path: &Path, batch: &WriteBatch) -> Result<(), rust_rocksdb::Error> {
-        let mut writer = SstFileWriter::create(&self.options);
-        writer.open(path)?;
-        // A range deletion does not cover the point operations of its own file.
-        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
-            writer.delete_range(&range.start, &range.end)?;
+    fn finish_table(&self, mut table: TableWriter<'_>) -> Result<(), rust_rocksdb::Error> {
+        if !table.is_open {
+            return Ok(());
         }
-        for (key, value) in batch.iter_operations() {
-            match value {
-                Some(value) => writer.put(key, value)?,
-                None => writer.delete(key)?,
-            }
-        }
-        writer.finish()
-    }
-
-    fn ingest_table(&self, path: &Path) -> Result<(), rust_rocksdb::Error> {
+        table.writer.finish()?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.database.ingest_external_file_opts(&options, vec![path])
+        self.database.ingest_external_file_opts(&options, vec![table.path])
     }
 
     fn wait_for_compaction(&self) {
@@ -100,6 +112,15 @@ pub(super) fn open_database(path: &Path, options: &Options, settings: EngineSett
     };
     let database = thread::scope(|scope| scope.spawn(open_database).join());
     database.expect("opening the engine does not panic")
+}
+
+pub(super) fn build_file_options(settings: EngineSettings) -> EnvOptions {
+    let mut options = EnvOptions::default();
+    options.set_use_direct_writes(settings.uses_direct_io);
+    options.set_bytes_per_sync(WRITEBACK_BYTES);
+    options.set_writable_file_max_buffer_size(WRITEBACK_BYTES as usize);
+    options.set_allow_fallocate(false);
+    options
 }
 
 pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings) {

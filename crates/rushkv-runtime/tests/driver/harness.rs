@@ -103,6 +103,7 @@ impl RunningNode {
             max_clients: 2,
             security,
             fault_file: Some(fault_file.clone()),
+            loop_cpu: None,
         };
         let storage =
             SharedStorage { disk: Arc::new(FileDisk::new(directory.path())), engine: Arc::new(AbsentEngine) };

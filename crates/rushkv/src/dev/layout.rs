@@ -40,7 +40,7 @@ pub(super) struct NodeEntry {
 }
 
 impl NodeEntry {
-    fn add_option(&mut self, name: &str, value: impl std::fmt::Display) {
+    pub fn add_option(&mut self, name: &str, value: impl std::fmt::Display) {
         self.command.extend([format!("--{name}"), value.to_string()]);
     }
 }

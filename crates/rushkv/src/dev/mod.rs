@@ -7,10 +7,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use rushkv_client::ClientConfig;
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_runtime::DataDirectory;
+use rushkv_runtime::{DataDirectory, list_allowed_cpus, set_allowed_cpus};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -44,6 +44,9 @@ pub struct DevOptions {
     /// The memory of each server, such as 512MiB.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
+    /// Give the event loop of each server its own core, and all other threads the remaining cores.
+    #[arg(long)]
+    pin_loops: bool,
     /// Use the directory made by `rushkv credentials create`.
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
@@ -103,6 +106,9 @@ async fn run_cluster(options: &DevOptions, directory: &Path, cluster_path: &Path
         config.load_credentials(&get_admin_directory(credentials))?;
     }
     let mut nodes = layout.plan_nodes(options, directory)?;
+    if options.pin_loops {
+        reserve_loop_cpus(&mut nodes, layout.server_count as usize)?;
+    }
     let mut children = Children::start_nodes(&mut nodes)?;
     tokio::select! {
         result = start_service(config, &layout, directory) => result?,
@@ -118,6 +124,19 @@ async fn run_cluster(options: &DevOptions, directory: &Path, cluster_path: &Path
     loop {
         eprintln!("{}", wait_for_exit(&mut children, &nodes).await);
     }
+}
+
+/// Assigns the first cores of this process to the servers, and leaves the others for its children to inherit.
+fn reserve_loop_cpus(nodes: &mut [NodeEntry], server_count: usize) -> anyhow::Result<()> {
+    let cpus = list_allowed_cpus()?;
+    ensure!(
+        cpus.len() > server_count,
+        "--pin-loops needs more than {server_count} cores, found {}",
+        cpus.len()
+    );
+    let servers = nodes.iter_mut().filter(|node| node.role == "server");
+    servers.zip(&cpus).for_each(|(server, cpu)| server.add_option("loop-cpu", cpu));
+    set_allowed_cpus(&cpus[server_count..])
 }
 
 async fn wait_for_exit(children: &mut Children, nodes: &[NodeEntry]) -> String {

@@ -6,14 +6,15 @@
 //! again slowly. The measurements are in `journal/resident-memory.md`.
 
 use std::fs::File;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use libmimalloc_sys as mimalloc;
+
+use super::heap_reserve::{HeapReserve, RESERVE_BYTES, RESERVE_INTERVAL};
 
 /// The smallest budget with transparent huge pages. They make cache misses cheaper, but the unused parts of the
 /// allocator's pages are then resident too, which costs about 70 MiB. In a virtual machine, the first touch of one
@@ -25,14 +26,9 @@ const BURST_BYTES: usize = 20 << 20;
 const MAX_GROWTH_RATE: usize = 1_000;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-/// Returning pages to the system takes tens of milliseconds. The allocator does it on whichever thread finds them
-/// old enough, which may be the event loop, so the monitor does it sooner. See `journal/eviction.md`. The interval
-/// is long, so that the buffers of one checkpoint usually serve the next without page faults.
-const PURGE_INTERVAL: Duration = Duration::from_secs(30);
-/// The free memory that is kept resident for a growing heap, and the interval at which it is renewed.
-const RESERVE_BYTES: usize = 64 << 20;
-const RESERVE_INTERVAL: Duration = Duration::from_millis(50);
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Returning pages to the system takes tens of milliseconds, and touching them again takes longer. With this delay
+/// the allocator never does it by itself, possibly on the event loop. Only the monitor does, near the budget.
+const PURGE_DELAY: Duration = Duration::from_secs(100 * 365 * 86_400);
 /// The time in which the cache limit would rise from zero to its maximum.
 const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
@@ -41,9 +37,14 @@ pub(super) fn configure_allocators(memory_bytes: usize) {
     let uses_huge_pages = memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES;
     // SAFETY: these calls take only integers, and no other thread exists.
     unsafe {
-        // The allocator multiplies this delay by four.
-        mimalloc::mi_option_set(mimalloc::mi_option_purge_delay, PURGE_INTERVAL.as_millis() as libc::c_long);
-        if !uses_huge_pages {
+        mimalloc::mi_option_set(mimalloc::mi_option_purge_delay, PURGE_DELAY.as_millis() as libc::c_long);
+        if uses_huge_pages {
+            // By default, large blocks are returned at once, and so would be the probes of `HeapReserve`.
+            mimalloc::mi_option_set(
+                mimalloc::mi_option_arena_purge_immediate_size,
+                (memory_bytes >> 10) as _,
+            );
+        } else {
             libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64);
             mimalloc::mi_option_set(mimalloc::mi_option_allow_thp, 0);
         }
@@ -97,21 +98,6 @@ fn release_free_pages() {
     }
 }
 
-/// Makes the memory into which the heap grows next resident, so that the event loop does not take the faults of
-/// new huge pages. Skips the addresses in `populated`, and returns those that are now resident.
-fn populate_reserve(populated: Range<usize>) -> Range<usize> {
-    // The allocator places a large block at the first large gap, which is where later blocks will go.
-    let probe = std::hint::black_box(Vec::<u8>::with_capacity(RESERVE_BYTES));
-    let start = probe.as_ptr().addr().next_multiple_of(HUGE_PAGE_BYTES);
-    drop(probe);
-    let reserve = start..start + RESERVE_BYTES - HUGE_PAGE_BYTES;
-    for address in reserve.clone().step_by(HUGE_PAGE_BYTES).filter(|address| !populated.contains(address)) {
-        // SAFETY: populating changes no contents, and only fails if the range is no longer mapped.
-        unsafe { libc::madvise(address as *mut _, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
-    }
-    reserve
-}
-
 /// Starts the thread that watches the resident size. Returns the cache limit, which is at most `cache_bytes`.
 pub(super) fn start_memory_monitor(
     memory_bytes: usize,
@@ -122,24 +108,19 @@ pub(super) fn start_memory_monitor(
     let shared_limit = Arc::new(AtomicUsize::new(cache_bytes));
     let cache_limit = shared_limit.clone();
     let run_monitor = move || {
-        let (mut purged_at, mut reserve) = (Instant::now(), 0..0);
+        let mut reserve = (memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES).then(HeapReserve::default);
         loop {
-            if purged_at.elapsed() >= PURGE_INTERVAL {
-                (purged_at, reserve) = (Instant::now(), 0..0);
-                // SAFETY: any thread may purge the arenas.
-                unsafe { mimalloc::mi_arenas_purge() };
-            }
             let mut resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
+            // Near the budget, the heap has stopped growing.
+            reserve.take_if(|_| resident_bytes + 2 * RESERVE_BYTES > controller.threshold_bytes);
             if resident_bytes > controller.threshold_bytes {
                 release_free_pages();
                 resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
             }
             let mut interval = controller.record_sample(resident_bytes);
-            if memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES
-                && (2 * RESERVE_BYTES..controller.threshold_bytes - 2 * RESERVE_BYTES)
-                    .contains(&resident_bytes)
-            {
-                reserve = populate_reserve(reserve);
+            // An idle server stays small.
+            if let Some(reserve) = reserve.as_mut().filter(|_| resident_bytes > 2 * RESERVE_BYTES) {
+                reserve.extend_reserve();
                 interval = interval.min(RESERVE_INTERVAL);
             }
             shared_limit.store(controller.limit_bytes, Ordering::Relaxed);

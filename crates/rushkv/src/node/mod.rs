@@ -1,6 +1,7 @@
 //! The `server` and `manager` subcommands: options, start-up and exit of one node process.
 
 pub mod config_file;
+mod heap_reserve;
 pub mod manager;
 mod memory;
 pub mod server;
@@ -133,6 +134,7 @@ impl<'a> NodeProcess<'a> {
             max_clients: file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(file_limit / 2) as usize,
             security,
             fault_file: options.fault_file.clone(),
+            loop_cpu: None,
         };
         Ok(Self { options, log_writer, directory, driver_settings })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rushkv_replication::{CopyPacing, ReplicationSettings};
-use rushkv_runtime::{EngineSettings, Report, RocksEngine};
+use rushkv_runtime::{EngineSettings, LoopCpu, Report, RocksEngine};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 
@@ -67,6 +67,11 @@ struct TuningOptions {
     /// Always copy at --max-copy-rate instead of adapting to latency.
     #[arg(long)]
     fixed_copy_rate: bool,
+    /// Reserve this core for the event loop. The other threads use the remaining cores of the process.
+    // It is off by default, because only the operator knows that a core is free. Turn it on when several busy
+    // servers share a host: it removes their waits for a core. See `journal/throughput.md`.
+    #[arg(long, value_name = "CORE")]
+    loop_cpu: Option<usize>,
     /// Read and write tables without the page cache.
     #[arg(long)]
     direct_io: bool,
@@ -127,13 +132,15 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let memory_bytes = options.memory as usize;
     let block_cache_bytes = settings.set_memory_budget(memory_bytes);
     configure_allocators(memory_bytes);
+    let loop_cpu = options.tuning.loop_cpu.map(LoopCpu::reserve).transpose()?;
     settings.store.memory_limit = Some(start_memory_monitor(memory_bytes, settings.store.memory_bytes)?);
     let engine_settings = EngineSettings { block_cache_bytes, uses_direct_io: options.tuning.direct_io };
     settings.process_id = std::process::id();
     settings.users = options.node.credentials.as_deref().map(read_users).transpose()?.unwrap_or_default();
     options.tuning.apply_options(&mut settings)?;
 
-    let process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
+    let mut process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
+    process.driver_settings.loop_cpu = loop_cpu;
     let engine_path = process.directory.create_subdirectory("engine")?;
     let engine = RocksEngine::open(&engine_path, engine_settings)
         .with_context(|| format!("cannot open {}", engine_path.display()))?;
