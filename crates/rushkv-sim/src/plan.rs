@@ -125,6 +125,9 @@ pub struct Benchmark {
     pub padding: Padding,
     /// The total arrival rate, before the script lowers it.
     pub rate_ops_per_s: u64,
+    /// Replaces the length of the steady phase of `fleet`, `endurance` and `shifting-load`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duration_s: Option<u64>,
     /// The number of native clients that share it.
     pub client_count: usize,
     /// The number of servers that only the script starts.

@@ -77,6 +77,9 @@ pub struct FleetOptions {
     /// Replaces the arrival rate of a fleet scenario, in operations per second.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub rate: Option<u64>,
+    /// Replaces the length of the steady phase of `fleet`, `endurance` and `shifting-load`.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=3_600))]
+    pub duration: Option<u64>,
     /// Replaces the number of servers of a fleet scenario.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(6..=1_000))]
     pub servers: Option<u16>,
@@ -98,6 +101,7 @@ impl FleetOptions {
             (self.hardware != HardwareProfile::default())
                 .then(|| format!(" --hardware {}", format_value(self.hardware))),
             self.rate.map(|rate| format!(" --rate {rate}")),
+            self.duration.map(|duration| format!(" --duration {duration}")),
             self.servers.map(|count| format!(" --servers {count}")),
             self.partitions.map(|count| format!(" --partitions {count}")),
         ];
@@ -114,6 +118,9 @@ impl Scenario {
             (Self::Fleet1000, FleetSize::Small) => (5, 40, 640, 24_000, 150_000_000),
             // With few partitions, the drain gives no sender a second copy.
             (Self::PartitionCopy, FleetSize::Small) => (3, 12, 12, 24_000, 500_000_000),
+            // At the peak rate, 30 minutes take hours to simulate.
+            (Self::Endurance, FleetSize::Full) => (5, 300, 2_048, 21_250, 1_500_000_000),
+            (Self::Endurance, FleetSize::Small) => (3, 12, 96, 12_000, 150_000_000),
             (_, FleetSize::Full) => (5, 300, 2_048, 850_000, 1_500_000_000),
             (_, FleetSize::Small) => (3, 12, 96, 24_000, 150_000_000),
         };
@@ -149,6 +156,7 @@ impl Scenario {
                 scenario: self,
                 size: options.size,
                 rate_ops_per_s: options.rate.unwrap_or(rate),
+                duration_s: options.duration,
                 client_count: 4,
                 joining_server_count,
                 padding: Padding { replica_bytes, scale },

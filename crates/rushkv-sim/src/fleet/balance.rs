@@ -59,7 +59,7 @@ impl Fleet<'_> {
         self.run_for(40 * SECOND)?;
         self.wait_until_settled(60 * SECOND)?;
         self.take_counters()?;
-        let result = self.measure_for(self.select_by_size(600, 20) * SECOND)?;
+        let result = self.measure_for(self.select_steady_duration(600, 20))?;
         let counters = self.take_counters()?;
         self.require_at_most(
             "steady_busiest_server_ratio",

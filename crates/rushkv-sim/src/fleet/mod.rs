@@ -175,6 +175,11 @@ impl Fleet<'_> {
         if self.benchmark.size == FleetSize::Full { full } else { small }
     }
 
+    /// Returns the length of the steady phase, whose default depends on the size of the run.
+    fn select_steady_duration(&self, full_s: u64, small_s: u64) -> Time {
+        self.benchmark.duration_s.unwrap_or(self.select_by_size(full_s, small_s)) * SECOND
+    }
+
     fn add_figure(&mut self, name: &str, value: f64, target: Option<Bound>) {
         self.report.figures.push(Figure { name: name.to_owned(), value, target });
     }

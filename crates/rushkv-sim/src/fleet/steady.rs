@@ -9,12 +9,11 @@ const SATURATION_LATENCY_MS: f64 = 5.0;
 
 impl Fleet<'_> {
     pub(super) fn run_peak(&mut self) -> ScriptResult {
-        self.run_without_faults(5 * SECOND)
+        self.run_without_faults(self.select_steady_duration(5, 5))
     }
 
     pub(super) fn run_endurance(&mut self) -> ScriptResult {
-        self.lower_rate(40, "the whole run");
-        self.run_without_faults(self.select_by_size(1_800, 60) * SECOND)
+        self.run_without_faults(self.select_steady_duration(1_800, 60))
     }
 
     fn run_without_faults(&mut self, duration: Time) -> ScriptResult {
