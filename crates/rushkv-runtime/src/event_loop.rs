@@ -15,6 +15,7 @@ use rushkv_types::{Duration, Instant, WallTime};
 
 use crate::affinity::LoopCpu;
 use crate::clients::Clients;
+use crate::delays::DelayLogger;
 use crate::faults::{DiskFaults, watch_fault_file};
 use crate::lanes::{Lanes, SharedStorage};
 use crate::listener::{Listener, Source};
@@ -205,6 +206,7 @@ impl Driver {
         let mut node_deadline = Instant::ZERO;
         system::request_time_slice(TIME_SLICE);
         self.loop_cpu.map(LoopCpu::pin_thread).transpose()?;
+        let mut delay_logger = DelayLogger::open();
 
         loop {
             self.wait_for_events(node_deadline)?;
@@ -218,7 +220,9 @@ impl Driver {
             node_deadline = node.finish_turn(&mut self.host);
             self.host.should_flush_peers_first = false;
             self.host.peers.flush_connections(&mut self.host.counters);
-            self.record_turn(read_clock() - start_time);
+            let duration = read_clock() - start_time;
+            self.record_turn(duration);
+            delay_logger.iter_mut().for_each(|logger| logger.record_work("turn", duration));
             if let Some(outcome) = self.host.outcome.take() {
                 return outcome.map_err(|message| anyhow!(message));
             }

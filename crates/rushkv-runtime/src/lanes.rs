@@ -7,9 +7,10 @@ use rushkv_types::Duration;
 use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Disk, Engine, Storage};
 
+use crate::delays::DelayLogger;
 use crate::faults::DiskFaults;
 use crate::mailbox::{Mailbox, Message};
-use crate::system::{lower_thread_priority, request_time_slice, spawn_thread};
+use crate::system::{lower_thread_priority, read_clock, request_time_slice, spawn_thread};
 
 /// Foreground jobs mostly wait for the disk, and should continue as soon as it answers.
 const FOREGROUND_TIME_SLICE: Duration = Duration::from_micros(200);
@@ -92,9 +93,14 @@ impl Lane {
             0 => request_time_slice(FOREGROUND_TIME_SLICE),
             increment => lower_thread_priority(increment),
         }
+        let mut delay_logger = DelayLogger::open().filter(|_| self.settings.nice_increment == 0);
         while let Some(job) = self.wait_for_job() {
+            let start_time = read_clock();
             self.faults.delay_job(self.settings.lane);
             self.mailbox.post_message(Message::JobFinished(job(self.storage.borrow_storage())));
+            if let Some(logger) = &mut delay_logger {
+                logger.record_work(self.settings.thread_name, read_clock() - start_time);
+            }
         }
     }
 }

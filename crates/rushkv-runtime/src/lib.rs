@@ -8,6 +8,7 @@ mod absent_engine;
 mod affinity;
 mod clients;
 mod data_directory;
+mod delays;
 mod disk;
 mod engine;
 mod event_loop;
