@@ -10,12 +10,12 @@ use crate::checkpoint::CheckpointState;
 use crate::clock::{Clock, RunTime, TimeoutFloor};
 use crate::copy_pacing::CopyScheduler;
 use crate::copy_receiver::PieceQueue;
+use crate::disk_health::SlowDiskDetector;
 use crate::jobs::Completion;
 use crate::manager_link::ManagerLink;
 use crate::peers::Peers;
 use crate::saturation::SaturationDetector;
 use crate::shared_log::SharedLog;
-use crate::slow_disk::SlowDiskDetector;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
 use crate::{Notification, ReplicationSettings};
 
