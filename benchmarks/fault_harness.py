@@ -84,6 +84,11 @@ class Harness:
     stack: ExitStack
     unavailable_names: set[str] = field(default_factory=set)
     victim_count: int = 0
+    shared_cpus: str = field(init=False)
+
+    def __post_init__(self) -> None:
+        # With `--pin-loops`, these are the cores that no event loop of a server has reserved.
+        self.shared_cpus = ",".join(map(str, os.sched_getaffinity(self.list_nodes("manager")[0]["pid"])))
 
     def list_nodes(self, role: str) -> list[Node]:
         return [node for node in self.cluster.nodes if node["role"] == role]
@@ -159,7 +164,7 @@ class Harness:
         wait_until(lambda: not any(is_running(node["pid"]) for node in nodes), "exit of the stopped nodes")
         yield
         for node in nodes:
-            command = ["taskset", "-c", self.arguments.server_cpus, *node["command"]]
+            command = ["taskset", "-c", self.shared_cpus, *node["command"]]
             with Path(node["log_file"]).open("ab") as log:
                 process = self.stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
             self.stack.callback(process.kill)
