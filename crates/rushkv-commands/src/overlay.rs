@@ -145,6 +145,10 @@ impl View for Overlay<'_> {
         self.base.get_deletion_version(key)
     }
 
+    fn announce_collection_miss(&self) {
+        self.base.announce_collection_miss();
+    }
+
     fn charge_work(&self, work_units: u64) -> Result<(), Miss> {
         self.base.charge_work(work_units)
     }

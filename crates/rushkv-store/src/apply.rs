@@ -11,7 +11,7 @@ use rushkv_commands::{Change, Header, Key, Keyspace};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, Scan, StorageResult, WriteBatch};
 
-use crate::layout::{self, Area, POSITION_BITS};
+use crate::layout::{self, ELEMENT_TAG, POSITION_BITS};
 use crate::payload::{PartitionState, Payload};
 
 /// A cleared collection with at most this many stored elements is deleted element by element. A range deletion
@@ -109,41 +109,24 @@ pub fn apply_payloads(
 ) -> StorageResult<()> {
     let sorted = SortedWrites::new(payloads)?;
     if sorted.is_cleared {
-        for area in [Area::Headers, Area::Elements] {
-            batch.delete_range(layout::build_area_range(replica, area, Keyspace::User, 0));
-        }
+        batch.delete_range(layout::build_keyspace_range(replica, Keyspace::User, 0));
     }
     if let Some(state) = sorted.state {
         batch.push_operation(&[&layout::build_state_key(replica)], Some(&state.encode_value()));
     }
-    let (mut prefix, mut value, mut collections) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut prefix, mut value) = (Vec::new(), Vec::new());
     for writes in sorted.iter_keys() {
+        layout::write_header_key(&mut prefix, replica, writes[0].key, writes[0].get_position());
         if let Some(header) = sorted.find_last_header(writes) {
-            layout::write_object_key(
-                &mut prefix,
-                replica,
-                Area::Headers,
-                writes[0].key,
-                writes[0].get_position(),
-            );
             value.clear();
             header.inspect(|header| header.encode_into(&mut value));
             batch.push_operation(&[&prefix], header.map(|_| value.as_slice()));
         }
         if writes.iter().any(|write| write.has_elements) {
-            collections.push(writes);
+            prefix.push(ELEMENT_TAG);
+            let is_range_deleted = sorted.is_cleared && writes[0].key.keyspace == Keyspace::User;
+            apply_elements(engine, &prefix, sorted.iter_changes(writes), is_range_deleted, batch)?;
         }
-    }
-    for writes in collections {
-        layout::write_object_key(
-            &mut prefix,
-            replica,
-            Area::Elements,
-            writes[0].key,
-            writes[0].get_position(),
-        );
-        let is_range_deleted = sorted.is_cleared && writes[0].key.keyspace == Keyspace::User;
-        apply_elements(engine, &prefix, sorted.iter_changes(writes), is_range_deleted, batch)?;
     }
     Ok(())
 }

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
-use rushkv_commands::{Key, Keyspace, MEMBER_ELEMENTS, export_header, export_members};
+use rushkv_commands::{Header, Key, Keyspace, MEMBER_ELEMENTS, export_header, export_members};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
 
-use crate::layout::{self, Area};
+use crate::layout::{self, ELEMENT_TAG};
+use crate::object::OwnedHeader;
+use crate::scan::{HeaderScan, scan_headers};
 
 /// One engine scan ends after this many entries or bytes. They also bound the size of one command.
 const PAGE_ENTRIES: usize = 256;
@@ -18,10 +20,10 @@ type Entry = (Vec<u8>, Vec<u8>);
 pub struct ExportCursor {
     replica: ReplicaId,
     snapshot: SnapshotId,
-    /// The engine entries of the headers that have been read and not yet exported.
-    headers: VecDeque<Entry>,
-    /// The engine key at which the next page of headers starts, or `None` after the last page.
-    next_header_key: Option<Vec<u8>>,
+    /// The names and headers that have been read and not yet exported.
+    headers: VecDeque<(Vec<u8>, OwnedHeader)>,
+    /// The position at which the next page of headers starts, or `None` after the last page.
+    next_position: Option<u64>,
     /// The next element of the first of `headers`, and the number of its members that have been exported.
     next_element: Vec<u8>,
     member_count: u64,
@@ -35,7 +37,7 @@ impl ExportCursor {
             replica,
             snapshot,
             headers: VecDeque::new(),
-            next_header_key: Some(layout::build_area_range(replica, Area::Headers, Keyspace::User, 0).start),
+            next_position: Some(0),
             next_element: MEMBER_ELEMENTS.start.to_vec(),
             member_count: 0,
             key_count: 0,
@@ -44,7 +46,7 @@ impl ExportCursor {
 
     /// Returns whether every key has been exported.
     pub fn is_finished(&self) -> bool {
-        self.headers.is_empty() && self.next_header_key.is_none()
+        self.headers.is_empty() && self.next_position.is_none()
     }
 
     /// Returns the number of keys that have been exported completely.
@@ -56,15 +58,22 @@ impl ExportCursor {
     pub fn read_chunk(&mut self, engine: &dyn Engine, chunk_bytes: usize) -> StorageResult<Vec<u8>> {
         let mut output = Vec::new();
         while output.len() < chunk_bytes {
-            if let Some(entry) = self.headers.pop_front() {
-                match self.advance_key(engine, &entry, &mut output)? {
+            if let Some((name, header)) = self.headers.pop_front() {
+                match self.advance_key(engine, &name, header.as_header(), &mut output)? {
                     true => self.key_count += 1,
-                    false => self.headers.push_front(entry),
+                    false => self.headers.push_front((name, header)),
                 }
-            } else if let Some(start) = self.next_header_key.take() {
-                let end = layout::build_area_range(self.replica, Area::Headers, Keyspace::User, 0).end;
-                let (headers, next_key) = self.read_page(engine, &start, &end, 0)?;
-                (self.headers, self.next_header_key) = (headers.into(), next_key);
+            } else if let Some(cursor) = self.next_position {
+                let step = HeaderScan {
+                    keyspace: Keyspace::User,
+                    cursor,
+                    header_count: PAGE_ENTRIES,
+                    byte_count: PAGE_BYTES,
+                };
+                self.next_position =
+                    scan_headers(engine, (self.replica, self.snapshot), step, |_, name, header| {
+                        self.headers.push_back((name.to_vec(), OwnedHeader::new(header)));
+                    })?;
             } else {
                 break;
             }
@@ -72,24 +81,23 @@ impl ExportCursor {
         Ok(output)
     }
 
-    /// Exports the next part of the key whose header is `entry`, and returns whether it was the last part.
+    /// Exports the next part of the key `name`, and returns whether it was the last part.
     fn advance_key(
         &mut self,
         engine: &dyn Engine,
-        entry: &Entry,
+        name: &[u8],
+        header: Header<'_>,
         output: &mut Vec<u8>,
     ) -> StorageResult<bool> {
-        let ((position, name), header) =
-            (layout::decode_header_key(&entry.0)?, layout::decode_header(&entry.1)?);
         if header.member_count > 0 {
             let mut prefix = Vec::new();
-            layout::write_object_key(
+            layout::write_header_key(
                 &mut prefix,
                 self.replica,
-                Area::Elements,
                 Key::from_user(name),
-                position,
+                layout::compute_position(name),
             );
+            prefix.push(ELEMENT_TAG);
             let [start, end] =
                 [&self.next_element, MEMBER_ELEMENTS.end].map(|bound| [&prefix, bound].concat());
             let (elements, next_element) = self.read_page(engine, &start, &end, prefix.len())?;

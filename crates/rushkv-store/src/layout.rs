@@ -1,13 +1,13 @@
 //! The engine keys and values of one replica.
 //!
 //! ```text
-//! state    replica 0                                              -> format version, partition state
-//! header   replica 1 keyspace position(6) length(4) name          -> header
-//! element  replica 2 keyspace position(6) length(4) name element  -> value
+//! state    replica 0                                                -> format version, partition state
+//! header   replica 1 keyspace position(6) length(4) name            -> header
+//! element  replica 1 keyspace position(6) length(4) name 0 element  -> value
 //! ```
 //!
-//! Headers are apart from elements, so key scans and the expiry sweep do not read collections. The *position*
-//! is the slot followed by a 32-bit hash of the name. It is the cursor of a key scan, and an integer sort key.
+//! Elements follow their header, so one disk read loads a small collection. The *position* is the slot followed
+//! by a 32-bit hash of the name. It is the cursor of a key scan, and an integer sort key.
 
 use std::ops::Range;
 
@@ -24,13 +24,10 @@ const POSITION_OFFSET: usize = REPLICA_PREFIX_BYTES + 2;
 const NAME_OFFSET: usize = POSITION_OFFSET + POSITION_BYTES + 4;
 const _: () = assert!(POSITION_OFFSET + POSITION_BYTES == OBJECT_PREFIX_BYTES);
 
-/// A part of a replica's key range.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Area {
-    State = 0,
-    Headers = 1,
-    Elements = 2,
-}
+const STATE_TAG: u8 = 0;
+const OBJECT_TAG: u8 = 1;
+/// Follows the engine key of a header in the engine keys of its elements.
+pub(crate) const ELEMENT_TAG: u8 = 0;
 
 #[inline]
 pub(crate) fn compute_position(name: &[u8]) -> u64 {
@@ -38,33 +35,22 @@ pub(crate) fn compute_position(name: &[u8]) -> u64 {
 }
 
 pub(crate) fn build_state_key(replica: ReplicaId) -> Vec<u8> {
-    [&get_replica_prefix(replica)[..], &[Area::State as u8]].concat()
+    [&get_replica_prefix(replica)[..], &[STATE_TAG]].concat()
 }
 
-/// Returns the engine keys of `area` and `keyspace` from `position` on.
-pub(crate) fn build_area_range(
-    replica: ReplicaId,
-    area: Area,
-    keyspace: Keyspace,
-    position: u64,
-) -> Range<Vec<u8>> {
-    let prefix = [&get_replica_prefix(replica)[..], &[area as u8, keyspace as u8]].concat();
+/// Returns the engine keys of the objects of `keyspace` from `position` on.
+pub(crate) fn build_keyspace_range(replica: ReplicaId, keyspace: Keyspace, position: u64) -> Range<Vec<u8>> {
+    let prefix = [&get_replica_prefix(replica)[..], &[OBJECT_TAG, keyspace as u8]].concat();
     let position = position.min(1 << POSITION_BITS).to_be_bytes();
     [&prefix[..], &position[8 - POSITION_BYTES..]].concat()..build_prefix_end(&prefix)
 }
 
-/// Replaces `output` with the engine key of a header, or with the prefix of the engine keys of elements.
+/// Replaces `output` with the engine key of a header.
 #[inline]
-pub(crate) fn write_object_key(
-    output: &mut Vec<u8>,
-    replica: ReplicaId,
-    area: Area,
-    key: Key<'_>,
-    position: u64,
-) {
+pub(crate) fn write_header_key(output: &mut Vec<u8>, replica: ReplicaId, key: Key<'_>, position: u64) {
     output.clear();
     output.extend_from_slice(&get_replica_prefix(replica));
-    output.extend_from_slice(&[area as u8, key.keyspace as u8]);
+    output.extend_from_slice(&[OBJECT_TAG, key.keyspace as u8]);
     output.extend_from_slice(&position.to_be_bytes()[8 - POSITION_BYTES..]);
     output.extend_from_slice(&(key.name.len() as u32).to_be_bytes());
     output.extend_from_slice(key.name);
@@ -76,13 +62,14 @@ pub(crate) fn build_prefix_end(prefix: &[u8]) -> Vec<u8> {
     [&prefix[..index], &[prefix[index] + 1]].concat()
 }
 
-/// Returns the position and the name in the engine key of a header.
-pub(crate) fn decode_header_key(engine_key: &[u8]) -> StorageResult<(u64, &[u8])> {
+/// Returns the position and the name in the engine key of a header, or `None` for that of an element.
+pub(crate) fn decode_header_key(engine_key: &[u8]) -> StorageResult<Option<(u64, &[u8])>> {
     let (prefix, name) =
-        engine_key.split_at_checked(NAME_OFFSET).ok_or_else(|| build_corruption("a header key"))?;
+        engine_key.split_first_chunk::<NAME_OFFSET>().ok_or_else(|| build_corruption("an object key"))?;
+    let name_length = u32::from_be_bytes(*prefix.last_chunk().expect("the prefix ends with the name length"));
     let position =
         prefix[POSITION_OFFSET..][..POSITION_BYTES].iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
-    Ok((position, name))
+    Ok((name.len() == name_length as usize).then_some((position, name)))
 }
 
 pub(crate) fn decode_header(value: &[u8]) -> StorageResult<Header<'_>> {

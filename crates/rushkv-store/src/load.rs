@@ -3,7 +3,7 @@
 //! A load needs no snapshot. A checkpoint may change the engine while it runs, but only where the cache holds
 //! newer knowledge, and the merge ignores those parts. See [`crate::pin`].
 
-use rushkv_commands::{Key, Keyspace};
+use rushkv_commands::{Header, Key, Keyspace};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, Scan, StorageResult};
 
@@ -11,7 +11,7 @@ use crate::Ticket;
 use crate::cache::Cache;
 use crate::chunk::{Chunk, Entry, Point};
 use crate::elements::build_successor;
-use crate::layout::{self, Area};
+use crate::layout::{self, ELEMENT_TAG};
 use crate::object::{OwnedHeader, Workspace};
 
 /// A page ends early once it has this many bytes per requested element, or [`MAX_PAGE_BYTES`].
@@ -33,6 +33,8 @@ pub(crate) struct Load {
     pub keyspace: Keyspace,
     pub name: Vec<u8>,
     pub page: Option<PageRequest>,
+    /// The header is probably that of a collection.
+    pub expects_elements: bool,
 }
 
 /// All elements of `start..end`. The chunk starts at the empty key, and is unknown outside that range.
@@ -80,34 +82,25 @@ impl Load {
         replica: ReplicaId,
         whole_load_elements: usize,
     ) -> StorageResult<Loaded> {
-        let build_key = |area| {
-            let mut engine_key = Vec::new();
-            layout::write_object_key(
-                &mut engine_key,
-                replica,
-                area,
-                self.get_key(),
-                layout::compute_position(&self.name),
-            );
-            engine_key
-        };
+        let mut header_key = Vec::new();
+        layout::write_header_key(
+            &mut header_key,
+            replica,
+            self.get_key(),
+            layout::compute_position(&self.name),
+        );
         if let Some(request) = &self.page {
-            return read_page(engine, &build_key(Area::Elements), request).map(Loaded::Page);
+            return read_page(engine, &header_key, request).map(Loaded::Page);
         }
-        let value = engine.get_value(&build_key(Area::Headers))?;
-        let header = value.as_deref().map(layout::decode_header).transpose()?;
-        let element_count = header.map_or(0, |header| header.get_element_count());
-        let mut page = None;
-        if (1..=whole_load_elements as u64).contains(&element_count) {
-            let request = PageRequest {
-                start: Vec::new(),
-                end: None,
-                is_reverse: false,
-                limit: whole_load_elements + 1,
-            };
-            page = Some(read_page(engine, &build_key(Area::Elements), &request)?);
+        // A point read ends at the newest table that has the key, whereas a scan reads all of them.
+        if !self.expects_elements {
+            let value = engine.get_value(&header_key)?;
+            let header = value.as_deref().map(layout::decode_header).transpose()?;
+            if !header.is_some_and(|header| is_loaded_whole(header, whole_load_elements)) {
+                return Ok(Loaded::Header(header.map(OwnedHeader::new), None));
+            }
         }
-        Ok(Loaded::Header(header.map(OwnedHeader::new), page))
+        read_object(engine, &header_key, whole_load_elements)
     }
 }
 
@@ -146,47 +139,102 @@ impl Loaded {
     }
 }
 
-/// Reads a page of the elements whose engine keys start with `prefix`.
-fn read_page(engine: &dyn Engine, prefix: &[u8], request: &PageRequest) -> StorageResult<Page> {
+fn is_loaded_whole(header: Header<'_>, whole_load_elements: usize) -> bool {
+    (1..=whole_load_elements as u64).contains(&header.get_element_count())
+}
+
+/// Reads the header at `header_key`, and the elements of a small collection, with one scan.
+fn read_object(engine: &dyn Engine, header_key: &[u8], whole_load_elements: usize) -> StorageResult<Loaded> {
+    let request =
+        PageRequest { start: Vec::new(), end: None, is_reverse: false, limit: whole_load_elements + 1 };
     let scan = Scan {
-        start: &[prefix, &request.start].concat(),
-        end: &request
-            .end
-            .as_ref()
-            .map_or_else(|| layout::build_prefix_end(prefix), |end| [prefix, end].concat()),
-        is_reverse: request.is_reverse,
+        start: header_key,
+        end: &layout::build_prefix_end(header_key),
+        is_reverse: false,
         snapshot: None,
     };
-    let max_bytes = request.limit.saturating_mul(PAGE_BYTES_PER_ELEMENT).min(MAX_PAGE_BYTES);
-    let (mut found, mut element_count, mut is_truncated) =
-        (Chunk::with_capacity(request.limit.min(64)), 0, false);
-    // The entries are in scan order. With this marker, those of a whole collection already form its chunk.
-    let has_marker = request.start.is_empty() && !request.is_reverse;
+    let (mut header, mut builder) = (Ok(None), None);
     engine.scan_range(scan, &mut |key, value| {
-        let key = &key[prefix.len()..];
-        if has_marker && element_count == 0 && !key.is_empty() {
-            found.push_entry(Entry::new_marker(&[], true));
+        if let Some(element) = key.get(header_key.len() + 1..) {
+            return builder
+                .as_mut()
+                .is_some_and(|builder: &mut PageBuilder<'_>| builder.push_element(element, value));
         }
-        found.push_entry(Entry { key, point: Point::Present(value), is_gap_known: true, version: 0 });
-        element_count += 1;
-        is_truncated = element_count >= request.limit || found.get_live_bytes() >= max_bytes;
-        !is_truncated
+        header = layout::decode_header(value).map(|header| {
+            builder = is_loaded_whole(header, whole_load_elements).then(|| PageBuilder::new(&request));
+            Some(OwnedHeader::new(header))
+        });
+        builder.is_some()
     })?;
-    if has_marker && element_count > 0 && !is_truncated && request.end.is_none() {
-        return Ok(Page { chunk: found, start: Vec::new(), end: None });
+    Ok(Loaded::Header(header?, builder.map(PageBuilder::finish_page)))
+}
+
+/// Reads a page of the elements that follow `header_key`.
+fn read_page(engine: &dyn Engine, header_key: &[u8], request: &PageRequest) -> StorageResult<Page> {
+    let build_key = |element: &[u8]| [header_key, &[ELEMENT_TAG], element].concat();
+    let end = request.end.as_deref().map_or_else(|| layout::build_prefix_end(header_key), build_key);
+    let scan =
+        Scan { start: &build_key(&request.start), end: &end, is_reverse: request.is_reverse, snapshot: None };
+    let mut builder = PageBuilder::new(request);
+    engine.scan_range(scan, &mut |key, value| builder.push_element(&key[header_key.len() + 1..], value))?;
+    Ok(builder.finish_page())
+}
+
+/// Collects the elements of a [`PageRequest`].
+struct PageBuilder<'a> {
+    request: &'a PageRequest,
+    /// The entries are in scan order. After a marker, those of a whole collection already form its chunk.
+    found: Chunk,
+    element_count: usize,
+    is_truncated: bool,
+}
+
+impl<'a> PageBuilder<'a> {
+    fn new(request: &'a PageRequest) -> Self {
+        Self {
+            request,
+            found: Chunk::with_capacity(request.limit.min(64)),
+            element_count: 0,
+            is_truncated: false,
+        }
     }
-    let entry_count = found.get_entry_count();
-    let (mut start, mut end) = (request.start.clone(), request.end.clone());
-    if is_truncated {
-        let last_key = found.get_entry(entry_count - 1).key;
-        if request.is_reverse { start = last_key.to_vec() } else { end = Some(build_successor(last_key)) }
+
+    fn has_marker(&self) -> bool {
+        self.request.start.is_empty() && !self.request.is_reverse
     }
-    let get_entry = |index| found.get_entry(if request.is_reverse { entry_count - 1 - index } else { index });
-    let mut chunk = if start.is_empty() { Chunk::default() } else { Chunk::new(&[], false, 0) };
-    if entry_count == 0 || get_entry(0).key != start {
-        chunk.push_entry(Entry::new_marker(&start, true));
+
+    /// Adds the next element in scan order, and returns whether the page has room for another.
+    fn push_element(&mut self, key: &[u8], value: &[u8]) -> bool {
+        if self.has_marker() && self.element_count == 0 && !key.is_empty() {
+            self.found.push_entry(Entry::new_marker(&[], true));
+        }
+        self.found.push_entry(Entry { key, point: Point::Present(value), is_gap_known: true, version: 0 });
+        self.element_count += 1;
+        let max_bytes = self.request.limit.saturating_mul(PAGE_BYTES_PER_ELEMENT).min(MAX_PAGE_BYTES);
+        self.is_truncated =
+            self.element_count >= self.request.limit || self.found.get_live_bytes() >= max_bytes;
+        !self.is_truncated
     }
-    (0..entry_count).for_each(|index| chunk.push_entry(get_entry(index)));
-    end.iter().for_each(|end| chunk.push_entry(Entry::new_marker(end, false)));
-    Ok(Page { chunk, start, end })
+
+    fn finish_page(self) -> Page {
+        if self.has_marker() && self.element_count > 0 && !self.is_truncated && self.request.end.is_none() {
+            return Page { chunk: self.found, start: Vec::new(), end: None };
+        }
+        let Self { request, found, is_truncated, .. } = self;
+        let entry_count = found.get_entry_count();
+        let (mut start, mut end) = (request.start.clone(), request.end.clone());
+        if is_truncated {
+            let last_key = found.get_entry(entry_count - 1).key;
+            if request.is_reverse { start = last_key.to_vec() } else { end = Some(build_successor(last_key)) }
+        }
+        let get_entry =
+            |index| found.get_entry(if request.is_reverse { entry_count - 1 - index } else { index });
+        let mut chunk = if start.is_empty() { Chunk::default() } else { Chunk::new(&[], false, 0) };
+        if entry_count == 0 || get_entry(0).key != start {
+            chunk.push_entry(Entry::new_marker(&start, true));
+        }
+        (0..entry_count).for_each(|index| chunk.push_entry(get_entry(index)));
+        end.iter().for_each(|end| chunk.push_entry(Entry::new_marker(end, false)));
+        Page { chunk, start, end }
+    }
 }

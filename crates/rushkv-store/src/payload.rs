@@ -10,7 +10,7 @@ use rushkv_types::storage::StorageResult;
 use crate::layout::build_corruption;
 
 /// The version of the payload format and of the engine layout.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const _: () = assert!(MUTATION_FORMAT_VERSION == 1, "a new mutation format needs a new FORMAT_VERSION");
 
 /// The replicated values that describe a whole partition.

@@ -3,48 +3,91 @@
 use std::collections::BTreeMap;
 
 use rushkv_commands::{Header, Keyspace};
-use rushkv_types::storage::{Engine, Scan, StorageResult};
+use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Version, WallTime};
 
 use crate::apply::SortedWrites;
-use crate::layout::{self, Area};
+use crate::layout;
 use crate::object::OwnedHeader;
 use crate::{KeyPage, KeyScan, PayloadSource};
 
 /// A step of a scan ends once it has read this many bytes.
 const MAX_STEP_BYTES: usize = 4 << 20;
+/// A step of the sweep ends once it has read this many bytes per requested header.
+const SWEEP_BYTES_PER_HEADER: usize = 512;
+/// A scan reads this many bytes of the elements of a collection before it seeks past them. A seek reads a block of
+/// every sorted run.
+const MAX_SKIPPED_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
 
-/// Visits about `header_count` headers from `cursor` on, and returns the cursor of the next step. It never stops
-/// between two keys that have the same position.
-fn scan_headers(
+/// The position at which a step of a scan starts, and the amounts after which it ends.
+#[derive(Clone, Copy)]
+pub(crate) struct HeaderScan {
+    pub keyspace: Keyspace,
+    pub cursor: u64,
+    pub header_count: usize,
+    pub byte_count: usize,
+}
+
+/// Visits the headers of one step in `snapshot`, and returns the cursor of the next step. It never stops between
+/// two keys that have the same position.
+pub(crate) fn scan_headers(
     engine: &dyn Engine,
-    (replica, keyspace): (ReplicaId, Keyspace),
-    (cursor, header_count): (u64, usize),
+    (replica, snapshot): (ReplicaId, SnapshotId),
+    step: HeaderScan,
     mut visit: impl FnMut(u64, &[u8], Header<'_>),
 ) -> StorageResult<Option<u64>> {
-    let range = layout::build_area_range(replica, Area::Headers, keyspace, cursor);
+    let range = layout::build_keyspace_range(replica, step.keyspace, step.cursor);
     let (mut visit_count, mut byte_count, mut last_position) = (0, 0, None);
+    let (mut header_key, mut skipped_bytes) = (Vec::new(), 0);
     let mut visit_entry = |engine_key: &[u8], value: &[u8]| {
-        let (position, name) = layout::decode_header_key(engine_key)?;
-        let is_full = visit_count >= header_count.max(1) || byte_count >= MAX_STEP_BYTES;
-        if last_position.replace(position) != Some(position) && is_full {
-            return Ok(Some(position));
+        byte_count += engine_key.len() + value.len();
+        let Some((position, name)) = layout::decode_header_key(engine_key)? else {
+            skipped_bytes += engine_key.len() + value.len();
+            let is_large = skipped_bytes > MAX_SKIPPED_BYTES && !header_key.is_empty();
+            return Ok(is_large.then(|| Interruption::Seek(layout::build_prefix_end(&header_key))));
+        };
+        let is_full = visit_count >= step.header_count || byte_count >= step.byte_count;
+        if last_position.replace(position).is_some_and(|last| last != position) && is_full {
+            return Ok(Some(Interruption::Finish(position)));
         }
         visit(position, name, layout::decode_header(value)?);
-        visit_count += 1;
-        byte_count += engine_key.len() + value.len();
+        (visit_count, skipped_bytes) = (visit_count + 1, 0);
+        engine_key.clone_into(&mut header_key);
         Ok(None)
     };
-    // A snapshot keeps the scan from displacing hot blocks in the engine's cache.
+    let mut start = range.start;
+    loop {
+        let scan = Scan { start: &start, end: &range.end, is_reverse: false, snapshot: Some(snapshot) };
+        let mut interruption: StorageResult<_> = Ok(None);
+        engine.scan_range(scan, &mut |engine_key, value| {
+            interruption = visit_entry(engine_key, value);
+            matches!(interruption, Ok(None))
+        })?;
+        match interruption? {
+            Some(Interruption::Seek(engine_key)) => start = engine_key,
+            Some(Interruption::Finish(position)) => return Ok(Some(position)),
+            None => return Ok(None),
+        }
+    }
+}
+
+/// The reason why [`scan_headers`] stops an engine scan.
+enum Interruption {
+    Seek(Vec<u8>),
+    Finish(u64),
+}
+
+/// Runs [`scan_headers`] on the latest state. The snapshot keeps it from displacing blocks in the engine's cache.
+fn scan_latest_headers(
+    engine: &dyn Engine,
+    replica: ReplicaId,
+    step: HeaderScan,
+    visit: impl FnMut(u64, &[u8], Header<'_>),
+) -> StorageResult<Option<u64>> {
     let snapshot = engine.open_snapshot();
-    let scan = Scan { start: &range.start, end: &range.end, is_reverse: false, snapshot: Some(snapshot) };
-    let mut next_cursor = Ok(None);
-    let result = engine.scan_range(scan, &mut |engine_key, value| {
-        next_cursor = visit_entry(engine_key, value);
-        next_cursor == Ok(None)
-    });
+    let result = scan_headers(engine, (replica, snapshot), step, visit);
     engine.close_snapshot(snapshot);
-    result.and(next_cursor)
+    result
 }
 
 /// Returns one step of `scan`: the stored keys, corrected by the `payloads` up to `committed_version`.
@@ -66,8 +109,13 @@ pub(crate) fn scan_keys(
     let mut types = BTreeMap::new();
     let mut next_cursor = None;
     if !sorted.is_cleared {
-        let bounds = (scan.cursor, scan.key_count);
-        next_cursor = scan_headers(engine, (replica, Keyspace::User), bounds, |position, name, header| {
+        let step = HeaderScan {
+            keyspace: Keyspace::User,
+            cursor: scan.cursor,
+            header_count: scan.key_count,
+            byte_count: MAX_STEP_BYTES,
+        };
+        next_cursor = scan_latest_headers(engine, replica, step, |position, name, header| {
             types.insert((position, name.to_vec()), get_live_type(header));
         })?;
     }
@@ -98,11 +146,13 @@ pub(crate) struct SweepPage {
     pub keyspace: Keyspace,
     /// The keys whose stored headers have expired. The cache may know of later writes to them.
     pub expired_keys: Vec<(Vec<u8>, OwnedHeader)>,
+    /// The number of headers that were read.
+    pub header_count: usize,
     /// The position of the next step, which is 0 after the last key.
     pub next_cursor: u64,
 }
 
-/// Reads about `header_count` headers from `cursor` on, and returns those that have expired at `time`.
+/// Reads at most about `header_count` headers from `cursor` on, and returns those that have expired at `time`.
 pub(crate) fn find_expired_keys(
     engine: &dyn Engine,
     replica: ReplicaId,
@@ -110,10 +160,12 @@ pub(crate) fn find_expired_keys(
     header_count: usize,
     time: WallTime,
 ) -> StorageResult<SweepPage> {
-    let mut expired_keys = Vec::new();
-    let next_cursor =
-        scan_headers(engine, (replica, keyspace), (cursor, header_count), |_, name, header| {
-            expired_keys.extend(header.is_expired(time).then(|| (name.to_vec(), OwnedHeader::new(header))));
-        })?;
-    Ok(SweepPage { keyspace, expired_keys, next_cursor: next_cursor.unwrap_or(0) })
+    let step =
+        HeaderScan { keyspace, cursor, header_count, byte_count: header_count * SWEEP_BYTES_PER_HEADER };
+    let (mut expired_keys, mut header_count) = (Vec::new(), 0);
+    let next_cursor = scan_latest_headers(engine, replica, step, |_, name, header| {
+        header_count += 1;
+        expired_keys.extend(header.is_expired(time).then(|| (name.to_vec(), OwnedHeader::new(header))));
+    })?;
+    Ok(SweepPage { keyspace, expired_keys, header_count, next_cursor: next_cursor.unwrap_or(0) })
 }

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Miss, View};
+use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, View};
 use rushkv_resp::limits::LimitError;
 use rushkv_types::Version;
 
@@ -69,15 +69,36 @@ pub(crate) struct CacheView<'a> {
     last_object: Cell<Option<(Key<'a>, &'a Object)>>,
     /// The newest pending write that was read, or 0.
     pub dependency: Cell<Version>,
-    pub loads: RefCell<Vec<Load>>,
+    loads: RefCell<Vec<Load>>,
+    /// See [`View::announce_collection_miss`].
+    has_collection_miss: Cell<bool>,
 }
 
 impl<'a> CacheView<'a> {
     #[inline]
     pub fn new(cache: &'a Cache, sees_pending: bool, limits: ViewLimits) -> Self {
-        let (last_object, dependency, loads) = Default::default();
+        let (last_object, dependency, loads, has_collection_miss) = Default::default();
         let remaining_work = Cell::new(limits.work_units);
-        Self { cache, sees_pending, limits, remaining_work, load_error: None, last_object, dependency, loads }
+        Self {
+            cache,
+            sees_pending,
+            limits,
+            remaining_work,
+            load_error: None,
+            last_object,
+            dependency,
+            loads,
+            has_collection_miss,
+        }
+    }
+
+    /// Returns what the attempt lacked.
+    pub fn take_loads(&self) -> Vec<Load> {
+        let mut loads = self.loads.take();
+        for load in loads.iter_mut().filter(|load| load.page.is_none() && load.keyspace == Keyspace::User) {
+            load.expects_elements = self.has_collection_miss.get();
+        }
+        loads
     }
 
     /// Returns whether the attempt has used up the work that its limits allow.
@@ -104,7 +125,7 @@ impl<'a> CacheView<'a> {
 
     #[cold]
     fn record_miss(&self, key: Key<'_>, page: Option<PageRequest>) -> Miss {
-        let load = Load { keyspace: key.keyspace, name: key.name.to_vec(), page };
+        let load = Load { keyspace: key.keyspace, name: key.name.to_vec(), page, expects_elements: false };
         let mut loads = self.loads.borrow_mut();
         if loads.len() < self.limits.load_count && loads.last() != Some(&load) {
             loads.push(load);
@@ -183,6 +204,10 @@ impl View for CacheView<'_> {
             _ => object.pin.version,
         });
         if write_version > 0 { write_version } else { self.cache.deletion_floor }
+    }
+
+    fn announce_collection_miss(&self) {
+        self.has_collection_miss.set(true);
     }
 
     fn check_load_limit(&self) -> Result<(), LimitError> {

@@ -53,9 +53,10 @@ impl RocksEngine {
 pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_lru_cache(settings.block_cache_bytes));
-    table.set_block_size(8 << 10);
+    // A device limits reads per second long before bytes per second. A small collection rarely spans two such blocks.
+    table.set_block_size(16 << 10);
     // The filters have one entry per object, not per element. Level 0 alone has several to consult per load.
-    table.set_bloom_filter(12.0, false);
+    table.set_bloom_filter(16.0, false);
     table.set_whole_key_filtering(false);
     // Partitioned indexes and filters keep a cache miss small when the data is much larger than the memory.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);

@@ -245,7 +245,7 @@ impl Store {
             if expired_count > 0 {
                 self.events.push_back((id, StoreEvent::KeysExpired(id)));
             }
-            if expired_count * 10 >= self.settings.sweep_headers {
+            if expired_count > 0 && expired_count * 10 >= page.header_count {
                 host.count_event("store_sweep_accelerated");
                 interval = interval.min(URGENT_SWEEP_INTERVAL);
             }

@@ -118,8 +118,11 @@ impl Store {
             if result.is_err() && view.is_exhausted() {
                 return Outcome::Waiting(self.offload_request(call, request, seed));
             }
-            let (dependency, loads) = (view.dependency.get(), view.loads.into_inner());
-            let Ok(outcome) = result else { return Outcome::Waiting(self.wait_for_loads(call, loads, seed)) };
+            let dependency = view.dependency.get();
+            let Ok(outcome) = result else {
+                let loads = view.take_loads();
+                return Outcome::Waiting(self.wait_for_loads(call, loads, seed));
+            };
             self.reply_version = outcome.version;
             if !self.mutations.is_empty() && !sees_pending {
                 reply.truncate(reply_length);

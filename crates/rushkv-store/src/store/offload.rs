@@ -93,7 +93,7 @@ impl OffloadedRequest {
                     &mut reply,
                     &mut mutations,
                 );
-                let (dependency, mut loads) = (view.dependency.get(), view.loads.into_inner());
+                let (dependency, mut loads) = (view.dependency.get(), view.take_loads());
                 if let Ok(outcome) = result {
                     return StorageResult::Ok(Some((outcome, dependency)));
                 }
