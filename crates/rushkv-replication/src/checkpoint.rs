@@ -17,7 +17,6 @@ use crate::jobs::Completion;
 use crate::primary::Stream;
 use crate::replica::{Replica, Role};
 use crate::roles::is_fully_replicated;
-use crate::shared_log::LogRecord;
 use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
 
 const NO_SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -32,7 +31,6 @@ const MAX_REPLAY_ENTRIES: u64 = 2048;
 const REPLAY_DELAY: Duration = Duration::from_secs(8);
 /// An estimate of one replica's size takes about 100 µs, so this spacing limits them to 1% of a core.
 const ESTIMATION_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
-const PROBE_DELAY: Duration = Duration::from_millis(500);
 
 struct ReplicaUpdate {
     partition: PartitionId,
@@ -298,21 +296,6 @@ impl Replicator {
             drop(checkpoint);
             Completion::Released
         });
-    }
-
-    /// Writes to an idle log while a checkpoint is overdue, because only a late log write marks the disk as stalled.
-    pub(crate) fn probe_stalled_checkpoint(&mut self) {
-        let partition = self.iter_partitions().next();
-        let context = &mut self.context;
-        if matches!(context.checkpoint.stage, Stage::Writing)
-            && context.get_run_time() - context.checkpoint.captured_at >= PROBE_DELAY
-            && context.health.failure.is_none()
-            && context.log.get_oldest_unsynced().is_none()
-            && let Some(replica) = partition.and_then(|partition| self.replicas.get_mut(partition))
-        {
-            context.count_event("replication_disk_probed");
-            replica.write_record(context, &LogRecord::Probe, &[]);
-        }
     }
 
     /// Starts a checkpoint if a change of primary would have to replay too many entries.

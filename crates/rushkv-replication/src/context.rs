@@ -10,8 +10,9 @@ use crate::checkpoint::CheckpointState;
 use crate::clock::{Clock, RunTime, TimeoutFloor};
 use crate::copy_pacing::CopyScheduler;
 use crate::copy_receiver::PieceQueue;
-use crate::disk_health::SlowDiskDetector;
+use crate::disk_health::DiskHealth;
 use crate::jobs::Completion;
+use crate::link_health::LinkHealth;
 use crate::manager_link::ManagerLink;
 use crate::peers::Peers;
 use crate::saturation::SaturationDetector;
@@ -42,6 +43,8 @@ pub(crate) struct Context {
     pub copy_pacer: StartPacer,
     pub notifications: VecDeque<Notification>,
     pub jobs: Vec<(JobLane, Job)>,
+    /// The submitted jobs that have not completed.
+    pub pending_job_count: usize,
     pub events: Vec<&'static str>,
 }
 
@@ -61,11 +64,13 @@ pub(crate) struct Health {
     /// Until then a silent peer may still be waiting for the initial placement, and is not accused.
     pub placement_pending_until: RunTime,
     pub saturation: SaturationDetector,
-    pub disk: SlowDiskDetector,
+    pub disk: DiskHealth,
+    pub link: LinkHealth,
 }
 
 impl Context {
     pub fn new(settings: ReplicationSettings, member: Member, log: SharedLog, random: Random) -> Self {
+        let disk = DiskHealth::new(settings.min_eviction_timeout / 2);
         Self {
             settings,
             member,
@@ -78,7 +83,7 @@ impl Context {
             checkpoint: CheckpointState::default(),
             copies: CopyScheduler::default(),
             pieces: PieceQueue::default(),
-            health: Health::default(),
+            health: Health { disk, ..Health::default() },
             timeout_floor: TimeoutFloor::default(),
             watched: Vec::new(),
             catch_up_budget: 0,
@@ -86,6 +91,7 @@ impl Context {
             copy_pacer: StartPacer::new(COPY_INTERVAL),
             notifications: VecDeque::new(),
             jobs: Vec::new(),
+            pending_job_count: 0,
             events: Vec::new(),
         }
     }
@@ -107,6 +113,7 @@ impl Context {
         lane: JobLane,
         job: impl FnOnce(Storage<'_>) -> Completion + Send + 'static,
     ) {
+        self.pending_job_count += 1;
         self.jobs.push((lane, Box::new(|storage| Box::new(job(storage)))));
     }
 

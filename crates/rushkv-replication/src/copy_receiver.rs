@@ -18,14 +18,12 @@ use crate::copy_sender::{COPY_TIMEOUT, WINDOW_CHUNKS};
 use crate::jobs::Completion;
 use crate::messages::{Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest};
 use crate::replica::{Replica, Role};
-use crate::shared_log::LogRecord;
 
 const PIECE_CHUNKS: usize = 32;
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Piece {
     partition: PartitionId,
@@ -41,8 +39,6 @@ struct Piece {
 pub(crate) struct PieceQueue {
     pieces: Vec<Piece>,
     is_writing: bool,
-    /// When the write in progress counts as overdue.
-    overdue_at: RunTime,
     next_write_at: RunTime,
 }
 
@@ -238,12 +234,6 @@ impl Replica {
             copy.abort_copy(context);
         }
         let is_copying = follower.copy.is_some();
-        // Only a late log write marks the disk as stalled, and a learner logs nothing during its copy.
-        if context.pieces.is_writing && now >= context.pieces.overdue_at {
-            context.pieces.overdue_at = now + WRITE_TIMEOUT;
-            context.count_event("replication_disk_probed");
-            self.write_record(context, &LogRecord::Probe, &[]);
-        }
         self.request_chunks(context, false);
         is_copying
     }
@@ -279,7 +269,6 @@ impl Replicator {
         let (queue, now) = (&mut self.context.pieces, self.context.clock.run_time);
         if !queue.is_writing && !queue.pieces.is_empty() && now >= queue.next_write_at {
             (queue.is_writing, queue.next_write_at) = (true, now + SMALL_WRITE_INTERVAL);
-            queue.overdue_at = now + WRITE_TIMEOUT;
             let pieces = std::mem::take(&mut queue.pieces);
             self.context.submit_job(JobLane::EngineWrite, |storage| write_pieces(storage.engine, pieces));
         }

@@ -1,42 +1,81 @@
-//! Detects a disk that works, but is always much slower than those of the peers.
+//! Judges the local disk by the latency of log writes, the only storage jobs with a fixed cost.
 //!
-//! The eviction timeout adapts to such a disk, so it would delay every write of its partitions for ever. Only the
-//! fastest log write of a period counts, which a burst of slow ones does not change. See `journal/eviction.md`.
+//! A checkpoint, a copy or a scan may be slow on a healthy disk. An overdue job of any kind therefore proves
+//! nothing by itself, but makes an idle log write probe records.
+//!
+//! The eviction timeout adapts to a disk that is always slow, which would then delay every write of its partitions
+//! for ever. Only the fastest log write of a period counts, which a burst of slow ones does not change. See
+//! `journal/eviction.md` and `journal/gray-failures.md`.
 
 use rushkv_types::Duration;
+
+use crate::clock::RunTime;
 
 const MIN_SAMPLE_COUNT: u32 = 3;
 /// A slow disk takes this many times as long as those of three quarters of the peers.
 const SLOWNESS_FACTOR: u32 = 4;
+/// Jobs are overdue when some have been pending for this long without interruption.
+const JOB_TIMEOUT: Duration = Duration::from_millis(50);
+/// The time between the sync of a log write and the next probe record.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(crate) struct SlowDiskDetector {
+pub(crate) struct DiskHealth {
+    /// A disk that is faster than this is never slow.
+    threshold: Duration,
     min_latency: Option<Duration>,
     sample_count: u32,
-    /// The fastest log write of the last period, rounded up, or 0 if there were too few. Frames carry it.
+    synced_at: RunTime,
+    busy_since: Option<RunTime>,
+    /// The fastest log write of the last period that had one, rounded up, or 0. Frames carry it.
     pub latency_ms: u8,
     pub is_slow: bool,
 }
 
-impl SlowDiskDetector {
-    pub fn record_latency(&mut self, latency: Duration) {
-        self.min_latency = Some(self.min_latency.map_or(latency, |minimum| minimum.min(latency)));
-        self.sample_count += 1;
+impl DiskHealth {
+    pub fn new(threshold: Duration) -> Self {
+        Self { threshold, ..Self::default() }
     }
 
-    /// Ends a period. A disk that is faster than `threshold` is never slow.
-    pub fn finish_period(&mut self, peer_latencies_ms: impl Iterator<Item = u8>, threshold: Duration) {
-        let has_samples = std::mem::take(&mut self.sample_count) >= MIN_SAMPLE_COUNT;
-        let latency = self.min_latency.take().filter(|_| has_samples);
-        self.latency_ms =
-            latency.map_or(0, |latency| u8::try_from(latency.as_millis() + 1).unwrap_or(u8::MAX));
+    pub fn record_latency(&mut self, latency: Duration, now: RunTime) {
+        self.min_latency = Some(self.min_latency.map_or(latency, |minimum| minimum.min(latency)));
+        self.sample_count += 1;
+        self.synced_at = now;
+    }
+
+    /// Records whether any storage job other than a log write is pending.
+    #[inline]
+    pub fn record_jobs(&mut self, has_pending_job: bool, now: RunTime) {
+        self.busy_since = has_pending_job.then(|| self.busy_since.unwrap_or(now));
+    }
+
+    /// Returns whether an idle log should write a probe record: a job is overdue, or slowness needs more samples
+    /// to be confirmed or refuted.
+    pub fn needs_probe(&self, now: RunTime) -> bool {
+        let is_overdue = self.busy_since.is_some_and(|since| now - since >= JOB_TIMEOUT);
+        let is_unconfirmed = self.min_latency >= Some(self.threshold) && self.sample_count < MIN_SAMPLE_COUNT;
+        (is_overdue || is_unconfirmed || self.is_slow) && now - self.synced_at >= PROBE_INTERVAL
+    }
+
+    /// Ends a period, unless it has too few samples and all of them are slow.
+    pub fn finish_period(&mut self, peer_latencies_ms: impl Iterator<Item = u8>) {
+        let Some(latency) = self.min_latency else { return };
+        if latency >= self.threshold && self.sample_count < MIN_SAMPLE_COUNT {
+            return;
+        }
+        (self.min_latency, self.sample_count) = (None, 0);
+        self.latency_ms = u8::try_from(latency.as_millis() + 1).unwrap_or(u8::MAX);
         let (mut peer_count, mut faster_count) = (0, 0);
         for peer_latency_ms in peer_latencies_ms.filter(|&milliseconds| milliseconds > 0) {
             peer_count += 1;
             faster_count +=
                 u32::from(u32::from(peer_latency_ms) * SLOWNESS_FACTOR <= u32::from(self.latency_ms));
         }
-        self.is_slow = latency >= Some(threshold) && faster_count >= 2 && faster_count * 4 >= peer_count * 3;
+        // A server that has lost its roles may have a single peer left, which can confirm the verdict.
+        let min_faster_count = if self.is_slow { 1 } else { 2 };
+        self.is_slow = latency >= self.threshold
+            && faster_count >= min_faster_count
+            && faster_count * 4 >= peer_count * 3;
     }
 }
 
@@ -44,11 +83,16 @@ impl SlowDiskDetector {
 mod tests {
     use super::*;
 
+    fn run_period(disk: &mut DiskHealth, latencies_ms: &[u64], peer_latencies_ms: &[u8]) -> bool {
+        for &latency_ms in latencies_ms {
+            disk.record_latency(Duration::from_millis(latency_ms), RunTime::default());
+        }
+        disk.finish_period(peer_latencies_ms.iter().copied());
+        disk.is_slow
+    }
+
     fn is_slow(latencies_ms: &[u64], peer_latencies_ms: &[u8]) -> bool {
-        let mut detector = SlowDiskDetector::default();
-        latencies_ms.iter().for_each(|&latency| detector.record_latency(Duration::from_millis(latency)));
-        detector.finish_period(peer_latencies_ms.iter().copied(), Duration::from_millis(15));
-        detector.is_slow
+        run_period(&mut DiskHealth::new(Duration::from_millis(15)), latencies_ms, peer_latencies_ms)
     }
 
     #[test]
@@ -59,5 +103,25 @@ mod tests {
         assert!(!is_slow(&[50, 60, 55], &[1, 2, 40, 50]));
         assert!(!is_slow(&[50, 60, 55], &[1]));
         assert!(!is_slow(&[10, 10, 10], &[1, 1]));
+    }
+
+    #[test]
+    fn probes_continue_until_slowness_is_refuted() {
+        let mut disk = DiskHealth::new(Duration::from_millis(15));
+        let now = RunTime::default() + PROBE_INTERVAL;
+        assert!(!run_period(&mut disk, &[400, 400], &[1, 1]) && disk.needs_probe(now));
+        assert!(run_period(&mut disk, &[400], &[1, 1]) && disk.needs_probe(now));
+        assert!(run_period(&mut disk, &[], &[1, 1]) && disk.needs_probe(now));
+        assert!(!run_period(&mut disk, &[1], &[1, 1]) && !disk.needs_probe(now));
+    }
+
+    #[test]
+    fn only_an_overdue_job_starts_probes() {
+        let (mut disk, now) =
+            (DiskHealth::new(Duration::from_millis(15)), RunTime::default() + PROBE_INTERVAL);
+        disk.record_jobs(true, now);
+        assert!(!disk.needs_probe(now) && disk.needs_probe(now + JOB_TIMEOUT));
+        disk.record_jobs(false, now);
+        assert!(!disk.needs_probe(now + JOB_TIMEOUT));
     }
 }

@@ -39,6 +39,7 @@ mod disk_health;
 mod entries;
 mod follower;
 mod jobs;
+mod link_health;
 mod manager_link;
 mod membership;
 mod messages;

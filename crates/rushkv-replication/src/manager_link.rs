@@ -9,6 +9,7 @@ use rushkv_types::{Address, Duration};
 
 use crate::ReplicationSettings;
 use crate::clock::RunTime;
+use crate::link_health::LinkSample;
 
 /// The interval of retransmissions, and of heartbeats while the server needs a manager.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
@@ -37,6 +38,7 @@ pub(crate) struct ManagerLink {
     /// The send time of the first heartbeat after the last answer.
     unanswered_since: Option<RunTime>,
     heartbeat_sent_at: Option<RunTime>,
+    pub link_sample: LinkSample,
     needs_contact: bool,
     needs_report: bool,
     pub reported_at: RunTime,
@@ -63,6 +65,12 @@ impl ManagerLink {
 
     pub fn is_responsive(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
         self.has_answered_within(settings.heartbeat_interval + settings.lease_period, now)
+    }
+
+    /// Counts the `elapsed` time before `now` against the link, as far as a heartbeat was older than `timeout`.
+    pub fn check_link(&mut self, now: RunTime, elapsed: Duration, timeout: Duration) {
+        let age = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
+        self.link_sample.overdue_duration += age.saturating_sub(timeout).min(elapsed);
     }
 
     /// Brings the next heartbeat forward.

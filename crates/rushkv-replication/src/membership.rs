@@ -90,7 +90,7 @@ impl Replica {
                 } else {
                     context.compute_lag_timeout(peak)
                 };
-                if now - lag.since >= timeout {
+                if now - lag.since >= timeout + context.health.link.slack {
                     let entry = TimedEntry { partition: self.partition, version: lag.version, time: now };
                     let peer = &mut context.peers[index];
                     if peer.late_entry.replace(entry).is_none() {

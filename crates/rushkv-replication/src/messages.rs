@@ -12,13 +12,19 @@ pub(crate) struct FrameHeader {
     pub sent_at: Instant,
     /// The latest `sent_at` that the sender has received from the receiver.
     pub echo: Instant,
+    /// The time between the receipt of `echo` and `sent_at`, which is not part of the round trip.
+    pub echo_delay_us: u32,
     /// The sender's lease generation for the receiver.
     pub generation: u64,
     /// The receiver may count a lease from `echo`.
     pub is_granting: bool,
-    /// The sender is stopping, or its disk is stalled or failed.
+    /// The time that the sender adds to that lease, and to its own timeouts.
+    pub slack_ms: u16,
+    /// Most of the sender's links often miss beacons.
+    pub is_impaired: bool,
+    /// The sender is stopping, or its disk or its link is degraded.
     pub is_unfit: bool,
-    /// The sender needs a reconfiguration and reaches no manager.
+    /// The sender needs a reconfiguration and reaches no manager, or only over a degraded link.
     pub is_isolated: bool,
     /// The sender's fastest recent log write, or 0 if unknown.
     pub disk_latency_ms: u8,

@@ -3,7 +3,7 @@
 //! Two linked servers send each other a frame at least once per beacon interval. Each frame echoes the
 //! latest send time received from the other side. The echo is a promise: its sender will not propose to
 //! replace the receiver as primary, in any partition that it has acknowledged under the frame's
-//! generation, until a grace period after it received the echoed frame. A backup starts a new generation
+//! generation, until a grace period, plus the frame's slack, after it received the echoed frame. A backup starts a new generation
 //! before it proposes itself, so beacons that resume afterwards revive no partition by themselves.
 
 use std::collections::BTreeMap;
@@ -15,6 +15,7 @@ use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, PartitionId, 
 
 use crate::ReplicationSettings;
 use crate::clock::{Clock, LatencyPeak, RunTime};
+use crate::link_health::{LinkHealth, LinkSample, MAX_SLACK, compute_grace_slack};
 use crate::messages::{Envelope, FrameHeader};
 
 /// A peer that has stayed admitted this long is no longer considered to be flapping.
@@ -25,6 +26,11 @@ const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 
 /// A late peer that does not acknowledge the entry in question is reassessed after this period.
 const LATENESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A longer silence says nothing about the quality of the link.
+const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The beacon interval grows by one part in this many of the slack, which is its share of the default lease.
+const SLACK_PER_BEACON: u32 = 6;
 
 pub(crate) type PeerIndex = usize;
 
@@ -49,7 +55,11 @@ pub(crate) struct Peer {
 
     /// The latest `sent_at` received, on the peer's clock.
     peer_sent_at: Instant,
-    /// When this server last received a frame for which it granted a lease.
+    /// When `peer_sent_at` was received.
+    received_at: Instant,
+    /// The slack of the lease that is granted for `peer_sent_at`.
+    slack: Duration,
+    /// When this server last received a frame for which it granted a lease, plus the slack of that lease.
     pub granted_at: RunTime,
     granted_generation: u64,
     /// Since when the peer has been unable to act as a primary although its frames arrive.
@@ -62,8 +72,12 @@ pub(crate) struct Peer {
     pub held_generation: u64,
     pub lease_deadline: Instant,
     latest_echo: Instant,
-    /// When a frame last proved that both directions work.
+    /// When a frame last proved that both directions work, plus the slack.
     answered_at: RunTime,
+    /// The slack of the latest lease from the peer.
+    held_slack: Duration,
+    round_trip: Duration,
+    pub link_sample: LinkSample,
 
     pub is_suspect: bool,
     is_unreachable: bool,
@@ -91,27 +105,41 @@ pub(crate) struct HeaderChanges {
 }
 
 impl Peer {
-    pub fn handle_header(&mut self, header: &FrameHeader, clock: &Clock, lease: Duration) -> HeaderChanges {
+    pub fn handle_header(
+        &mut self,
+        header: &FrameHeader,
+        clock: &Clock,
+        link_health: &LinkHealth,
+        settings: &ReplicationSettings,
+    ) -> HeaderChanges {
         let mut changes = HeaderChanges::default();
+        let lease = settings.lease_period + Duration::from_millis(header.slack_ms.into()).min(MAX_SLACK);
         self.is_unreachable = false;
+        if header.echo > self.latest_echo {
+            self.latest_echo = header.echo;
+            let echo_age = clock.now - header.echo;
+            self.round_trip = echo_age.saturating_sub(Duration::from_micros(header.echo_delay_us.into()));
+            self.link_sample.peak_round_trip = self.link_sample.peak_round_trip.max(Some(self.round_trip));
+            let slack = link_health.compute_slack(self.round_trip, settings);
+            self.answered_at = self.answered_at.max(clock.run_time + slack);
+            // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
+            if echo_age < settings.lease_period {
+                let offset = clock.estimate_peer_offset(header.wall_time, echo_age);
+                let previous = self.wall_offset.replace(offset);
+                changes.has_wall_clock_step = previous.is_none_or(|previous| previous.abs_diff(offset) > 100);
+            }
+        }
         if header.sent_at > self.peer_sent_at {
-            self.peer_sent_at = header.sent_at;
+            (self.peer_sent_at, self.received_at) = (header.sent_at, clock.now);
+            self.slack = link_health.compute_slack(self.round_trip, settings);
+            self.held_slack = lease - settings.lease_period;
             changes.has_become_unfit = header.is_unfit && !self.is_unfit;
             self.is_unfit = header.is_unfit;
             self.is_isolated = header.is_isolated;
+            self.link_sample.is_peer_impaired = header.is_impaired;
             self.disk_latency_ms = header.disk_latency_ms;
             if !self.is_refusing {
-                self.granted_at = clock.run_time;
-            }
-        }
-        if header.echo > self.latest_echo {
-            self.latest_echo = header.echo;
-            self.answered_at = self.answered_at.max(clock.run_time);
-            // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
-            if clock.now - header.echo < lease {
-                let offset = clock.estimate_peer_offset(header.wall_time, clock.now - header.echo);
-                let previous = self.wall_offset.replace(offset);
-                changes.has_wall_clock_step = previous.is_none_or(|previous| previous.abs_diff(offset) > 100);
+                self.record_grant(clock.run_time);
             }
         }
         if header.generation > self.held_generation {
@@ -123,6 +151,34 @@ impl Peer {
             self.lease_deadline = self.lease_deadline.max(header.echo + lease);
         }
         changes
+    }
+
+    /// Starts the grace period of the lease that the next frame grants. An earlier one may end later.
+    #[inline]
+    fn record_grant(&mut self, now: RunTime) {
+        let grace_slack = if self.slack.is_zero() { Duration::ZERO } else { compute_grace_slack(self.slack) };
+        self.granted_at = self.granted_at.max(now + grace_slack);
+    }
+
+    /// Returns the longest interval between two frames to the peer. A congested network gets fewer beacons.
+    pub fn get_beacon_interval(&self, settings: &ReplicationSettings) -> Duration {
+        settings.beacon_interval + self.slack.min(self.held_slack) / SLACK_PER_BEACON
+    }
+
+    /// Counts the `elapsed` time before `now` against the link, as far as an answer was overdue.
+    pub fn check_link(&mut self, now: RunTime, elapsed: Duration, settings: &ReplicationSettings) {
+        self.link_sample.overdue_duration += if self.round_trip > MAX_SLACK {
+            elapsed
+        } else {
+            self.get_silence(now).saturating_sub(settings.beacon_interval * 3 / 2).min(elapsed)
+        };
+    }
+
+    /// Ends a period, and returns its measurements unless the peer may be down.
+    pub fn take_link_sample(&mut self, now: RunTime) -> Option<LinkSample> {
+        let sample = self.link_sample;
+        self.link_sample = LinkSample { is_peer_impaired: sample.is_peer_impaired, ..LinkSample::default() };
+        (self.is_current && self.get_silence(now) < LINK_TIMEOUT).then_some(sample)
     }
 
     /// Notes that the peer has synced `partition` up to `version`. If it thereby stops being late, returns
@@ -205,7 +261,7 @@ impl Peer {
         let is_refusing = self.ineffective_since.is_some() && now - since > settings.grace_period * 3;
         if self.is_refusing && !is_refusing {
             // The next frame grants a lease for a send time that was received during the refusal.
-            self.granted_at = now;
+            self.record_grant(now);
         }
         self.is_refusing = is_refusing;
     }
@@ -216,6 +272,7 @@ impl Peer {
 pub(crate) struct LocalState {
     pub member: Member,
     pub is_unfit: bool,
+    pub is_impaired: bool,
     pub is_isolated: bool,
     pub disk_latency_ms: u8,
 }
@@ -280,6 +337,7 @@ impl Peers {
             let is_linked = linked.binary_search(&index).is_ok();
             if is_linked && !peer.is_linked {
                 peer.answered_at = first_answer_at;
+                (peer.round_trip, peer.link_sample) = Default::default();
                 peer.ineffective_since = None;
                 peer.is_unreachable = false;
                 peer.is_unfit = false;
@@ -341,8 +399,11 @@ impl Peers {
                 receiver: peer.member,
                 sent_at: clock.now,
                 echo: peer.peer_sent_at,
+                echo_delay_us: u32::try_from((clock.now - peer.received_at).as_micros()).unwrap_or(u32::MAX),
                 generation: peer.granted_generation,
                 is_granting: !peer.is_refusing,
+                slack_ms: peer.slack.as_millis() as u16,
+                is_impaired: local.is_impaired,
                 is_unfit: local.is_unfit,
                 is_isolated: local.is_isolated,
                 disk_latency_ms: local.disk_latency_ms,

@@ -424,7 +424,9 @@ impl Replica {
             Some(context.settings.get_tick_interval() * 2)
         } else if known.durable_version < last.version {
             // An acknowledgement is far more often slow than lost, and probes add to the congestion.
-            Some(context.compute_lag_timeout(Duration::ZERO).min(context.settings.max_eviction_timeout) / 3)
+            let timeout =
+                context.compute_lag_timeout(Duration::ZERO).min(context.settings.max_eviction_timeout);
+            Some((timeout + context.health.link.slack) / 3)
         } else {
             (known.commit_version < commit_version).then_some(context.settings.beacon_interval)
         }

@@ -13,6 +13,7 @@ use rushkv_types::{MapDelta, PartitionId, StoreState};
 
 use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
+use crate::link_health::{MAX_SLACK, compute_grace_slack};
 use crate::primary::Stream;
 use crate::replica::Role;
 use crate::{Notification, Replicator};
@@ -192,10 +193,11 @@ impl Replicator {
 
     fn collect_positions(&self) -> Vec<ReplicaPosition> {
         let context = &self.context;
-        // A lease that the previous run granted may last for a grace period after this run started.
+        // A lease that the previous run granted may last for the longest grace period after this run started.
+        let max_grace_period = context.settings.grace_period + compute_grace_slack(MAX_SLACK);
         if !self.is_registered()
             || context.checkpoint.has_unbounded_damage
-            || context.get_run_time() - RunTime::default() < context.settings.grace_period
+            || context.get_run_time() - RunTime::default() < max_grace_period
         {
             return Vec::new();
         }

@@ -26,6 +26,8 @@ pub struct Replicator {
     pub(crate) apply_payloads: ApplyPayloads,
     pub(crate) boot_id: u64,
     pub(crate) ticked_at: Instant,
+    /// When the links were last checked for overdue answers.
+    pub(crate) links_checked_at: RunTime,
     pub(crate) next_tick_at: Instant,
     pub(crate) next_housekeeping_at: RunTime,
     pub(crate) announced_unfit: bool,
@@ -57,6 +59,7 @@ impl Replicator {
             replicas: Replicas::default(),
             apply_payloads,
             ticked_at: Instant::ZERO,
+            links_checked_at: RunTime::default(),
             next_tick_at: Instant::ZERO,
             next_housekeeping_at: RunTime::default(),
             announced_unfit: false,
@@ -116,8 +119,12 @@ impl Replicator {
         else {
             return Ok(());
         };
-        let changes =
-            context.peers[peer].handle_header(&header, &context.clock, context.settings.lease_period);
+        let changes = context.peers[peer].handle_header(
+            &header,
+            &context.clock,
+            &context.health.link,
+            &context.settings,
+        );
         if changes.has_wall_clock_step {
             self.update_wall_clock();
         }
@@ -173,7 +180,7 @@ impl Replicator {
         }
         let now = context.get_run_time();
         while let Some(latency) = context.log.pop_synced_latency(now) {
-            context.health.disk.record_latency(latency);
+            context.health.disk.record_latency(latency, now);
             if latency <= context.settings.max_eviction_timeout {
                 context.log.latency_peak.record_latency(latency, now);
                 context.copies.record_log_latency(latency);
@@ -189,6 +196,7 @@ impl Replicator {
     fn handle_completion(&mut self, host: &mut dyn Host, completion: Completion) {
         self.read_clock(host);
         let context = &mut self.context;
+        context.pending_job_count -= 1;
         match completion {
             Completion::Checkpoint(checkpoint, result) => self.handle_checkpoint_result(checkpoint, result),
             Completion::PiecesWritten(pieces, result) => self.handle_pieces_written(pieces, result),
@@ -234,15 +242,14 @@ impl Replicator {
             deadline = context.log.file.get_deadline();
         }
         let isolation_timeout = context.settings.heartbeat_interval * 5;
+        let is_cut_off = !context.manager.has_answered_within(isolation_timeout, now)
+            && context.health.blocked_at.is_some_and(|blocked_at| now - blocked_at < isolation_timeout * 2);
         let local = LocalState {
             member: context.member,
             is_unfit: context.health.unfit_since.is_some(),
             disk_latency_ms: context.health.disk.latency_ms,
-            is_isolated: !context.manager.has_answered_within(isolation_timeout, now)
-                && context
-                    .health
-                    .blocked_at
-                    .is_some_and(|blocked_at| now - blocked_at < isolation_timeout * 2),
+            is_impaired: context.health.link.is_impaired(),
+            is_isolated: is_cut_off || context.health.link.is_degraded,
         };
         context.peers.flush_output(host, &context.clock, local);
         context.jobs.drain(..).for_each(|(lane, job)| host.submit_job(lane, job));

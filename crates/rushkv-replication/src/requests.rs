@@ -68,10 +68,13 @@ impl Replicator {
         }
     }
 
-    /// Records the end of a turn, and whether it left client requests for the next one.
+    /// Records the end of a turn, whether it left client requests for the next one, and whether any request waits
+    /// for an engine read.
     #[inline]
-    pub fn record_turn(&mut self, has_backlog: bool) {
-        self.context.health.saturation.record_turn(has_backlog, self.context.clock.run_time);
+    pub fn record_turn(&mut self, has_backlog: bool, has_pending_read: bool) {
+        let (now, context) = (self.context.clock.run_time, &mut self.context);
+        context.health.saturation.record_turn(has_backlog, now);
+        context.health.disk.record_jobs(has_pending_read || context.pending_job_count > 0, now);
     }
 
     /// Returns the version of the next write of a partition whose route is [`Route::Serve`]. Returns
@@ -92,19 +95,6 @@ impl Replicator {
     pub fn append_entry(&mut self, partition: PartitionId, payload: &[u8]) -> EntryId {
         let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
         replica.append_as_primary(&mut self.context, payload)
-    }
-
-    /// Logs an empty entry in an idle, served partition. If only the local disk fails to sync it, this server
-    /// hands over its partitions. This exposes a stalled disk on which requests wait only for reads.
-    pub fn probe_disk(&mut self, partition: PartitionId) {
-        let context = &mut self.context;
-        if let Some(replica) = self.replicas.get_mut(partition)
-            && replica.has_lease(context, context.clock.now)
-            && replica.log.get_last().version == replica.commit_version
-        {
-            context.count_event("replication_disk_probed");
-            replica.append_as_primary(context, &[]);
-        }
     }
 
     /// Starts a checkpoint as soon as possible, if anything has committed since the last one.

@@ -59,7 +59,8 @@ impl Replicator {
         }
         let context = &mut self.context;
         // A new link needs time for the peer's map to arrive and for a connection.
-        let first_answer_at = context.get_run_time() + context.settings.grace_period;
+        let first_answer_at =
+            context.get_run_time() + context.settings.grace_period + context.health.link.slack;
         context.peers.set_links(linked, &context.map, first_answer_at);
     }
 }

@@ -77,9 +77,17 @@ impl SharedLog {
         (self.header.len() + payload.len()) as u64
     }
 
+    /// Buffers a [`LogRecord::Probe`] and returns its size.
+    pub fn append_probe(&mut self, now: RunTime) -> u64 {
+        // No replica has the generation 0.
+        self.append_record(&LogRecord::Probe, &[], SyncMark { partition: 0, generation: 0, version: 0 }, now)
+    }
+
     pub fn pop_synced_mark(&mut self) -> Option<SyncMark> {
         let synced_batch = self.file.get_synced_batch();
-        self.marks.pop_front_if(|(batch, _)| *batch <= synced_batch).map(|(_, mark)| mark)
+        std::iter::from_fn(|| self.marks.pop_front_if(|(batch, _)| *batch <= synced_batch))
+            .map(|(_, mark)| mark)
+            .find(|mark| mark.generation != 0)
     }
 
     /// Returns the time from the first record to the sync of a batch that has just been synced.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, PartitionId};
 
+use crate::context::Context;
 use crate::peers::Peer;
 use crate::{Notification, Replicator};
 
@@ -31,6 +32,8 @@ impl Replicator {
         context.swap_pacer.refill_budget(self.replicas.get_count(), now);
         context.copy_pacer.refill_budget(self.replicas.get_count(), now);
         context.copies.refill_balance(now, &context.settings);
+        self.check_links();
+        self.probe_disk();
         if now >= self.next_housekeeping_at {
             self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
             self.run_housekeeping();
@@ -75,6 +78,46 @@ impl Replicator {
         context.watched = watched;
     }
 
+    /// Adds the time since the previous tick to the links whose answers are overdue.
+    fn check_links(&mut self) {
+        let context = &mut self.context;
+        let (now, settings) = (context.clock.run_time, &context.settings);
+        let elapsed = now - std::mem::replace(&mut self.links_checked_at, now);
+        for position in 0..context.peers.linked.len() {
+            let index = context.peers.linked[position];
+            context.peers[index].check_link(now, elapsed, settings);
+        }
+        context.manager.check_link(now, elapsed, settings.beacon_interval + context.health.link.slack);
+    }
+
+    /// Writes to an idle log if the disk is in doubt. A late sync then makes this server unfit.
+    fn probe_disk(&mut self) {
+        let (now, context) = (self.context.clock.run_time, &mut self.context);
+        if context.health.disk.needs_probe(now)
+            && context.health.failure.is_none()
+            && context.log.get_oldest_unsynced().is_none()
+        {
+            context.count_event("replication_disk_probed");
+            context.checkpoint.logged_bytes += context.log.append_probe(now);
+        }
+    }
+
+    /// Ends the period over which the disk and the links are measured.
+    fn assess_disk_and_link(&mut self) {
+        let (now, context) = (self.context.clock.run_time, &mut self.context);
+        let Context { peers, health, manager, settings, .. } = context;
+        health.disk.finish_period(peers.linked.iter().map(|&index| peers[index].disk_latency_ms));
+        let linked = peers.linked.clone().into_iter();
+        let samples: Vec<_> = linked.filter_map(|index| peers[index].take_link_sample(now)).collect();
+        health.link.finish_period(&samples, std::mem::take(&mut manager.link_sample), settings);
+        let events = [
+            (health.disk.is_slow, "replication_disk_slow"),
+            (health.link.is_degraded, "replication_link_degraded"),
+            (!health.link.slack.is_zero(), "replication_timeouts_extended"),
+        ];
+        events.into_iter().filter(|event| event.0).for_each(|(_, name)| context.count_event(name));
+    }
+
     /// Reassesses this server and its peers. On a change, it watches all replicas and returns true.
     fn update_health(&mut self) -> bool {
         let context = &mut self.context;
@@ -85,13 +128,16 @@ impl Replicator {
         });
         let is_unfit = is_stalled
             || context.health.disk.is_slow
+            || context.health.link.is_degraded
             || context.health.is_stopping
             || context.health.failure.is_some()
             || context.checkpoint.is_out_of_space
             || context.checkpoint.is_overfull(settings);
         let mut has_changes = is_unfit != context.health.unfit_since.is_some();
         if has_changes {
-            tracing::info!(is_unfit, is_stalled, is_slow = context.health.disk.is_slow, "fitness changed");
+            let (is_disk_slow, is_link_degraded) =
+                (context.health.disk.is_slow, context.health.link.is_degraded);
+            tracing::info!(is_unfit, is_stalled, is_disk_slow, is_link_degraded, "fitness changed");
             context.health.unfit_since = is_unfit.then_some(now);
         }
         // A few lost heartbeats must not restart the period before a refusal.
@@ -128,7 +174,7 @@ impl Replicator {
         for position in 0..context.peers.linked.len() {
             let index = context.peers.linked[position];
             let peer = &context.peers[index];
-            let due_at = peer.last_sent_at + settings.beacon_interval;
+            let due_at = peer.last_sent_at + peer.get_beacon_interval(settings);
             if !peer.is_suspect && !peer.is_prompt(context.clock.run_time, settings) {
                 self.next_tick_at = now + tick;
             }
@@ -142,19 +188,13 @@ impl Replicator {
 
     fn run_housekeeping(&mut self) {
         self.update_wall_clock();
+        self.assess_disk_and_link();
         self.trim_entries();
         self.limit_replay();
-        self.probe_stalled_checkpoint();
         self.watch_all_replicas();
         let context = &mut self.context;
         let now = context.get_run_time();
         context.timeout_floor.decay_timeout();
-        let peer_latencies_ms =
-            context.peers.linked.iter().map(|&index| context.peers[index].disk_latency_ms);
-        context.health.disk.finish_period(peer_latencies_ms, context.settings.min_eviction_timeout / 2);
-        if context.health.disk.is_slow {
-            context.count_event("replication_disk_slow");
-        }
         for request_id in context.manager.take_expired_admin_requests(now) {
             context.notify_server(Notification::AdminReply { request_id, body: None });
         }

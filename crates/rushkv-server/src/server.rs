@@ -295,11 +295,6 @@ impl Server {
             return;
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
-        if let Some(partition) = self.waiting.find_overdue_load(self.now, SWEEP_INTERVAL / 2)
-            && !self.store.is_executing_in_job(partition, self.now)
-        {
-            self.replicator.probe_disk(partition);
-        }
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         while let Some((connected_at, id)) = self.clients.get_oldest_unauthenticated()
@@ -368,7 +363,7 @@ impl Node for Server {
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
         self.flush_clients(host);
 
-        self.replicator.record_turn(!self.has_turn_budget());
+        self.replicator.record_turn(!self.has_turn_budget(), self.waiting.has_pending_load());
         self.turn = TurnUsage::default();
         if has_late_notifications || self.clients.has_scheduled() || self.waiting.has_woken() {
             return self.now;

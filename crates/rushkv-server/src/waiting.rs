@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hashbrown::hash_map::Entry;
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, PartitionId};
+use rushkv_types::{Instant, PartitionId};
 
 use crate::request::{Destination, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, create_hash_map};
@@ -97,10 +97,9 @@ impl WaitingRequests {
         }
     }
 
-    /// Returns a partition in which a request has waited for a load for longer than `timeout`.
-    pub(crate) fn find_overdue_load(&self, now: Instant, timeout: Duration) -> Option<PartitionId> {
-        let mut headers = self.loading.values().map(|request| &request.header);
-        headers.find(|header| now - header.received_at > timeout).map(|header| header.partition)
+    /// Returns whether any request waits for a load.
+    pub(crate) fn has_pending_load(&self) -> bool {
+        !self.loading.is_empty()
     }
 
     pub(crate) fn get_request_count(&self) -> usize {

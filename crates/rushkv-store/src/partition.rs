@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::{Change, Keyspace, Mutation, MutationBuffer};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Instant, PartitionId, ReplicaId, Version, WallTime};
+use rushkv_types::{PartitionId, ReplicaId, Version, WallTime};
 use smallvec::SmallVec;
 
 use crate::cache::Cache;
@@ -98,8 +98,6 @@ pub(crate) struct Partition {
     pub is_open: bool,
     /// The size of the cache while a job has it.
     offloaded_bytes: usize,
-    /// The time at which a job got the cache in order to execute a request.
-    pub offloaded_at: Option<Instant>,
     /// The loads that finished while the partition was closed.
     pub deferred_loads: Vec<(Load, Loaded)>,
     pub committed_version: Version,
@@ -134,7 +132,6 @@ impl Partition {
             cache: Cache::new(PartitionState::default(), 0, 0),
             is_open: false,
             offloaded_bytes: 0,
-            offloaded_at: None,
             deferred_loads: Vec::new(),
             committed_version: last_version,
             persisted_version: applied_version,
@@ -188,7 +185,7 @@ impl Partition {
         if self.pending_writes.is_empty() {
             self.pending_state = cache.state;
         }
-        (self.cache, self.is_open, self.offloaded_bytes, self.offloaded_at) = (cache, true, 0, None);
+        (self.cache, self.is_open, self.offloaded_bytes) = (cache, true, 0);
     }
 
     /// Adds a pending write. The header of every user key that it changes must be known.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The version of the frame format and of all bodies.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// Identifies the type of a frame's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

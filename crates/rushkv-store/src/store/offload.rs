@@ -14,7 +14,7 @@ use rushkv_commands::{Environment, Keyspace, MutationBuffer, OwnedRequest, Reque
 use rushkv_resp::limits::check_limit;
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, Version};
+use rushkv_types::{PartitionId, Version};
 
 use super::jobs::{Completion, submit_job};
 use super::{Store, get_partition, get_partition_mut};
@@ -29,8 +29,6 @@ use crate::{Call, Outcome, StoreSettings, Ticket};
 const JOB_PAGE_FACTOR: usize = 16;
 /// A request may load as much as the cache holds, but at least this much. Beyond that it is refused.
 const MIN_LOAD_LIMIT_BYTES: usize = if cfg!(test) { 4 << 20 } else { 32 << 20 };
-/// The time after which a request in a job counts as a possible symptom of a stalled disk.
-const EXECUTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The work for which a job takes the cache.
 pub(super) enum Offload {
@@ -126,15 +124,6 @@ impl OffloadedRequest {
 }
 
 impl Store {
-    /// Returns whether a job has recently started to execute a request of the partition. An entry that is logged
-    /// meanwhile takes the version of that request, which must then be executed again.
-    pub fn is_executing_in_job(&self, id: PartitionId, now: Instant) -> bool {
-        let partition = self.partitions.get(id as usize).and_then(Option::as_deref);
-        partition
-            .and_then(|partition| partition.offloaded_at)
-            .is_some_and(|start| now - start < EXECUTION_TIMEOUT)
-    }
-
     /// Closes the partition, and makes `request` wait for its execution in a job.
     #[cold]
     pub(super) fn offload_request(&mut self, call: Call, request: &Request<'_>, seed: u64) -> Ticket {
@@ -169,10 +158,6 @@ impl Store {
         for (promotion, mut cache, offload) in std::mem::take(&mut self.queued_offloads) {
             let is_request = matches!(offload, Offload::Request(_));
             host.count_event(if is_request { "store_request_offloaded" } else { "store_commit_offloaded" });
-            if is_request && self.is_current(promotion) {
-                get_partition_mut(&mut self.partitions, promotion.partition).offloaded_at =
-                    Some(host.read_clock());
-            }
             let settings = self.settings.clone();
             submit_job(host, JobLane::Read, move |engine| {
                 let mut workspace =

@@ -1,0 +1,143 @@
+//! Adapts the timeouts to the network, and detects that this server's own link is the degraded one.
+//!
+//! **Slack** is time that is added to the lease, the grace period and the timeouts of a pair of servers. It is zero
+//! on a fast network. Each frame names the slack of the lease that it grants, so safety never depends on a
+//! measurement, or on two servers agreeing about one.
+//!
+//! A server is **impaired** while most of its links often miss beacons. It is unfit only if its peers are not
+//! impaired, so a network that is bad everywhere makes nobody unfit. See `journal/gray-failures.md`.
+
+use rushkv_types::Duration;
+
+use crate::ReplicationSettings;
+
+/// The upper bound of the slack. A restarted server assumes that its previous run granted this much, so lowering
+/// it needs a new wire version.
+pub(crate) const MAX_SLACK: Duration = Duration::from_millis(450);
+/// The slack as a multiple of the longest round trip that a typical link has in a period.
+const PEAK_FACTOR: u32 = 5;
+/// The second highest level of this many periods counts, so one stall of this server changes nothing.
+const LEVEL_COUNT: usize = 4;
+/// A link is bad in a period if an answer is overdue for longer than this.
+const MAX_OVERDUE_DURATION: Duration = Duration::from_millis(150);
+/// A period with mostly bad links adds one to the score, and any other period subtracts one.
+const IMPAIRED_SCORE: u8 = 2;
+
+/// Returns the addition to the grace period that outlasts `slack` on clocks whose rates are within 10% of true.
+pub(crate) fn compute_grace_slack(slack: Duration) -> Duration {
+    (slack * 11 + Duration::from_nanos(8)) / 9
+}
+
+/// The measurements of one link in the current period.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LinkSample {
+    /// The longest round trip, or `None` if the other end has not answered.
+    pub peak_round_trip: Option<Duration>,
+    /// The time for which an answer was overdue.
+    pub overdue_duration: Duration,
+    /// The other end reports that it is impaired.
+    pub is_peer_impaired: bool,
+}
+
+impl LinkSample {
+    fn is_bad(&self) -> bool {
+        self.overdue_duration > MAX_OVERDUE_DURATION
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LinkHealth {
+    /// For each recent period, the median over the links of their longest round trip.
+    levels: [Duration; LEVEL_COUNT],
+    /// The slack that every link of this server has at least.
+    pub slack: Duration,
+    score: u8,
+    /// This server is impaired and most of its peers are not.
+    pub is_degraded: bool,
+}
+
+impl LinkHealth {
+    pub fn is_impaired(&self) -> bool {
+        self.score >= IMPAIRED_SCORE
+    }
+
+    /// Returns the slack of a link whose latest round trip took `round_trip`.
+    #[inline]
+    pub fn compute_slack(&self, round_trip: Duration, settings: &ReplicationSettings) -> Duration {
+        (round_trip.saturating_sub(settings.beacon_interval) * 2).clamp(self.slack, MAX_SLACK)
+    }
+
+    /// Ends a period. `peers` omits those that have been silent for so long that they may be down.
+    pub fn finish_period(
+        &mut self,
+        peers: &[LinkSample],
+        manager: LinkSample,
+        settings: &ReplicationSettings,
+    ) {
+        let mut peaks: Vec<Duration> = peers.iter().filter_map(|peer| peer.peak_round_trip).collect();
+        peaks.sort_unstable();
+        self.levels.rotate_right(1);
+        self.levels[0] = peaks.get(peaks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let mut levels = self.levels;
+        levels.sort_unstable();
+        // The timeouts without slack already cover a delay of about one beacon interval.
+        self.slack =
+            (levels[LEVEL_COUNT - 2] * PEAK_FACTOR).saturating_sub(settings.beacon_interval).min(MAX_SLACK);
+
+        let bad_count = peers.iter().chain([&manager]).filter(|link| link.is_bad()).count();
+        self.score = if !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
+            (self.score + 1).min(IMPAIRED_SCORE + 1)
+        } else {
+            self.score.saturating_sub(1)
+        };
+        let impaired_count = peers.iter().filter(|peer| peer.is_peer_impaired).count();
+        let is_outlier = if peers.is_empty() { self.is_degraded } else { impaired_count * 2 < peers.len() };
+        self.is_degraded = self.is_impaired() && is_outlier;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::StoreInfo;
+
+    use super::*;
+
+    fn create_sample(peak_ms: u64, overdue_ms: u64, is_peer_impaired: bool) -> LinkSample {
+        LinkSample {
+            peak_round_trip: Some(Duration::from_millis(peak_ms)),
+            overdue_duration: Duration::from_millis(overdue_ms),
+            is_peer_impaired,
+        }
+    }
+
+    fn run_periods(health: &mut LinkHealth, period_count: usize, peers: &[LinkSample]) {
+        let settings = ReplicationSettings::new(StoreInfo::default(), Vec::new());
+        (0..period_count).for_each(|_| health.finish_period(peers, peers[0], &settings));
+    }
+
+    #[test]
+    fn slack_ignores_one_slow_peer_and_one_slow_period() {
+        let (mut health, fast, slow) =
+            (LinkHealth::default(), create_sample(1, 0, false), create_sample(50, 0, false));
+        run_periods(&mut health, 4, &[slow, fast, fast]);
+        run_periods(&mut health, 1, &[slow, slow, slow]);
+        assert_eq!(health.slack, Duration::ZERO);
+        run_periods(&mut health, 1, &[slow, slow, fast]);
+        assert_eq!(health.slack, Duration::from_millis(225));
+        run_periods(&mut health, 3, &[fast, fast, fast]);
+        assert_eq!(health.slack, Duration::ZERO);
+    }
+
+    #[test]
+    fn server_is_degraded_only_while_its_peers_are_not_impaired() {
+        let mut health = LinkHealth::default();
+        run_periods(&mut health, 1, &[create_sample(1, 500, false); 2]);
+        assert!(!health.is_impaired());
+        run_periods(&mut health, 1, &[create_sample(1, 500, false); 2]);
+        assert!(health.is_degraded);
+        run_periods(&mut health, 1, &[create_sample(1, 500, true); 2]);
+        assert!(health.is_impaired() && !health.is_degraded);
+        run_periods(&mut health, 2, &[create_sample(1, 500, false), create_sample(1, 0, false)]);
+        assert!(!health.is_impaired());
+    }
+}
