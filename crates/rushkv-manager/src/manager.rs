@@ -109,6 +109,9 @@ impl Manager {
         let may_lead = state.is_formed && !self.leaderless.is_behind_servers(&self.consensus);
         let term = self.consensus.get_leader_term().filter(|_| may_lead);
         if term != self.leader.as_ref().map(|leader| leader.term) {
+            if self.leader.is_some() {
+                self.reach.reset_message_count();
+            }
             self.leadership_count += 1;
             self.leader =
                 term.map(|term| Leader::new(host, &self.settings, state, self.leadership_count, term, now));
@@ -151,7 +154,7 @@ impl Node for Manager {
         }
         let now = host.read_clock();
         let mut effects = Effects::default();
-        self.consensus.run_timers(host, self.reach.count_servers(now), now);
+        self.consensus.run_timers(host, self.reach.measure_reach(now), now);
         if let Some(leader) = &mut self.leader {
             leader.run_timers(host, &mut self.consensus, now);
         }

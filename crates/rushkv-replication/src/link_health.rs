@@ -35,8 +35,8 @@ pub(crate) struct LinkSample {
     pub peak_round_trip: Option<Duration>,
     /// The time for which an answer was overdue.
     pub overdue_duration: Duration,
-    /// The other end reports that it is impaired.
-    pub is_peer_impaired: bool,
+    /// Whether the other end is impaired, or `None` if no frame has arrived.
+    pub is_peer_impaired: Option<bool>,
 }
 
 impl LinkSample {
@@ -90,8 +90,10 @@ impl LinkHealth {
         } else {
             self.score.saturating_sub(1)
         };
-        let impaired_count = peers.iter().filter(|peer| peer.is_peer_impaired).count();
-        let is_outlier = if peers.is_empty() { self.is_degraded } else { impaired_count * 2 < peers.len() };
+        // A peer that has just failed also makes its link bad, so only those that are heard corroborate.
+        let reports = peers.iter().filter_map(|peer| peer.is_peer_impaired);
+        let (report_count, impaired_count) = (reports.clone().count(), reports.filter(|&flag| flag).count());
+        let is_outlier = if report_count == 0 { self.is_degraded } else { impaired_count * 2 < report_count };
         self.is_degraded = self.is_impaired() && is_outlier;
     }
 }
@@ -106,7 +108,7 @@ mod tests {
         LinkSample {
             peak_round_trip: Some(Duration::from_millis(peak_ms)),
             overdue_duration: Duration::from_millis(overdue_ms),
-            is_peer_impaired,
+            is_peer_impaired: Some(is_peer_impaired),
         }
     }
 

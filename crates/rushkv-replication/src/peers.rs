@@ -136,7 +136,7 @@ impl Peer {
             changes.has_become_unfit = header.is_unfit && !self.is_unfit;
             self.is_unfit = header.is_unfit;
             self.is_isolated = header.is_isolated;
-            self.link_sample.is_peer_impaired = header.is_impaired;
+            self.link_sample.is_peer_impaired = Some(header.is_impaired);
             self.disk_latency_ms = header.disk_latency_ms;
             if !self.is_refusing {
                 self.record_grant(clock.run_time);
@@ -176,8 +176,7 @@ impl Peer {
 
     /// Ends a period, and returns its measurements unless the peer may be down.
     pub fn take_link_sample(&mut self, now: RunTime) -> Option<LinkSample> {
-        let sample = self.link_sample;
-        self.link_sample = LinkSample { is_peer_impaired: sample.is_peer_impaired, ..LinkSample::default() };
+        let sample = std::mem::take(&mut self.link_sample);
         (self.is_current && self.get_silence(now) < LINK_TIMEOUT).then_some(sample)
     }
 

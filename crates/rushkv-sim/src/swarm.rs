@@ -436,10 +436,7 @@ impl FaultGenerator<'_> {
                 outages.push(Outage { target, kind: choose_value(&mut self.random, &kinds) });
             }
         }
-        // No node can tell that a copy over a lossy link or to a slow disk is the wrong way to end the separation.
-        let is_degraded =
-            |outage: &Outage| matches!(outage.kind, OutageKind::LosePercent(_) | OutageKind::SlowDiskMs(_));
-        if self.random.draw_chance(1, 5) && !outages.iter().any(is_degraded) {
+        if self.random.draw_chance(1, 5) {
             let target =
                 Target::Union(vec![Target::Primary(self.partition), Target::Backup(self.partition, 0)]);
             outages.push(Outage { target, kind: OutageKind::Separate });

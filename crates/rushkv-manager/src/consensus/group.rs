@@ -159,16 +159,22 @@ impl Consensus {
         successor.inspect(|id| self.node.transfer_leader(*id)).is_some()
     }
 
-    /// Passes the leadership to a manager that hears more than twice as many servers, if there is one.
+    /// Passes the leadership to a manager that hears the servers much better, if there is one. If that has failed
+    /// in this term, it steps down.
     pub fn transfer_to_reachable_manager(&mut self, host: &mut dyn Host, now: Instant) -> bool {
-        let successors =
-            self.iter_successors(now).filter(|peer| peer.hello.server_count > 2 * self.server_count);
-        let successor = successors.max_by_key(|peer| peer.hello.server_count).map(|peer| peer.id);
+        let successors = self.iter_successors(now).filter(|peer| peer.hello.reach.is_better_than(self.reach));
+        let successor = successors.max_by_key(|peer| peer.hello.reach).map(|peer| peer.id);
         let Some(id) = successor.filter(|_| self.node.raft.state == StateRole::Leader) else {
             return false;
         };
         host.count_event("manager_leader_cut_off_from_servers");
-        self.node.transfer_leader(id);
+        // A transfer needs several messages to arrive in time, which a lossy link may never allow.
+        let term = self.node.raft.term;
+        if std::mem::replace(&mut self.transfer_term, term) == term {
+            self.node.raft.become_follower(term, raft::INVALID_ID);
+        } else {
+            self.node.transfer_leader(id);
+        }
         true
     }
 
@@ -201,7 +207,7 @@ impl Consensus {
                 Verification::Pending { fence_term, .. } => fence_term,
                 Verification::Verified { .. } => 0,
             },
-            server_count: self.server_count,
+            reach: self.reach,
             applied_index: self.get_applied_index(),
             members: self.get_state().managers.clone(),
         };

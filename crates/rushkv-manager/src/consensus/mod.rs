@@ -23,6 +23,7 @@ use rushkv_types::storage::{Disk, StorageResult};
 use rushkv_types::{Duration, Instant, Random};
 
 use crate::ManagerSettings;
+use crate::reach::Reach;
 use crate::state::{ClusterState, Command, Effects, ManagerChange, ManagerId};
 use durability::{DurableLog, Record};
 use peers::Peers;
@@ -73,8 +74,9 @@ pub struct Consensus {
     next_hello_at: Instant,
     /// The last time at which a leader was known.
     leader_seen_at: Instant,
-    /// The number of servers that this manager has heard from recently.
-    server_count: u32,
+    reach: Reach,
+    /// The last term in which this manager tried to pass the leadership to one with a better reach.
+    transfer_term: u64,
 }
 
 impl Consensus {
@@ -101,7 +103,8 @@ impl Consensus {
             next_tick_at: Instant::ZERO,
             next_hello_at: Instant::ZERO,
             leader_seen_at: Instant::ZERO,
-            server_count: 0,
+            reach: Reach::default(),
+            transfer_term: 0,
         })
     }
 
@@ -187,9 +190,9 @@ impl Consensus {
         self.log.handle_job(host, output)
     }
 
-    /// Runs the timers that are due. This manager has recently heard from `server_count` servers.
-    pub fn run_timers(&mut self, host: &mut dyn Host, server_count: u32, now: Instant) {
-        self.server_count = server_count;
+    /// Runs the timers that are due. `reach` is what this manager has recently received from servers.
+    pub fn run_timers(&mut self, host: &mut dyn Host, reach: Reach, now: Instant) {
+        self.reach = reach;
         self.run_ticks(host, now);
         if self.node.raft.leader_id != raft::INVALID_ID {
             self.leader_seen_at = now;

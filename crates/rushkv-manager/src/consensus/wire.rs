@@ -7,6 +7,7 @@ use rushkv_types::{Address, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::storage::{LogPoint, build_snapshot};
+use crate::reach::Reach;
 use crate::state::{ClusterState, GroupId, ManagerId, ManagerRecord};
 
 /// The message types that travel between managers, indexed by their code on the wire.
@@ -62,8 +63,7 @@ pub struct Hello {
     pub is_verified: bool,
     /// Asks managers without a leader to advance to this term.
     pub fence_term: u64,
-    /// The number of servers that the sender has heard from recently.
-    pub server_count: u32,
+    pub reach: Reach,
     pub applied_index: u64,
     /// The group's members as of `applied_index`.
     pub members: BTreeMap<ManagerId, ManagerRecord>,
