@@ -16,6 +16,7 @@ mod jobs;
 mod machine;
 mod network;
 mod padding;
+mod prefetch;
 mod queue;
 mod sparse;
 mod stream;
@@ -171,6 +172,8 @@ pub struct World {
     pub probe_hits: Vec<ProbeHit>,
     /// If present, collects the latest frame of each length that each machine has received.
     pub sample_frames: Option<BTreeMap<(Endpoint, usize), Vec<u8>>>,
+    /// A machine that will probably take a turn soon. The owner prefetches its node.
+    pub predicted_turn: Option<Endpoint>,
     hardware: Hardware,
     queue: EventQueue<Action>,
     /// Keyed by the hash of the address, which saves a cache miss per frame.
@@ -209,6 +212,7 @@ impl World {
             probe_counts: BTreeMap::new(),
             probe_hits: Vec::new(),
             sample_frames: None,
+            predicted_turn: None,
             hardware,
             queue: EventQueue::default(),
             addresses,
@@ -248,6 +252,7 @@ impl World {
         while let Some((time, action)) = self.queue.pop_event(limit) {
             debug_assert!(time >= self.now, "an event was scheduled in the past");
             self.now = time;
+            self.prefetch_events();
             if !self.network.rules.is_empty() {
                 self.network.remove_ended_rules(time);
             }

@@ -27,10 +27,10 @@ pub(super) enum Direction {
     ToClient,
 }
 
-struct Segment {
+pub(super) struct Segment {
     departure_time: Time,
     arrival_time: Time,
-    event: StreamEvent,
+    pub event: StreamEvent,
 }
 
 #[derive(Default)]
@@ -66,6 +66,11 @@ impl Connection {
             bytes.extend_from_slice(&segment);
         }
         Some(bytes)
+    }
+
+    /// Returns the next segment in transit.
+    pub fn peek_segment(&self, direction: Direction) -> Option<&Segment> {
+        self.pipes[direction as usize].segments.front()
     }
 
     fn get_link(&self, direction: Direction) -> (Endpoint, Endpoint) {
