@@ -1,7 +1,7 @@
 //! One simulated cluster with its clients, faults and oracles, and the loop that advances it.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_types::{Random, prefetch_value};
+use rushkv_types::Random;
 
 use crate::clients::{Clients, OpenLoopLoad, Operator};
 use crate::cluster::Cluster;
@@ -107,9 +107,6 @@ impl Simulation {
     /// Processes all events up to `end_time`, or up to the first violation.
     pub fn run_until(&mut self, end_time: Time) -> Result<(), Violation> {
         while let Some(step) = self.world.advance_time(end_time) {
-            if let Some(node) = self.world.predicted_turn.take().and_then(|machine| self.cluster.get_node(machine)) {
-                prefetch_value(node);
-            }
             match step {
                 Step::Turn(machine) => self.run_turn(machine)?,
                 Step::Stream(endpoint, connection, event) if endpoint == self.operator.endpoint => {

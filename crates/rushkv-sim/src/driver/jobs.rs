@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use rushkv_types::{Random, prefetch_value};
+use rushkv_types::Random;
 use rushkv_types::driver::{Job, JobLane, JobOutput};
 
 use super::machine::Input;
@@ -41,16 +41,6 @@ pub(super) struct JobQueues {
 }
 
 impl JobQueues {
-    /// Prefetches the list of the started jobs.
-    pub fn prefetch_started(&self) {
-        prefetch_value(self.started.as_slice());
-    }
-
-    /// Prefetches the captured values of the started jobs.
-    pub fn prefetch_closures(&self) {
-        self.started.iter().for_each(|started| prefetch_value(&*started.job));
-    }
-
     /// Runs a random prefix of the storage operations of each job that had started by `now`.
     pub fn interrupt_jobs(self, now: Time, device: &Device, random: &mut Random) {
         for started in self.started.into_iter().filter(|started| started.start_time <= now) {

@@ -16,7 +16,6 @@ mod jobs;
 mod machine;
 mod network;
 mod padding;
-mod prefetch;
 mod queue;
 mod sparse;
 mod stream;
@@ -172,8 +171,6 @@ pub struct World {
     pub probe_hits: Vec<ProbeHit>,
     /// If present, collects the latest frame of each length that each machine has received.
     pub sample_frames: Option<BTreeMap<(Endpoint, usize), Vec<u8>>>,
-    /// A machine that will probably take a turn soon. The owner prefetches its node.
-    pub predicted_turn: Option<Endpoint>,
     hardware: Hardware,
     queue: EventQueue<Action>,
     /// Keyed by the hash of the address, which saves a cache miss per frame.
@@ -212,7 +209,6 @@ impl World {
             probe_counts: BTreeMap::new(),
             probe_hits: Vec::new(),
             sample_frames: None,
-            predicted_turn: None,
             hardware,
             queue: EventQueue::default(),
             addresses,
@@ -252,7 +248,6 @@ impl World {
         while let Some((time, action)) = self.queue.pop_event(limit) {
             debug_assert!(time >= self.now, "an event was scheduled in the past");
             self.now = time;
-            self.prefetch_events();
             if !self.network.rules.is_empty() {
                 self.network.remove_ended_rules(time);
             }

@@ -1,6 +1,6 @@
 //! The network model: latency, finite egress queues, and the rules that faults install.
 
-use rushkv_types::{Random, prefetch_value};
+use rushkv_types::Random;
 use rushkv_types::driver::FrameLane;
 use serde::{Deserialize, Serialize};
 
@@ -89,11 +89,6 @@ impl Network {
     /// Removes the rules that have ended by `now`.
     pub fn remove_ended_rules(&mut self, now: Time) {
         self.rules.retain(|rule| rule.end_time > now);
-    }
-
-    /// Prefetches the state that a frame from `source` needs.
-    pub(super) fn prefetch_sender(&self, source: Endpoint) {
-        prefetch_value(self.frames_in_flight[source].as_slice());
     }
 
     /// Draws the one-way latency of a small message.

@@ -27,10 +27,10 @@ pub(super) enum Direction {
     ToClient,
 }
 
-pub(super) struct Segment {
+struct Segment {
     departure_time: Time,
     arrival_time: Time,
-    pub event: StreamEvent,
+    event: StreamEvent,
 }
 
 #[derive(Default)]
@@ -66,11 +66,6 @@ impl Connection {
             bytes.extend_from_slice(&segment);
         }
         Some(bytes)
-    }
-
-    /// Returns the next segment in transit.
-    pub fn peek_segment(&self, direction: Direction) -> Option<&Segment> {
-        self.pipes[direction as usize].segments.front()
     }
 
     fn get_link(&self, direction: Direction) -> (Endpoint, Endpoint) {
