@@ -174,7 +174,7 @@ impl SegmentPool {
         self.spares.extend(self.previous_run.take().unwrap_or_default());
         let trimmed_count = self.live.partition_point(|&(first_number, _)| first_number <= number).max(1) - 1;
         self.spares.extend(self.live.drain(..trimmed_count).map(|(_, segment)| segment));
-        self.demand_estimate = trimmed_count.max(self.demand_estimate * 3 / 4);
+        self.demand_estimate = trimmed_count.max(self.demand_estimate.saturating_sub(1));
         self.remove_spares(host, (self.demand_estimate + 3).min(self.settings.max_spare_segments));
     }
 

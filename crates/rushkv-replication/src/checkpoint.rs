@@ -172,6 +172,7 @@ impl Replica {
         let version = digest_version.unwrap_or(self.commit_version);
         self.is_dirty = version < self.commit_version;
         self.applying_version = version;
+        self.log.close_block();
         Some(ReplicaUpdate {
             partition: self.partition,
             replica: self.id,

@@ -1,7 +1,8 @@
 //! The in-memory log of one replica.
 //!
 //! Payloads are stored back to back in reference-counted blocks, so an append does not allocate and a
-//! checkpoint takes its share of the log without touching each entry.
+//! checkpoint takes its share of the log without touching each entry. The block that is being filled is not
+//! shared, which saves an append two cache misses and an atomic operation.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -66,6 +67,8 @@ pub(crate) struct EntryLog {
     base_offset: u64,
     end_offset: u64,
     blocks: VecDeque<Arc<Block>>,
+    /// Follows `blocks`.
+    open_block: Option<Block>,
 }
 
 impl EntryLog {
@@ -111,39 +114,50 @@ impl EntryLog {
         self.find_block(version).map(|block| (block.epoch, block.get_payload(version)))
     }
 
-    /// Returns the entries in `after + 1..=last`.
+    /// Returns the entries in `after + 1..=last`. Those of the open block are copied.
     pub fn get_range(&self, after: Version, last: Version) -> EntryRange {
         assert!(self.base.version <= after && last <= self.last.version, "range is outside the log");
-        let overlaps = |block: &&Arc<Block>| block.get_last_version() > after && block.first_version <= last;
-        let blocks = self.blocks.iter().filter(|_| after < last).filter(overlaps).cloned().collect();
-        EntryRange { blocks, after, last }
+        let overlaps =
+            |block: &Block| after < last.min(block.get_last_version()) && block.first_version <= last;
+        let shared_blocks = self.blocks.iter().filter(|block| overlaps(block)).cloned();
+        let open_block = self.open_block.iter().filter(|block| overlaps(block)).cloned().map(Arc::new);
+        EntryRange { blocks: shared_blocks.chain(open_block).collect(), after, last }
     }
 
+    /// Closes the open block, so that it can be shared and trimmed.
+    pub fn close_block(&mut self) {
+        self.blocks.extend(self.open_block.take().map(Arc::new));
+    }
+
+    #[inline]
     pub fn push_entry(&mut self, epoch: Epoch, payload: &[u8]) -> EntryId {
         assert!(epoch >= self.last.epoch, "epoch {epoch} follows entry {:?}", self.last);
         self.last = EntryId { epoch, version: self.last.version + 1 };
-        let has_room = |block: &&mut Block| {
-            block.epoch == epoch && block.bytes.capacity() - block.bytes.len() >= payload.len()
-        };
-        match self.blocks.back_mut().and_then(Arc::get_mut).filter(has_room) {
-            Some(block) => block.push_payload(payload),
-            None => {
-                // A block never grows, since that would copy it. Its size follows the partition's write rate.
-                let previous_bytes = self.blocks.back().map_or(0, |block| block.bytes.len());
-                let capacity = (2 * previous_bytes).min(MAX_BLOCK_BYTES).max(payload.len());
-                let mut block = Block {
-                    epoch,
-                    first_version: self.last.version,
-                    start_offset: self.end_offset,
-                    bytes: Vec::with_capacity(capacity),
-                    ends: Vec::with_capacity(capacity.min(MAX_BLOCK_BYTES) / 128),
-                };
-                block.push_payload(payload);
-                self.blocks.push_back(Arc::new(block));
+        match &mut self.open_block {
+            Some(block)
+                if block.epoch == epoch && block.bytes.capacity() - block.bytes.len() >= payload.len() =>
+            {
+                block.push_payload(payload)
             }
+            _ => self.start_block(payload),
         }
         self.end_offset += payload.len() as u64;
         self.last
+    }
+
+    fn start_block(&mut self, payload: &[u8]) {
+        self.close_block();
+        // A block never grows, since that would copy it. Its size follows the partition's write rate.
+        let previous_bytes = self.blocks.back().map_or(0, |block| block.bytes.len());
+        let capacity = (2 * previous_bytes).min(MAX_BLOCK_BYTES).max(payload.len());
+        let block = self.open_block.insert(Block {
+            epoch: self.last.epoch,
+            first_version: self.last.version,
+            start_offset: self.end_offset,
+            bytes: Vec::with_capacity(capacity),
+            ends: Vec::with_capacity(capacity.min(MAX_BLOCK_BYTES) / 128),
+        });
+        block.push_payload(payload);
     }
 
     /// Removes the entries after `version`.
@@ -151,6 +165,7 @@ impl EntryLog {
         let last = self.get_id(version).expect("truncation point is in the log");
         self.end_offset = self.base_offset + self.get_bytes_through(version);
         self.last = last;
+        self.close_block();
         while self.blocks.pop_back_if(|block| block.first_version > version).is_some() {}
         if let Some(block) = self.blocks.back_mut().map(Arc::make_mut) {
             block.bytes.truncate(block.get_end(version));
@@ -158,7 +173,7 @@ impl EntryLog {
         }
     }
 
-    /// Frees the blocks that end at or before `version`.
+    /// Frees the closed blocks that end at or before `version`.
     pub fn trim_through(&mut self, version: Version) {
         while let Some(block) = self.blocks.pop_front_if(|block| block.get_last_version() <= version) {
             self.base = EntryId { epoch: block.epoch, version: block.get_last_version() };
@@ -166,15 +181,15 @@ impl EntryLog {
         }
     }
 
+    #[inline]
     fn find_block(&self, version: Version) -> Option<&Block> {
         if version <= self.base.version || version > self.last.version {
             return None;
         }
-        let newest = self.blocks.back().filter(|block| block.first_version <= version);
-        let block = newest.unwrap_or_else(|| {
+        let open_block = self.open_block.as_ref().filter(|block| block.first_version <= version);
+        Some(open_block.unwrap_or_else(|| {
             &self.blocks[self.blocks.partition_point(|block| block.first_version <= version) - 1]
-        });
-        Some(block)
+        }))
     }
 }
 

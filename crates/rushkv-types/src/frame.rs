@@ -39,7 +39,35 @@ pub enum FrameError {
 /// Appends the postcard encoding of `value` to `buffer`.
 #[inline]
 pub fn append_value<T: Serialize + ?Sized>(buffer: &mut Vec<u8>, value: &T) {
-    postcard::to_io(value, buffer).expect("serialization into memory cannot fail");
+    postcard::serialize_with_flavor(value, Appender(buffer)).expect("serialization into memory cannot fail");
+}
+
+/// The output of postcard. Unlike its own, it appends the few bytes of an integer without a call of `memcpy`.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [first] => self.0.push(first),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            [first, second, third] => self.0.extend_from_slice(&[first, second, third]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Appends an envelope and `body` to `buffer`.
