@@ -1,6 +1,8 @@
 //! The [`Engine`] implementation on RocksDB.
 
 mod read;
+mod reclaim;
+mod table_writer;
 mod write;
 
 use std::collections::BTreeMap;
@@ -9,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
 use rushkv_types::storage::{AppendPart, Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
-use rust_rocksdb::{DB, EnvOptions, ErrorKind, LogLevel, Options, Range, Snapshot};
+use rust_rocksdb::{DB, ErrorKind, LogLevel, Options, Range, Snapshot};
 
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +30,7 @@ pub struct RocksEngine {
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
     options: Options,
-    file_options: EnvOptions,
+    uses_direct_io: bool,
     /// The lock serializes writers, which share the staging file.
     staging_path: Mutex<PathBuf>,
 }
@@ -50,7 +52,7 @@ impl RocksEngine {
             snapshots: Mutex::default(),
             database,
             options,
-            file_options: write::build_file_options(settings),
+            uses_direct_io: settings.uses_direct_io,
             staging_path,
         })
     }

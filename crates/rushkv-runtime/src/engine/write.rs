@@ -1,6 +1,6 @@
 //! Writes and compaction.
 //!
-//! A [`WriteBatch`] is already sorted, so it is written as one table file and ingested. Ingestion is atomic
+//! A batch is already sorted, so it is written as one table file and ingested. Ingestion is atomic
 //! and durable, and bypasses the memtable and the write-ahead log, which both stay empty. The measurements
 //! behind this choice are in `journal/engine-writes.md`.
 
@@ -8,9 +8,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use rushkv_types::storage::{StorageError, StorageResult, WriteBatch};
-use rust_rocksdb::{DB, DBCompressionType, EnvOptions, IngestExternalFileOptions, Options, SstFileWriter};
+use rushkv_types::storage::{StorageError, StorageResult};
+use rust_rocksdb::{DB, DBCompressionType, IngestExternalFileOptions, Options};
 
+use super::reclaim::TableReclaimer;
+use super::table_writer::{TableWriter, WRITEBACK_BYTES};
 use super::{EngineSettings, RocksEngine, convert_error, convert_io_error, lock_mutex};
 use crate::system::lower_thread_priority;
 
@@ -30,32 +32,6 @@ const MAX_COMPACTION_RATE: i64 = 400 << 20;
 const COMPACTION_REFILL_MICROSECONDS: i64 = 5_000;
 /// With a smaller memory budget, checkpoints are small, and level 0 fills faster than the limit rises.
 const MIN_RATE_LIMITED_CACHE_BYTES: usize = 64 << 20;
-/// The size of one write to the device. A sync of the log may have to wait behind it.
-const WRITEBACK_BYTES: u64 = 256 << 10;
-
-/// The table file under construction. It is created by the first operation, since a table cannot be empty.
-pub(super) struct TableWriter<'a> {
-    writer: SstFileWriter<'a>,
-    path: &'a Path,
-    is_open: bool,
-}
-
-impl TableWriter<'_> {
-    pub fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
-        let mut ranges = batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()).peekable();
-        if !self.is_open && (ranges.peek().is_some() || batch.iter_operations().len() > 0) {
-            self.writer.open(self.path).map_err(convert_error)?;
-            self.is_open = true;
-        }
-        // A range deletion does not cover the point operations of its own file.
-        let result = ranges.try_for_each(|range| self.writer.delete_range(&range.start, &range.end));
-        let write_operation = |(key, value)| match value {
-            Some(value) => self.writer.put(key, value),
-            None => self.writer.delete(key),
-        };
-        result.and_then(|()| batch.iter_operations().try_for_each(write_operation)).map_err(convert_error)
-    }
-}
 
 impl RocksEngine {
     /// Ingests the table that `write_table` fills, unless it stays empty.
@@ -67,9 +43,10 @@ impl RocksEngine {
         self.wait_for_compaction();
         // After a crash the staging name may still be a hard link to a live table, which must not be truncated.
         remove_staging_file(&path)?;
-        let writer = SstFileWriter::create_with_env_options(&self.options, &self.file_options);
-        let mut table = TableWriter { writer, path: &path, is_open: false };
-        let result = write_table(&mut table).and_then(|()| self.finish_table(table).map_err(convert_error));
+        let result = TableWriter::create(&self.options, &path, self.uses_direct_io).and_then(|mut table| {
+            write_table(&mut table)?;
+            if table.finish_table()? { self.ingest_file(&path) } else { Ok(()) }
+        });
         if result == Err(StorageError::NoSpace) {
             remove_staging_file(&path)?;
             // A compaction or a manifest write that ran out of space stops all writes until this succeeds.
@@ -80,14 +57,10 @@ impl RocksEngine {
         result
     }
 
-    fn finish_table(&self, mut table: TableWriter<'_>) -> Result<(), rust_rocksdb::Error> {
-        if !table.is_open {
-            return Ok(());
-        }
-        table.writer.finish()?;
+    fn ingest_file(&self, path: &Path) -> StorageResult<()> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.database.ingest_external_file_opts(&options, vec![table.path])
+        self.database.ingest_external_file_opts(&options, vec![path]).map_err(convert_error)
     }
 
     fn wait_for_compaction(&self) {
@@ -108,19 +81,11 @@ pub(super) fn open_database(path: &Path, options: &Options, settings: EngineSett
             options.set_auto_tuned_ratelimiter(MAX_COMPACTION_RATE, COMPACTION_REFILL_MICROSECONDS, 10);
         }
         lower_thread_priority(COMPACTION_NICE_INCREMENT);
+        options.add_event_listener(TableReclaimer::start().map_err(convert_io_error)?);
         DB::open(&options, path).map_err(convert_error)
     };
     let database = thread::scope(|scope| scope.spawn(open_database).join());
     database.expect("opening the engine does not panic")
-}
-
-pub(super) fn build_file_options(settings: EngineSettings) -> EnvOptions {
-    let mut options = EnvOptions::default();
-    options.set_use_direct_writes(settings.uses_direct_io);
-    options.set_bytes_per_sync(WRITEBACK_BYTES);
-    options.set_writable_file_max_buffer_size(WRITEBACK_BYTES as usize);
-    options.set_allow_fallocate(false);
-    options
 }
 
 pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings) {
