@@ -115,6 +115,13 @@ impl Leader {
             let frame = encode_server_frame(state, &self.address, ManagerReply::Heartbeat { sent_at });
             host.send_frame(&reply_address, FrameLane::Control, &frame);
         }
+        if let ManagerRequest::Release { request_id } = request {
+            if self.liveness.permits_release(&state.map, &reply_address, now) {
+                let frame = encode_server_frame(state, &self.address, ManagerReply::Release { request_id });
+                host.send_frame(&reply_address, FrameLane::Control, &frame);
+            }
+            return;
+        }
         if cluster.is_some() && cluster != state.group.map(|group| group.cluster) {
             return host.count_event("manager_foreign_store_refused");
         }
@@ -138,6 +145,7 @@ impl Leader {
             ManagerRequest::Propose(proposals) => {
                 self.handle_proposals(host, consensus, sender, proposals, now)
             }
+            ManagerRequest::Release { .. } => {}
             ManagerRequest::Admin { request_id, body } => {
                 self.handle_admin_request(host, consensus, request_id, reply_address, &body, now);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, ReplicaPosition, StoreReport};
-use rushkv_types::{ClusterMap, Duration, Instant, Member, StoreId};
+use rushkv_types::{ClusterMap, Configuration, Duration, Instant, Member, StoreId, StoreState};
 
 use crate::ManagerSettings;
 use crate::load::LoadTable;
@@ -247,6 +247,31 @@ impl Liveness {
     pub fn is_recently_active(&self, store: StoreId, period: Duration, now: Instant) -> bool {
         self.get_silence(store, now) < period
             || self.stores.get(&store).is_some_and(|activity| now - activity.working_at < period)
+    }
+
+    /// Returns whether the data of the store at `peer_address` may be deleted: it is no member, and each partition
+    /// that targets it has two verified members that work. An unknown address may belong to another cluster.
+    pub fn permits_release(&self, map: &ClusterMap, peer_address: &str, now: Instant) -> bool {
+        let is_working = |member: &Member| {
+            map.is_current(*member)
+                && self.stores.get(&member.store).is_some_and(|activity| {
+                    activity.incarnation == member.incarnation
+                        && !activity.is_unfit
+                        && activity.heard_at.is_some_and(|time| now - time < self.absence_timeout)
+                })
+        };
+        let records = map.stores.values().filter(|record| record.info.peer_address == peer_address);
+        let stores =
+            records.filter(|record| record.state != StoreState::Replaced).map(|record| record.member.store);
+        let stores: Vec<StoreId> = stores.collect();
+        let is_needed = |configuration: &Configuration| {
+            stores.iter().any(|&store| {
+                configuration.contains_store(store)
+                    || (configuration.targets.contains(&store)
+                        && configuration.iter_members().filter(is_working).count() < 2)
+            })
+        };
+        !stores.is_empty() && !map.partitions.iter().any(is_needed)
     }
 
     /// Returns a view of every store in `map`.

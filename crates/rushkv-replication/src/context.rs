@@ -18,7 +18,7 @@ use crate::peers::Peers;
 use crate::saturation::SaturationDetector;
 use crate::shared_log::SharedLog;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
-use crate::{Notification, ReplicationSettings};
+use crate::{Notification, ReplicationSettings, mark_damage};
 
 pub(crate) struct Context {
     pub settings: ReplicationSettings,
@@ -56,6 +56,8 @@ pub(crate) struct Health {
     pub is_stopping: bool,
     /// The error that took the store out of service, and its time.
     pub failure: Option<(StorageError, RunTime)>,
+    /// The marker of a damaged table is not durable yet.
+    pub is_marking_damage: bool,
 
     /// When a primary last needed a reconfiguration in order to make progress.
     pub blocked_at: Option<RunTime>,
@@ -119,6 +121,15 @@ impl Context {
 
     /// Takes the store out of service for good.
     pub fn fail_store(&mut self, error: StorageError) {
+        if self.health.failure.is_none() && matches!(error, StorageError::DamagedTable(_)) {
+            self.count_event("replication_table_damaged");
+            self.health.is_marking_damage = true;
+            let cause = error.clone();
+            self.submit_job(JobLane::Read, move |storage| {
+                mark_damage(storage.disk, &cause);
+                Completion::DamageMarked
+            });
+        }
         if self.health.failure.is_none() {
             tracing::error!(%error, "store failed; handing over its partitions");
             self.count_event("replication_store_failed");

@@ -285,7 +285,7 @@ impl Replicator {
                 replica.handle_piece_written(&mut self.context, id, is_intact && result.is_ok());
             }
         }
-        if let Err(error @ (StorageError::Io(_) | StorageError::Corrupt(_))) = result {
+        if let Some(error) = result.err().filter(|error| *error != StorageError::NoSpace) {
             self.context.fail_store(error);
         }
     }

@@ -29,6 +29,7 @@ pub(crate) enum Completion {
         result: StorageResult<u64>,
     },
     SizesEstimated(Vec<(PartitionId, u64)>),
+    DamageMarked,
     /// The job only freed a resource.
     Released,
 }

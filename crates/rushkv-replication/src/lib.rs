@@ -45,6 +45,7 @@ mod membership;
 mod messages;
 mod peers;
 mod primary;
+mod quarantine;
 mod recovery;
 mod registration;
 mod replica;
@@ -60,6 +61,7 @@ mod validation;
 
 pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};
 pub use entries::EntryRange;
+pub use quarantine::{DAMAGED_MARKER, Quarantine, RELEASED_MARKER, has_marker, mark_damage};
 pub use recovery::{RecoveredStore, read_store};
 pub use replicator::Replicator;
 pub use settings::{CopyPacing, ReplicationSettings};

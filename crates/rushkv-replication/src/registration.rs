@@ -45,7 +45,7 @@ impl Replicator {
             ManagerReply::Heartbeat { .. } if message.cluster.is_some() => {
                 self.context.manager.record_answer(message.sender, self.context.clock.run_time);
             }
-            ManagerReply::Heartbeat { .. } => {}
+            ManagerReply::Heartbeat { .. } | ManagerReply::Release { .. } => {}
             ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {
                 host.count_event("replication_invalid_frame")
             }

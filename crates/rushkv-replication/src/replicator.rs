@@ -14,7 +14,7 @@ use crate::messages::{Envelope, FrameHeader};
 use crate::peers::LocalState;
 use crate::replica::{Replica, Replicas, Role};
 use crate::shared_log::SharedLog;
-use crate::{ReplicationSettings, read_store};
+use crate::{ReplicationSettings, mark_damage, read_store};
 
 /// Replicates every partition that one server holds.
 ///
@@ -37,8 +37,19 @@ pub struct Replicator {
 }
 
 impl Replicator {
-    /// Recovers or formats the store. `seed` must differ between starts.
+    /// Recovers or formats the store. `seed` must differ between starts. A store that has the
+    /// [`crate::DAMAGED_MARKER`] needs a [`crate::Quarantine`] instead.
     pub fn open(
+        settings: ReplicationSettings,
+        apply_payloads: ApplyPayloads,
+        storage: Storage<'_>,
+        seed: u64,
+    ) -> StorageResult<Self> {
+        Self::recover_store(settings, apply_payloads, storage, seed)
+            .inspect_err(|error| mark_damage(storage.disk, error))
+    }
+
+    fn recover_store(
         settings: ReplicationSettings,
         apply_payloads: ApplyPayloads,
         storage: Storage<'_>,
@@ -226,6 +237,7 @@ impl Replicator {
                     }
                 }
             }
+            Completion::DamageMarked => context.health.is_marking_damage = false,
             Completion::Released => {}
         }
     }

@@ -47,7 +47,8 @@ impl Replicator {
         self.send_heartbeat(host);
         self.schedule_beacons();
         if let Some((error, failed_at)) = &self.context.health.failure
-            && (now - *failed_at > FAILURE_EXIT_DELAY || self.is_shutdown_complete())
+            && (now - *failed_at > FAILURE_EXIT_DELAY
+                || (self.is_shutdown_complete() && !self.context.health.is_marking_damage))
         {
             host.stop_node(Err(error.to_string()));
         }

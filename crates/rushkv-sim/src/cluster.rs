@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rushkv_log::LogSettings;
 use rushkv_manager::{Manager, ManagerSettings};
-use rushkv_replication::{ReplicationSettings, Replicator};
+use rushkv_replication::{DAMAGED_MARKER, Quarantine, ReplicationSettings, Replicator, has_marker};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::driver::Node;
 use rushkv_types::storage::{Storage, StorageResult};
@@ -19,6 +19,8 @@ pub enum ClusterNode {
     Manager(Box<Manager>),
     /// A server.
     Server(Box<Server>),
+    /// The stand-in of a server whose store is damaged.
+    Quarantine(Quarantine),
 }
 
 /// Which members' synced data a server's disk still holds.
@@ -79,6 +81,7 @@ impl Cluster {
         Some(match self.nodes[machine].as_mut()? {
             ClusterNode::Manager(manager) => manager.as_mut(),
             ClusterNode::Server(server) => server.as_mut(),
+            ClusterNode::Quarantine(quarantine) => quarantine,
         })
     }
 
@@ -102,7 +105,7 @@ impl Cluster {
     pub fn compute_max_client_buffer_bytes(&self) -> usize {
         let get_bytes = |node: &ClusterNode| match node {
             ClusterNode::Server(server) => server.get_statistics().client_buffer_bytes,
-            ClusterNode::Manager(_) => 0,
+            ClusterNode::Manager(_) | ClusterNode::Quarantine(_) => 0,
         };
         self.nodes.iter().flatten().map(get_bytes).max().unwrap_or(0)
     }
@@ -152,11 +155,11 @@ impl Cluster {
             host: hardware.name.clone(),
             zone: format!("zone-{}", machine % self.topology.zone_count),
         };
-        Ok(ClusterNode::Server(Box::new(Server::open(
-            self.build_server_settings(info, managers),
-            storage,
-            seed,
-        )?)))
+        let settings = self.build_server_settings(info, managers);
+        if has_marker(storage.disk, DAMAGED_MARKER)? {
+            return Ok(ClusterNode::Quarantine(Quarantine::new(&settings.replication, seed)));
+        }
+        Ok(ClusterNode::Server(Box::new(Server::open(settings, storage, seed)?)))
     }
 
     fn build_log_settings(&self) -> LogSettings {

@@ -250,6 +250,8 @@ pub enum FaultKind {
     FailSync,
     /// Fails the next engine read.
     FailRead,
+    /// Damages a block of a server's engine for good, if no other disk has lost data.
+    DamageTable,
     /// Affects the traffic between the target and `peers`, excluding the target itself.
     Link {
         /// The other side.

@@ -399,7 +399,7 @@ impl FaultGenerator<'_> {
             FaultClass::FullDisk => FaultKind::FillDisk,
             FaultClass::DiskError => choose_value(
                 &mut self.random,
-                &[FaultKind::FailSync, FaultKind::FailSync, FaultKind::FailRead],
+                &[FaultKind::FailSync, FaultKind::FailSync, FaultKind::FailRead, FaultKind::DamageTable],
             ),
             FaultClass::Split => self.draw_link_fault(&[LinkEffect::Drop]),
             FaultClass::HeldLink => self.draw_link_fault(&[LinkEffect::Hold]),

@@ -38,6 +38,11 @@ pub enum ManagerRequest {
     },
     /// Asks for configuration changes.
     Propose(Vec<Proposal>),
+    /// Asks whether the damaged store at the reply address may be deleted. Only a yes is answered.
+    Release {
+        /// A random id, constant across retransmissions.
+        request_id: u64,
+    },
     /// Forwards an administrative request.
     Admin {
         /// A random id, constant across retransmissions.
@@ -167,6 +172,11 @@ pub enum ManagerReply {
     },
     /// Committed changes, pushed as they happen and in answer to an old `map_revision`.
     Map(MapDelta),
+    /// No partition needs the damaged store.
+    Release {
+        /// The request's id.
+        request_id: u64,
+    },
     /// Answers an administrative request.
     Admin {
         /// The request's id.

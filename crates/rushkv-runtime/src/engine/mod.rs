@@ -135,7 +135,7 @@ fn convert_error(error: rust_rocksdb::Error) -> StorageError {
     if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
         StorageError::NoSpace
     } else if is_corruption {
-        StorageError::Corrupt(message)
+        StorageError::DamagedTable(message)
     } else {
         StorageError::Io(message)
     }

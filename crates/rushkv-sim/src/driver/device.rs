@@ -4,6 +4,7 @@
 use std::cell::{Cell, RefCell};
 
 use rushkv_store::MemoryEngine;
+use rushkv_types::Random;
 use rushkv_types::storage::{
     Disk, Engine, Scan, SnapshotId, Storage, StorageError, StorageResult, WriteBatch,
 };
@@ -20,6 +21,15 @@ pub struct Usage {
     pub sync_count: u64,
 }
 
+/// A damaged block of an engine table.
+#[derive(Clone, Debug)]
+pub struct TableDamage {
+    /// Every read that reaches this key fails.
+    key: Vec<u8>,
+    /// A compaction reaches the block after this many engine writes, and all later ones fail.
+    remaining_write_count: Cell<u64>,
+}
+
 /// Implements [`Disk`] and [`Engine`]. A clone is an image of the device.
 #[derive(Clone, Default)]
 pub struct Device {
@@ -32,8 +42,10 @@ pub struct Device {
     pub is_full: Cell<bool>,
     /// Makes the next sync fail.
     pub has_pending_sync_error: Cell<bool>,
-    /// Makes the next engine read fail its checksum.
+    /// Makes the next engine read fail.
     pub has_pending_read_error: Cell<bool>,
+    /// Lasting damage to the engine.
+    pub table_damage: Option<TableDamage>,
     /// The number of injected errors that the running process has received.
     pub error_count: Cell<u64>,
     remaining_operation_count: Cell<Option<u64>>,
@@ -50,6 +62,22 @@ impl Device {
     /// Returns the engine without fault injection or metering, for oracles.
     pub fn get_engine(&self) -> &dyn Engine {
         &self.engine
+    }
+
+    /// Damages the block of a random key, and returns whether the engine has any.
+    pub fn damage_table(&mut self, random: &mut Random) -> bool {
+        let mut keys = Vec::new();
+        let scan = Scan { start: &[], end: &[u8::MAX], is_reverse: false, snapshot: None };
+        let result = self.engine.scan_range(scan, &mut |key, _| {
+            keys.push(key.to_vec());
+            true
+        });
+        if result.is_ok() && !keys.is_empty() {
+            let key = keys.swap_remove(random.draw_below(keys.len() as u64) as usize);
+            self.table_damage =
+                Some(TableDamage { key, remaining_write_count: random.draw_below(32).into() });
+        }
+        self.table_damage.is_some()
     }
 
     /// Returns and resets the metered work.
@@ -117,9 +145,17 @@ impl Device {
 
     fn check_read(&self) -> StorageResult<()> {
         if self.has_pending_read_error.take() {
-            return self.inject_error(StorageError::Corrupt("injected block checksum mismatch".to_owned()));
+            return self.inject_error(StorageError::Io("injected read failure".to_owned()));
         }
         Ok(())
+    }
+
+    fn is_key_damaged(&self, key: &[u8]) -> bool {
+        self.table_damage.as_ref().is_some_and(|damage| damage.key == key)
+    }
+
+    fn report_damage(&self) -> StorageResult<()> {
+        self.inject_error(StorageError::DamagedTable("injected block checksum mismatch".to_owned()))
     }
 }
 
@@ -188,6 +224,9 @@ impl Disk for Device {
 impl Engine for Device {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
         self.check_read()?;
+        if self.is_key_damaged(key) {
+            self.report_damage()?;
+        }
         let value = self.engine.get_value(key)?;
         self.add_usage(value.as_ref().map_or(0, Vec::len), 0);
         Ok(value)
@@ -199,16 +238,24 @@ impl Engine for Device {
             self.add_usage(padding.scan_snapshot(&self.engine, scan, visit)? as usize, 0);
             return Ok(());
         }
+        let mut is_damaged = false;
         self.engine.scan_range(scan, &mut |key, value| {
             self.add_usage(key.len() + value.len(), 0);
-            visit(key, value)
-        })
+            is_damaged = self.is_key_damaged(key);
+            !is_damaged && visit(key, value)
+        })?;
+        if is_damaged { self.report_damage() } else { Ok(()) }
     }
 
     fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
         self.begin_modification()?;
         if self.is_full.get() {
             return self.inject_error(StorageError::NoSpace);
+        }
+        if let Some(TableDamage { remaining_write_count: count, .. }) = &self.table_damage
+            && count.replace(count.get().saturating_sub(1)) == 0
+        {
+            return self.report_damage();
         }
         let unpadded = self.padding.and_then(|_| remove_padding(batch));
         let (batch, padding_bytes) = unpadded.as_ref().map_or((batch, 0), |(batch, bytes)| (batch, *bytes));

@@ -101,6 +101,7 @@ impl Injector {
             }
             FaultKind::FailSync => hardware.device.has_pending_sync_error.set(true),
             FaultKind::FailRead => hardware.device.has_pending_read_error.set(true),
+            FaultKind::DamageTable => self.damage_table(scope, machine),
             FaultKind::ShiftWallClockMs(shift_ms)
                 if self.reserve_wall_clock_shift(shift_ms, now, end_time) =>
             {
@@ -152,6 +153,18 @@ impl Injector {
         self.record_data_loss(scope, machine, loss);
         if loss == DataLoss::EmptyDisk {
             self.replace_disk(scope, machine);
+        }
+    }
+
+    fn damage_table(&mut self, scope: &mut Scope<'_>, machine: Endpoint) {
+        // Only an operator can empty a damaged store that the managers do not know.
+        if scope.cluster.lineages[machine]
+            .store
+            .is_some_and(|store| scope.cluster.map.stores.contains_key(&store))
+            && self.permits_data_loss(scope, machine, DataLoss::BitFlips(1))
+            && scope.world.machines[machine].device.damage_table(&mut self.random)
+        {
+            scope.world.count_probe("sim_table_damaged", machine, scope.world.now);
         }
     }
 

@@ -4,6 +4,7 @@
 //!
 //! - **An old or damaged disk looks valid**, so recovery tolerates it only by comparing two logs of which one
 //!   is complete. No other server loses data until no configuration relies on the affected store.
+//! - **A damaged table** takes its store out of service, so no other server loses data until that store is emptied.
 //! - **An empty disk is recognized**, so several may coincide while each partition keeps an intact member.
 //! - **Only one manager** lacks synced data at a time, and never the only manager.
 //! - **Only one wall clock** is far from true time, because servers trust the median.
@@ -63,6 +64,9 @@ impl Injector {
                 && !cluster.map.partitions.is_empty()
                 && self.machines[managers].iter().all(|state| state.unrepaired_loss.is_none());
         }
+        if world.machines.iter().any(|other| other.device.table_damage.is_some()) {
+            return false;
+        }
         let mut losses =
             self.machines[cluster.get_servers()].iter().filter_map(|state| state.unrepaired_loss);
         let is_combination_safe = losses.all(|other| loss == DataLoss::EmptyDisk && !other.is_silent);
@@ -107,11 +111,15 @@ impl Injector {
     /// Returns whether the design promises that `partition` serves while the current outages last.
     pub fn is_recoverable(&self, scope: &Scope<'_>, partition: PartitionId) -> bool {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
+        let is_available = |machine: &Endpoint| {
+            !self.unavailable_machines.contains(machine)
+                && world.machines[*machine].device.table_damage.is_none()
+        };
+        let are_all_available = (0..world.machines.len()).all(|machine| is_available(&machine));
         let Some(configuration) = cluster.map.partitions.get(partition as usize) else {
             // The initial placement waits for every server.
-            return self.unavailable_machines.is_empty();
+            return are_all_available;
         };
-        let is_available = |machine: &Endpoint| !self.unavailable_machines.contains(machine);
         let (mut intact_machines, mut has_verified_member, mut has_absent_member) =
             (Vec::new(), false, false);
         for member in configuration.iter_members() {
@@ -138,7 +146,7 @@ impl Injector {
         let has_second_store = active_machines.iter().any(|machine| !intact_machines.contains(machine));
         match intact_machines.len() {
             0 => false,
-            1 if self.unavailable_machines.is_empty() => true,
+            1 if are_all_available => true,
             1 => has_second_store && (has_verified_member || !has_absent_member),
             _ => true,
         }

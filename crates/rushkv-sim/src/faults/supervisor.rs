@@ -1,8 +1,10 @@
 //! Starts, kills and restarts processes, and decides whether a node had a reason to stop.
 
+use rushkv_replication::{RELEASED_MARKER, has_marker};
+
 use super::{Injector, Scope, Timer};
 use crate::driver::{Endpoint, MILLISECOND, Time};
-use crate::plan::StopKind;
+use crate::plan::{DataLoss, StopKind};
 use crate::report::{Violation, ViolationKind};
 
 const MAX_RESTART_DELAY: Time = 200 * MILLISECOND;
@@ -17,6 +19,11 @@ impl Injector {
         }
         world.trace.enter_endpoint(now, machine);
         world.trace.add_note(now, Some(machine), None, format_args!("START"));
+        if has_marker(&world.machines[machine].device, RELEASED_MARKER) == Ok(true) {
+            self.record_data_loss(scope, machine, DataLoss::EmptyDisk);
+            self.replace_disk(scope, machine);
+        }
+        let world = &mut *scope.world;
         let seed = world.machines[machine].random.draw_u64();
         let device = &world.machines[machine].device;
         if let Some((stop_kind, operation_count)) = self.machines[machine].recovery_interruption.take() {
@@ -55,6 +62,7 @@ impl Injector {
     ) -> Result<(), Violation> {
         let (hardware, now) = (&scope.world.machines[machine], scope.world.now);
         let has_cause = hardware.device.error_count.get() > 0
+            || has_marker(&hardware.device, RELEASED_MARKER) == Ok(true)
             || self.machines[machine].removed_store.is_some()
             || (result.is_ok() && self.machines[machine].is_stopping);
         if !has_cause {

@@ -8,6 +8,7 @@ mod reference;
 use std::collections::BTreeMap;
 
 use reference::ReferenceLog;
+use rushkv_manager::Manager;
 use rushkv_replication::{ReplicaRole, ReplicaStatus, Replicator};
 use rushkv_types::frame::append_value;
 use rushkv_types::{ClusterMap, Configuration, Epoch, Member, PartitionId, ReplicaId, Version};
@@ -138,7 +139,7 @@ impl Oracles {
         cluster: &mut Cluster,
         machine: Endpoint,
     ) -> Result<(), Violation> {
-        let map = cluster.get_manager(machine).expect("a node is a server or a manager").get_map();
+        let Some(map) = cluster.get_manager(machine).map(Manager::get_map) else { return Ok(()) };
         if std::mem::replace(&mut self.manager_revisions[machine], map.revision) == map.revision {
             return Ok(());
         }

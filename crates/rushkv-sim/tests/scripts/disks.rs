@@ -85,6 +85,46 @@ fn damaged_log_is_repaired_and_then_suffices_for_recovery() {
     });
 }
 
+/// Damages a table of `machine`, and runs load until the server has found that and exited.
+fn damage_table(script: &mut Script, machine: Endpoint) {
+    script.inject_fault(&[machine], FaultKind::DamageTable, 0);
+    script.set_load_enabled(true);
+    script.wait_for_probe("replication_table_damaged");
+    script.wait_until(|script| script.find_replica(machine).is_none());
+    script.set_load_enabled(false);
+}
+
+#[test]
+fn store_with_a_damaged_table_is_rebuilt() {
+    run_adjusted_script(
+        |plan| plan.tuning.checkpoint_interval_ms = 100,
+        |script| {
+            let [damaged, ..] = script.get_members();
+            let store = script.get_configuration().primary.store;
+            damage_table(script, damaged);
+            script.wait_until(|script| script.is_verified_member(damaged));
+            assert_eq!(script.count_probe("replication_damaged_store_released"), 1);
+            assert!(!script.get_configuration().contains_store(store));
+        },
+    );
+}
+
+#[test]
+fn store_with_a_damaged_table_is_kept_until_two_other_members_work() {
+    run_adjusted_script(
+        |plan| plan.tuning.checkpoint_interval_ms = 100,
+        |script| {
+            let [_, absent, damaged] = script.get_members();
+            script.evict_backup(absent, 9_000);
+            damage_table(script, damaged);
+            script.assert_throughout(3_000, |script| script.find_replica(damaged).is_none());
+            assert_eq!(script.count_probe("replication_damaged_store_released"), 0);
+            script.wait_for_probe("replication_damaged_store_released");
+            assert!(script.is_verified_member(absent));
+        },
+    );
+}
+
 #[test]
 fn applied_version_matches_the_data_after_interrupted_checkpoints() {
     run_adjusted_script(

@@ -1,6 +1,7 @@
 //! The `server` and `manager` subcommands: options, start-up and exit of one node process.
 
 pub mod config_file;
+mod damaged_store;
 mod heap_reserve;
 pub mod manager;
 mod memory;

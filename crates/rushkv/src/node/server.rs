@@ -4,11 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use rushkv_replication::{CopyPacing, ReplicationSettings};
-use rushkv_runtime::{EngineSettings, LoopCpu, Report, RocksEngine};
+use rushkv_replication::{
+    CopyPacing, DAMAGED_MARKER, Quarantine, ReplicationSettings, has_marker, mark_damage,
+};
+use rushkv_runtime::{AbsentEngine, EngineSettings, FileDisk, LoopCpu, Report, RocksEngine};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
+use rushkv_types::storage::Storage;
 
+use super::damaged_store::empty_released_store;
 use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::credentials::read_users;
@@ -142,7 +146,14 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let mut process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
     process.driver_settings.loop_cpu = loop_cpu;
     let engine_path = process.directory.create_subdirectory("engine")?;
+    let disk = FileDisk::new(&process.directory.create_subdirectory("log")?);
+    empty_released_store(&disk, &engine_path).context("cannot empty the damaged store")?;
+    if has_marker(&disk, DAMAGED_MARKER)? {
+        let create_node = |_: Storage<'_>, seed| Ok(Quarantine::new(&settings.replication, seed));
+        return process.run_node(Arc::new(AbsentEngine), create_node, |_, report| report.is_ready = false);
+    }
     let engine = RocksEngine::open(&engine_path, engine_settings)
+        .inspect_err(|error| mark_damage(&disk, error))
         .with_context(|| format!("cannot open {}", engine_path.display()))?;
     process.run_node(Arc::new(engine), |storage, seed| Server::open(settings, storage, seed), describe_server)
 }

@@ -1,0 +1,117 @@
+//! The repair of a store whose engine has a damaged table.
+//!
+//! The engine cannot compact past a damaged block, so the whole store is rebuilt from the other members. A marker
+//! file in the log directory carries the state across the restarts of the server:
+//!
+//! 1. The server finds the damage, writes [`DAMAGED_MARKER`], hands over its partitions and exits.
+//! 2. A [`Quarantine`] runs in its place. It neither serves nor registers, so it is no witness for a recovery. When
+//!    the manager confirms that no partition needs the store, it renames the marker to [`RELEASED_MARKER`] and exits.
+//! 3. The driver empties the data directory, and the server starts as a new store.
+//!
+//! See `journal/damaged-tables.md`.
+
+use rushkv_types::control::{FromManager, ManagerReply, ManagerRequest, ToManager};
+use rushkv_types::driver::{Event, FrameLane, Host, JobLane, Node};
+use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
+use rushkv_types::storage::{Disk, StorageError, StorageResult};
+use rushkv_types::{Address, Duration, Instant, Member};
+
+use crate::ReplicationSettings;
+
+/// The file that keeps a server from opening its store.
+pub const DAMAGED_MARKER: &str = "damaged";
+/// The file that permits the deletion of the store. It must be deleted last.
+pub const RELEASED_MARKER: &str = "released";
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Returns whether the log directory holds the file `marker`.
+pub fn has_marker(disk: &dyn Disk, marker: &str) -> StorageResult<bool> {
+    Ok(disk.list_files()?.iter().any(|(name, _)| name == marker))
+}
+
+/// Durably marks the store if `cause` is a damaged table. If that fails, the next run finds the damage again.
+pub fn mark_damage(disk: &dyn Disk, cause: &StorageError) {
+    if !matches!(cause, StorageError::DamagedTable(_)) {
+        return;
+    }
+    if let Err(error) = disk.write_at(DAMAGED_MARKER, 0, &[]).and_then(|()| disk.sync_directory()) {
+        tracing::warn!(%error, "cannot mark the store as damaged");
+    }
+}
+
+/// The node that runs instead of a server whose store is damaged.
+pub struct Quarantine {
+    peer_address: Address,
+    managers: Vec<Address>,
+    /// Distinguishes the answer from a delayed one to an earlier run.
+    request_id: u64,
+    next_request_at: Instant,
+    is_released: bool,
+}
+
+impl Quarantine {
+    /// Creates the node for the server that `settings` describes. `seed` must differ between starts.
+    pub fn new(settings: &ReplicationSettings, seed: u64) -> Self {
+        tracing::warn!(
+            "the store has a damaged table; it will be emptied and rebuilt once each of its partitions has two other \
+             working members. To run with the damaged data instead, delete the file log/{DAMAGED_MARKER} and restart"
+        );
+        Self {
+            peer_address: settings.info.peer_address.clone(),
+            managers: settings.managers.clone(),
+            request_id: seed,
+            next_request_at: Instant::ZERO,
+            is_released: false,
+        }
+    }
+
+    fn is_release(&self, frame: &[u8]) -> bool {
+        let Ok((FrameKind::FromManager, mut body)) = split_frame(frame) else { return false };
+        let reply = take_value(&mut body).map(|message: FromManager| message.reply);
+        matches!(reply, Ok(ManagerReply::Release { request_id }) if request_id == self.request_id)
+    }
+}
+
+impl Node for Quarantine {
+    fn handle_event(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        match event {
+            Event::Frame(frame) if !self.is_released && self.is_release(frame) => {
+                self.is_released = true;
+                host.count_event("replication_damaged_store_released");
+                let rename_marker = |disk: &dyn Disk| {
+                    disk.rename_file(DAMAGED_MARKER, RELEASED_MARKER).and_then(|()| disk.sync_directory())
+                };
+                host.submit_job(JobLane::Log, Box::new(move |storage| Box::new(rename_marker(storage.disk))));
+            }
+            Event::JobFinished(output) => {
+                let result = output.downcast::<StorageResult<()>>().expect("the only job renames the marker");
+                // An error makes a supervisor start the server again.
+                host.stop_node(Err(match *result {
+                    Ok(()) => "no partition needs the damaged store; the next start empties it".to_owned(),
+                    Err(error) => error.to_string(),
+                }));
+            }
+            Event::ClientConnected(connection, _) => host.close_client(connection),
+            Event::ShutdownRequested => host.stop_node(Ok(())),
+            _ => {}
+        }
+    }
+
+    fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {
+        let now = host.read_clock();
+        if now >= self.next_request_at {
+            self.next_request_at = now + REQUEST_INTERVAL;
+            let message = ToManager {
+                cluster: None,
+                sender: Member::default(),
+                reply_address: self.peer_address.clone(),
+                map_revision: 0,
+                request: ManagerRequest::Release { request_id: self.request_id },
+            };
+            let frame = encode_frame(FrameKind::ToManager, &message);
+            self.managers.iter().for_each(|manager| host.send_frame(manager, FrameLane::Control, &frame));
+        }
+        self.next_request_at
+    }
+}
