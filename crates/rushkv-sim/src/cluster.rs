@@ -44,6 +44,7 @@ pub struct Cluster {
     tuning: Tuning,
     /// Present in a fleet scenario, which uses the default settings instead of `tuning`.
     padding: Option<Padding>,
+    servers_per_host: usize,
 }
 
 impl Cluster {
@@ -57,7 +58,21 @@ impl Cluster {
             topology: plan.topology.clone(),
             tuning: plan.tuning.clone(),
             padding: plan.benchmark.as_ref().map(|benchmark| benchmark.padding),
+            servers_per_host: plan.benchmark.as_ref().map_or(1, |benchmark| benchmark.servers_per_host),
         }
+    }
+
+    /// Returns the first endpoint of the host of `endpoint`. Only servers share hosts.
+    pub fn find_host(&self, endpoint: Endpoint) -> Endpoint {
+        let servers = self.get_servers();
+        endpoint
+            - if servers.contains(&endpoint) { (endpoint - servers.start) % self.servers_per_host } else { 0 }
+    }
+
+    /// Returns the zone of the server on `machine`.
+    pub fn find_zone(&self, machine: Endpoint) -> usize {
+        let first_server = self.get_servers().start;
+        (first_server + (machine - first_server) / self.servers_per_host) % self.topology.zone_count
     }
 
     /// Returns the names of the machines.
@@ -152,8 +167,8 @@ impl Cluster {
         let info = StoreInfo {
             client_address: hardware.client_address.clone(),
             peer_address: hardware.peer_address.clone(),
-            host: hardware.name.clone(),
-            zone: format!("zone-{}", machine % self.topology.zone_count),
+            host: world.machines[self.find_host(machine)].name.clone(),
+            zone: format!("zone-{}", self.find_zone(machine)),
         };
         let settings = self.build_server_settings(info, managers);
         if has_marker(storage.disk, DAMAGED_MARKER)? {

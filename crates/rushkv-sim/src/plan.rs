@@ -130,6 +130,8 @@ pub struct Benchmark {
     pub duration_s: Option<u64>,
     /// The number of native clients that share it.
     pub client_count: usize,
+    /// The number of consecutive servers that share a host label, a zone and a packet queue.
+    pub servers_per_host: usize,
     /// The number of servers that only the script starts.
     pub joining_server_count: usize,
 }

@@ -83,6 +83,9 @@ pub struct FleetOptions {
     /// Replaces the number of servers of a fleet scenario.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(6..=1_000))]
     pub servers: Option<u16>,
+    /// Replaces the number of servers on each host of a fleet scenario.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
+    pub servers_per_host: Option<u8>,
     /// Replaces the number of partitions of a fleet scenario.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=16_384))]
     pub partitions: Option<u32>,
@@ -103,6 +106,7 @@ impl FleetOptions {
             self.rate.map(|rate| format!(" --rate {rate}")),
             self.duration.map(|duration| format!(" --duration {duration}")),
             self.servers.map(|count| format!(" --servers {count}")),
+            self.servers_per_host.map(|count| format!(" --servers-per-host {count}")),
             self.partitions.map(|count| format!(" --partitions {count}")),
         ];
         arguments.into_iter().flatten().collect()
@@ -157,7 +161,10 @@ impl Scenario {
                 size: options.size,
                 rate_ops_per_s: options.rate.unwrap_or(rate),
                 duration_s: options.duration,
-                client_count: 4,
+                client_count: options.hardware.count_clients(server_count),
+                servers_per_host: options
+                    .servers_per_host
+                    .map_or(options.hardware.get_servers_per_host(), usize::from),
                 joining_server_count,
                 padding: Padding { replica_bytes, scale },
             }),

@@ -63,13 +63,17 @@ impl Simulation {
         let open_loop_count = plan.benchmark.as_ref().map_or(0, |benchmark| benchmark.client_count);
         let names = names.chain((0..open_loop_count).map(|index| format!("bench-{index}")));
         let trace = Trace::new(recording, recorder.clone(), names.collect());
-        let world = World::new(
+        let mut world = World::new(
             machine_names,
             client_count + 1 + open_loop_count,
             plan.hardware.clone(),
             trace,
             &mut random,
         );
+        if let Some(costs) = plan.hardware.calibration.and_then(|calibration| calibration.packet_costs) {
+            let host_indexes = (0..world.clocks.len()).map(|endpoint| cluster.find_host(endpoint)).collect();
+            world.network.limit_packets(costs, host_indexes);
+        }
         Self {
             clients: Clients::new(plan, &world, &mut random),
             injector: Injector::new(plan, random.fork_stream()),

@@ -15,6 +15,7 @@ mod filesystem;
 mod jobs;
 mod machine;
 mod network;
+mod packet_path;
 mod padding;
 mod queue;
 mod sparse;
@@ -30,6 +31,7 @@ use hashbrown::HashMap;
 use machine::Input;
 pub use machine::{ClockFreeze, Machine};
 pub use network::{LinkEffect, LinkRule, Network};
+pub use packet_path::PacketCosts;
 pub use padding::Padding;
 use queue::EventQueue;
 use rushkv_types::Random;
@@ -85,6 +87,9 @@ pub struct Calibration {
     /// The scale of the stalls of each endpoint's packet path, or 0 for none.
     #[serde(default)]
     pub network_stall_us: u64,
+    /// The packet processing of each host, if it is a limit.
+    #[serde(default)]
+    pub packet_costs: Option<PacketCosts>,
 }
 
 /// The outliers of a latency distribution.
@@ -107,6 +112,7 @@ impl Hardware {
             network_tail: tail,
             disk_tail: tail,
             network_stall_us: 0,
+            packet_costs: None,
         })
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bandwidth::BandwidthQueue;
 use super::clock::{MICROSECOND, MILLISECOND, SECOND, Time};
+use super::packet_path::{PacketCosts, PacketPaths};
 use super::{Endpoint, Hardware, LatencyTail, draw_latency};
 
 /// A sender drops frames while its egress queue needs longer than this to drain.
@@ -60,6 +61,7 @@ pub struct Network {
     bytes_per_microsecond: u64,
     tail: LatencyTail,
     egress_queues: Vec<BandwidthQueue>,
+    packet_paths: Option<PacketPaths>,
     stall_scale: Time,
     /// The start and the end of each endpoint's current or next stall.
     stalls: Vec<(Time, Time)>,
@@ -79,11 +81,17 @@ impl Network {
             bytes_per_microsecond: hardware.link_bytes_per_us,
             tail: hardware.get_calibration().network_tail,
             egress_queues: vec![BandwidthQueue::default(); endpoint_count],
+            packet_paths: None,
             stall_scale: hardware.get_calibration().network_stall_us * MICROSECOND,
             stalls: vec![(0, 0); endpoint_count],
             frames_in_flight: vec![Vec::new(); endpoint_count],
             rules: Vec::new(),
         }
+    }
+
+    /// Makes all traffic pass the queues of its hosts. `host_indexes` has the host of each endpoint.
+    pub fn limit_packets(&mut self, costs: PacketCosts, host_indexes: Vec<usize>) {
+        self.packet_paths = Some(PacketPaths::new(costs, host_indexes, self.random.fork_stream()));
     }
 
     /// Removes the rules that have ended by `now`.
@@ -106,10 +114,15 @@ impl Network {
     ) -> Time {
         let stall_end =
             self.wait_for_stall(source, departure_time).max(self.wait_for_stall(destination, departure_time));
+        let packet_delay = self
+            .packet_paths
+            .as_mut()
+            .map_or(0, |paths| paths.queue_message((source, destination), departure_time));
         let queue = &mut self.egress_queues[source];
         queue
             .queue_transfer(departure_time, byte_count as u64, self.bytes_per_microsecond, is_bulk)
             .max(stall_end)
+            + packet_delay
             + self.draw_latency()
     }
 

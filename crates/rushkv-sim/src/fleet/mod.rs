@@ -402,7 +402,9 @@ impl Fleet<'_> {
 
     /// Returns the servers of the first zone.
     fn list_zone_servers(&self) -> Vec<usize> {
-        (0..self.plan.topology.server_count).step_by(self.plan.topology.zone_count).collect()
+        let cluster = &self.simulation.cluster;
+        let find_zone = |server| cluster.find_zone(cluster.get_servers().start + server);
+        (0..self.plan.topology.server_count).filter(|&server| find_zone(server) == find_zone(0)).collect()
     }
 
     /// Requires a p99 of at most 5 ms for the reads and for the writes of a window.

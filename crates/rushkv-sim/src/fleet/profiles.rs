@@ -1,6 +1,6 @@
 //! The hardware of the fleet scenarios. `docs/scenarios.md` compares each profile with its measurements.
 
-use crate::driver::{Calibration, Hardware, LatencyTail};
+use crate::driver::{Calibration, Hardware, LatencyTail, PacketCosts};
 
 /// The factor by which the overload scenario slows the processors, so that a rate that the simulator can
 /// afford saturates them.
@@ -19,6 +19,16 @@ pub enum HardwareProfile {
 }
 
 impl HardwareProfile {
+    /// Returns the number of servers that share a host.
+    pub fn get_servers_per_host(self) -> usize {
+        if self == Self::SmallMachines { 3 } else { 1 }
+    }
+
+    /// Returns the number of load clients. On small machines each has its own host, and they need many.
+    pub fn count_clients(self, server_count: usize) -> usize {
+        if self == Self::SmallMachines { (server_count * 3 / 10).min(90) } else { 4 }
+    }
+
     /// Returns the parameters of the profile.
     pub fn create_hardware(self) -> Hardware {
         let loopback = Hardware {
@@ -37,6 +47,7 @@ impl HardwareProfile {
                 network_tail: LatencyTail { frequency: 16, factor: 16 },
                 disk_tail: LatencyTail { frequency: 8, factor: 9 },
                 network_stall_us: 0,
+                packet_costs: None,
             }),
         };
         match self {
@@ -47,6 +58,12 @@ impl HardwareProfile {
                 event_cost_ns: 50_000,
                 calibration: loopback.calibration.map(|calibration| Calibration {
                     network_tail: LatencyTail { frequency: 1, factor: 40 },
+                    packet_costs: Some(PacketCosts {
+                        message_cost_ns: 10_000,
+                        batch_cost_ns: 20_000,
+                        stall_interval_us: 1_000_000,
+                        stall_duration_us: 5_000,
+                    }),
                     ..calibration
                 }),
                 ..loopback
