@@ -191,6 +191,12 @@ impl Cluster {
         nodes.map(|node| node.description.name.clone()).collect()
     }
 
+    /// Stops counting a node that has exited by itself as crashed, so that it can be restarted.
+    pub fn accept_exit(&mut self, name: &str) {
+        let index = self.get_index(name);
+        self.nodes[index].process.take_if(|process| process.wait_for_exit(Duration::ZERO));
+    }
+
     /// Sends SIGKILL to the nodes, and waits until they have exited.
     pub fn kill_nodes(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         self.end_nodes(names, Signal::KILL)

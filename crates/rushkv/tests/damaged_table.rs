@@ -54,7 +54,7 @@ fn wait_for_detection(cluster: &mut TestCluster) {
     };
     wait_until(TIMEOUT, attempt).unwrap();
     assert!(cluster.get_node(DAMAGED_SERVER).data_dir.join("log/damaged").exists());
-    cluster.kill_nodes(&[DAMAGED_SERVER]).expect_err("the server has already exited");
+    cluster.accept_exit(DAMAGED_SERVER);
 }
 
 /// Acts as the supervisor of a server that is in quarantine, and checks the rebuilt store.
@@ -64,7 +64,7 @@ fn assert_repair(cluster: &mut TestCluster) {
         Ok(())
     };
     wait_until(TIMEOUT, attempt).unwrap();
-    cluster.kill_nodes(&[DAMAGED_SERVER]).expect_err("the server has already exited");
+    cluster.accept_exit(DAMAGED_SERVER);
     cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
     wait_until(TIMEOUT, || cluster.wait_until_healthy(TIMEOUT).and_then(|_| cluster.run_admin(&["verify"])))
         .unwrap();
