@@ -139,8 +139,7 @@ impl Context {
 
     /// Returns the upper bound of [`Self::compute_lag_timeout`].
     pub fn get_max_lag_timeout(&self) -> Duration {
-        let is_saturated = self.health.saturation.is_saturated(self.get_run_time());
-        self.settings.max_eviction_timeout * if is_saturated { 4 } else { 1 }
+        self.settings.max_eviction_timeout * self.health.saturation.get_tolerance_factor(self.get_run_time())
     }
 
     /// Returns how long a member whose recent latency peaked at `peak` may lag behind all others.

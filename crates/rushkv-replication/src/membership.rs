@@ -87,6 +87,8 @@ impl Replica {
                 // A follower that has not answered this primary yet may be waiting for its map.
                 let timeout = if lowest_version == 0 {
                     context.settings.grace_period
+                } else if context.peers[index].is_saturated {
+                    context.get_max_lag_timeout()
                 } else {
                     context.compute_lag_timeout(peak)
                 };

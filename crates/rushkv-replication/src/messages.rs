@@ -26,6 +26,8 @@ pub(crate) struct FrameHeader {
     pub is_unfit: bool,
     /// The sender needs a reconfiguration and reaches no manager, or only over a degraded link.
     pub is_isolated: bool,
+    /// The sender is overloaded, so it is late now and then without being faulty.
+    pub is_saturated: bool,
     /// The sender's fastest recent log write, or 0 if unknown.
     pub disk_latency_ms: u8,
     pub wall_time: WallTime,

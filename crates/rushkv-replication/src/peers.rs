@@ -87,6 +87,7 @@ pub(crate) struct Peer {
     pub lagging_since: RunTime,
     is_unfit: bool,
     is_isolated: bool,
+    pub is_saturated: bool,
     pub disk_latency_ms: u8,
     flap_count: u32,
     pub readmit_at: RunTime,
@@ -136,6 +137,7 @@ impl Peer {
             changes.has_become_unfit = header.is_unfit && !self.is_unfit;
             self.is_unfit = header.is_unfit;
             self.is_isolated = header.is_isolated;
+            self.is_saturated = header.is_saturated;
             self.link_sample.is_peer_impaired = Some(header.is_impaired);
             self.disk_latency_ms = header.disk_latency_ms;
             if !self.is_refusing {
@@ -273,6 +275,7 @@ pub(crate) struct LocalState {
     pub is_unfit: bool,
     pub is_impaired: bool,
     pub is_isolated: bool,
+    pub is_saturated: bool,
     pub disk_latency_ms: u8,
 }
 
@@ -405,6 +408,7 @@ impl Peers {
                 is_impaired: local.is_impaired,
                 is_unfit: local.is_unfit,
                 is_isolated: local.is_isolated,
+                is_saturated: local.is_saturated,
                 disk_latency_ms: local.disk_latency_ms,
                 wall_time: clock.get_local_wall_time(),
             };

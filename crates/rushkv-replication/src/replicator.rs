@@ -191,7 +191,11 @@ impl Replicator {
         }
         let now = context.get_run_time();
         while let Some(latency) = context.log.pop_synced_latency(now) {
-            context.health.disk.record_latency(latency, now);
+            // The long turns of a saturated server delay its completions, whatever the disk does.
+            context
+                .health
+                .disk
+                .record_latency(latency / context.health.saturation.get_tolerance_factor(now), now);
             if latency <= context.settings.max_eviction_timeout {
                 context.log.latency_peak.record_latency(latency, now);
                 context.copies.record_log_latency(latency);
@@ -260,6 +264,7 @@ impl Replicator {
             member: context.member,
             is_unfit: context.health.unfit_since.is_some(),
             disk_latency_ms: context.health.disk.latency_ms,
+            is_saturated: context.health.saturation.is_saturated(now),
             is_impaired: context.health.link.is_impaired(),
             is_isolated: is_cut_off || context.health.link.is_degraded,
         };

@@ -1,7 +1,8 @@
 //! Detects that clients send more requests than the server can execute.
 //!
 //! Under overload every member lags now and then. An eviction would shorten no client's wait, and its catch-up
-//! would add work, so a saturated server tolerates more lag. See `journal/eviction.md`.
+//! would add work, so a saturated server tolerates more lag, and so do its primaries. See
+//! `journal/overload.md`.
 
 use rushkv_types::Duration;
 
@@ -39,6 +40,11 @@ impl SaturationDetector {
 
     pub fn is_saturated(&self, now: RunTime) -> bool {
         now < self.saturated_until
+    }
+
+    /// Returns the factor by which the tolerated latencies are longer than usual.
+    pub fn get_tolerance_factor(&self, now: RunTime) -> u32 {
+        if self.is_saturated(now) { 4 } else { 1 }
     }
 }
 

@@ -38,6 +38,7 @@ pub(crate) enum Phase {
 /// The client work done in the current turn.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct TurnUsage {
+    started_at: Option<Instant>,
     request_count: usize,
     duration: Duration,
 }
@@ -328,6 +329,7 @@ impl Server {
 impl Node for Server {
     fn handle_event(&mut self, host: &mut dyn Host, event: Event<'_>) {
         self.now = host.read_clock();
+        self.turn.started_at.get_or_insert(self.now);
         match event {
             Event::ClientData(id, bytes) => return self.handle_client_data(host, id, bytes),
             Event::Frame(frame) => self.replicator.handle_frame(host, frame),
@@ -349,6 +351,7 @@ impl Node for Server {
 
     fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {
         self.now = host.read_clock();
+        let started_at = self.turn.started_at.unwrap_or(self.now);
         self.replicator.run_timers(host);
         self.process_notifications(host);
         self.resolve_orphaned_replies(host);
@@ -363,7 +366,11 @@ impl Node for Server {
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
         self.flush_clients(host);
 
-        self.replicator.record_turn(!self.has_turn_budget(), self.waiting.has_pending_load());
+        // Frames and large replies can saturate a server whose execution stays within its budget.
+        let has_backlog = !self.has_turn_budget()
+            || self.turn.request_count > 0
+                && host.read_clock() - started_at > self.settings.max_turn_duration * 4;
+        self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
         self.turn = TurnUsage::default();
         if has_late_notifications || self.clients.has_scheduled() || self.waiting.has_woken() {
             return self.now;

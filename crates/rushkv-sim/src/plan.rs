@@ -336,15 +336,17 @@ impl Plan {
                 plan.topology
             ));
         }
-        if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, .. }) = plan.benchmark
+        if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, servers_per_host, .. }) =
+            plan.benchmark
             && (scenario == Scenario::Swarm
                 || rate_ops_per_s == 0
                 || client_count == 0
+                || servers_per_host == 0
                 || !padding.scale.is_power_of_two()
                 || padding.scale > 1_024)
         {
             return Err(format!(
-                "{:?} needs a fleet scenario, a rate, a client, and a scale that is a power of two of at most 1024",
+                "{:?} needs a fleet scenario, a rate, a client, a server per host, and a scale that is a power of two of at most 1024",
                 plan.benchmark
             ));
         }

@@ -1,5 +1,7 @@
 //! Scenarios without faults.
 
+use rushkv_check::report::Summary;
+
 use super::profiles::PROCESSOR_SLOWDOWN;
 use super::{Fleet, ScriptResult};
 use crate::driver::{MILLISECOND, SECOND, Time};
@@ -45,32 +47,55 @@ impl Fleet<'_> {
         self.take_counters()?;
         self.add_figure("peak_ops_per_s", peak_rate as f64, None);
 
-        self.add_marker("the overload starts".to_owned());
+        let goodput =
+            self.measure_overload("", peak_rate, self.select_by_size(30, 5), peak_rate / 2, &baseline)?;
+        // Three times the peak saturates only the hottest servers. Three times that goodput saturates most.
+        self.measure_overload("second_", goodput, 5, peak_rate / 2, &baseline).map(drop)
+    }
+
+    /// Offers three times `peak_rate` for `duration_s`, and then `normal_rate`, at which `baseline` was measured.
+    /// Returns the goodput. `prefix` distinguishes the figures.
+    fn measure_overload(
+        &mut self,
+        prefix: &str,
+        peak_rate: u64,
+        duration_s: u64,
+        normal_rate: u64,
+        baseline: &Summary,
+    ) -> ScriptResult<u64> {
+        self.add_marker(format!("an overload of {} ops/s starts", 3 * peak_rate));
         self.set_rate(3 * peak_rate);
         let (window, mut max_buffer_bytes) = (self.open_window(true), 0);
-        for _ in 0..self.select_by_size(30, 5) {
+        for _ in 0..duration_s {
             self.run_for(SECOND)?;
             max_buffer_bytes =
                 max_buffer_bytes.max(self.simulation.cluster.compute_max_client_buffer_bytes());
         }
         self.add_marker("the overload ends".to_owned());
-        self.set_rate(peak_rate / 2);
+        self.set_rate(normal_rate);
         let now = self.get_time();
         self.get_load().end_window(window, now);
         self.run_for(2 * SECOND)?;
         let recovery = self.measure_for(2 * SECOND)?.summary;
         let (overload, counters) = (self.close_window(window)?.summary, self.take_counters()?);
-        self.require_at_least("goodput_to_peak_ratio", overload.achieved_ops_per_s / peak_rate as f64, 0.8);
-        self.require_at_most("failover_count", counters.failovers as f64, 0.0);
+        let goodput = overload.achieved_ops_per_s;
+        self.require_at_least(&format!("{prefix}goodput_to_peak_ratio"), goodput / peak_rate as f64, 0.8);
         // One eviction of one server from all its partitions is not a storm.
         let replica_count = 3 * self.plan.topology.partition_count as usize / self.plan.topology.server_count;
-        self.require_at_most("eviction_count", counters.evictions as f64, replica_count as f64);
-        self.require_at_most("largest_client_buffers_mib", (max_buffer_bytes >> 20) as f64, 256.0);
-        let ratio = recovery.reads.latency.p99_ms / baseline.reads.latency.p99_ms;
-        self.require_at_most("recovered_read_p99_ratio", ratio, 1.5);
-        let ratio = recovery.writes.latency.p99_ms / baseline.writes.latency.p99_ms;
-        self.require_at_most("recovered_write_p99_ratio", ratio, 1.5);
-        Ok(())
+        for (name, value, limit) in [
+            ("failover_count", counters.failovers as f64, 0.0),
+            ("eviction_count", counters.evictions as f64, replica_count as f64),
+            ("largest_client_buffers_mib", (max_buffer_bytes >> 20) as f64, 256.0),
+            ("recovered_read_p99_ratio", recovery.reads.latency.p99_ms / baseline.reads.latency.p99_ms, 1.5),
+            (
+                "recovered_write_p99_ratio",
+                recovery.writes.latency.p99_ms / baseline.writes.latency.p99_ms,
+                1.5,
+            ),
+        ] {
+            self.require_at_most(&format!("{prefix}{name}"), value, limit);
+        }
+        Ok(goodput as u64)
     }
 
     /// Raises the rate in steps of a quarter, and returns the last one at which the reads are fast.
