@@ -47,6 +47,22 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--load-cpus", default="9-15", help="the cores of the load generator")
 
 
+def add_tuning_argument(parser: argparse.ArgumentParser) -> None:
+    """Adds the option that `list_tuning_options` and `start_valkey` read."""
+    parser.add_argument(
+        "--tuning",
+        choices=["none", "pinned", "io-uring", "both"],
+        default="both",
+        help="whether each event loop has its own core, and whether RushKV writes its log through io_uring",
+    )
+
+
+def list_tuning_options(arguments: argparse.Namespace) -> list[str]:
+    """Returns the options of `rushkv dev` that `--tuning` selects."""
+    options = ["--pin-loops"] if arguments.tuning in ("pinned", "both") else []
+    return options + (["--server-option", "io-uring"] if arguments.tuning in ("io-uring", "both") else [])
+
+
 def wait_until(condition: Callable[[], bool], description: str) -> None:
     deadline = time.monotonic() + STARTUP_TIMEOUT_S
     while not condition():
@@ -80,6 +96,15 @@ def call_valkey(port: int, *command: str) -> str:
     return subprocess.run(
         ["valkey-cli", "-p", str(port), *command], capture_output=True, text=True, check=False
     ).stdout
+
+
+def pin_valkey_primaries(nodes: Sequence[dict[str, Any]], ports: range, primary_count: int) -> None:
+    """Gives the main thread of each primary its own core, and all replicas the remaining cores."""
+    cpus = sorted(os.sched_getaffinity(nodes[0]["pid"]))
+    primary_cpus = iter(cpus[:primary_count])
+    for node, port in zip(nodes, ports, strict=True):
+        is_primary = "role:master" in call_valkey(port, "INFO", "replication")
+        os.sched_setaffinity(node["pid"], [next(primary_cpus)] if is_primary else cpus[primary_count:])
 
 
 @contextmanager
@@ -117,6 +142,8 @@ def start_valkey(arguments: argparse.Namespace, primary_count: int, is_durable: 
             return is_up and replication.count("state=online") == 2 * primary_count
 
         wait_until(is_ready, "Valkey cluster with all replicas")
+        if arguments.tuning in ("pinned", "both"):
+            pin_valkey_primaries(nodes, ports, primary_count)
         yield Cluster(addresses[0], Path(directory), nodes)
 
 

@@ -12,7 +12,9 @@ from clusters import (
     REPOSITORY,
     Cluster,
     add_cluster_arguments,
+    add_tuning_argument,
     fetch_status,
+    list_tuning_options,
     run_bench,
     start_rushkv,
     start_valkey,
@@ -26,6 +28,7 @@ DURABLE_CONNECTION_COUNT = 96
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
+    add_tuning_argument(parser)
     parser.add_argument("--system", choices=PROTOCOL_OPTIONS, default="rushkv")
     parser.add_argument("--servers", type=int, default=6, help="RushKV servers, or Valkey primaries")
     parser.add_argument("--memory", default="4GiB", help="the memory of each RushKV server")
@@ -44,7 +47,7 @@ def start_cluster(arguments: argparse.Namespace) -> AbstractContextManager[Clust
     if arguments.system != "rushkv":
         return start_valkey(arguments, arguments.servers, is_durable=arguments.system == "valkey-durable")
     options = ["--servers", arguments.servers, "--memory", arguments.memory, *arguments.dev_options.split()]
-    return start_rushkv(arguments, options)
+    return start_rushkv(arguments, options + list_tuning_options(arguments))
 
 
 def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int, duration_s: int) -> str:

@@ -7,7 +7,15 @@ from pathlib import Path
 from subprocess import DEVNULL, check_call
 from typing import NamedTuple
 
-from clusters import REPOSITORY, add_cluster_arguments, format_percentiles, run_bench, start_rushkv
+from clusters import (
+    REPOSITORY,
+    add_cluster_arguments,
+    add_tuning_argument,
+    format_percentiles,
+    list_tuning_options,
+    run_bench,
+    start_rushkv,
+)
 
 
 class Pattern(NamedTuple):
@@ -43,7 +51,7 @@ def measure_pattern(arguments: argparse.Namespace, pattern: Pattern, credentials
         check_call([arguments.binary, "credentials", "create", credentials], stdout=DEVNULL)
         options += ["--credentials", credentials]
         common += ["--credentials", credentials / "clients/default"]
-    with start_rushkv(arguments, options) as cluster:
+    with start_rushkv(arguments, [*options, *list_tuning_options(arguments)]) as cluster:
         run_bench(arguments, cluster, [*common, "--preload", "--duration", 0])
         common += ["--preloaded", "--warmup", arguments.warmup, *pattern.bench_options.split()]
         initial_cpu_seconds = cluster.read_cpu_seconds()
@@ -59,6 +67,7 @@ def measure_pattern(arguments: argparse.Namespace, pattern: Pattern, credentials
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
+    add_tuning_argument(parser)
     parser.add_argument("patterns", nargs="+", choices=PATTERNS, metavar="PATTERN", help=" ".join(PATTERNS))
     parser.add_argument("--warmup", type=int, default=1, help="unmeasured seconds before each phase")
     parser.add_argument("--duration", type=int, default=5, help="measured seconds at the fixed rate")

@@ -1,6 +1,6 @@
 //! Group commit: one batch is being written while the next accumulates.
 
-use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::driver::{Host, JobLane, SyncedWrite};
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
 use rushkv_types::{Duration, Instant};
 
@@ -43,14 +43,17 @@ pub(crate) struct BatchWrite {
 
 impl BatchWrite {
     fn submit_write(mut self, host: &mut dyn Host) {
-        LogCompletion::submit_job(host, JobLane::Log, move |disk| {
-            // A retry still has the padding of the previous attempt.
-            self.buffer.truncate(HEADER_BYTES + self.payload_bytes);
-            seal_batch(&mut self.buffer, self.location, self.next_segment);
-            let name = format_segment_name(self.location.segment);
-            let result =
-                disk.write_at(&name, self.location.offset, &self.buffer).and_then(|()| disk.sync_file(&name));
-            Outcome::Written(self, result)
+        let mut bytes = std::mem::take(&mut self.buffer);
+        // A retry still has the padding of the previous attempt.
+        bytes.truncate(HEADER_BYTES + self.payload_bytes);
+        seal_batch(&mut bytes, self.location, self.next_segment);
+        host.submit_write(SyncedWrite {
+            file_name: format_segment_name(self.location.segment),
+            offset: self.location.offset,
+            bytes,
+            finish: Box::new(move |buffer, result| {
+                Box::new(LogCompletion(Outcome::Written(Self { buffer, ..self }, result)))
+            }),
         });
     }
 }

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
 
 /// The alignment that direct I/O needs of addresses, offsets and lengths.
-const DIRECT_ALIGNMENT: usize = 4096;
+pub(crate) const DIRECT_ALIGNMENT: usize = 4096;
 const DIRECT_CHUNK_BYTES: usize = 1 << 20;
 
 thread_local! {
@@ -21,7 +21,7 @@ thread_local! {
 struct OpenFile {
     buffered: File,
     /// `None` if the file system does not support direct I/O.
-    direct: Option<File>,
+    direct: Option<Arc<File>>,
 }
 
 impl OpenFile {
@@ -29,7 +29,7 @@ impl OpenFile {
         let buffered = OpenOptions::new().write(true).create(should_create).truncate(false).open(path)?;
         Ok(Self {
             buffered,
-            direct: OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(path).ok(),
+            direct: OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(path).ok().map(Arc::new),
         })
     }
 
@@ -87,6 +87,11 @@ impl FileDisk {
         Ok(self.lock_open_files().entry(name.to_owned()).or_insert(Arc::new(file)).clone())
     }
 
+    /// Returns a descriptor for direct writes to the file `name`, if one is open.
+    pub(crate) fn find_direct_file(&self, name: &str) -> Option<Arc<File>> {
+        self.lock_open_files().get(name)?.direct.clone()
+    }
+
     fn close_file(&self, name: &str) {
         let file = self.lock_open_files().remove(name);
         // Closing may block, so it happens after the lock is released.
@@ -100,7 +105,7 @@ impl FileDisk {
         }
     }
 
-    fn convert_fatal_error(&self, operation: &str, name: &str, error: io::Error) -> StorageError {
+    pub(crate) fn convert_fatal_error(&self, operation: &str, name: &str, error: io::Error) -> StorageError {
         StorageError::Io(format!("cannot {operation} {}: {error}", self.path.join(name).display()))
     }
 

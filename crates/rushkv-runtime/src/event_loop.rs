@@ -8,9 +8,10 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crate::write_ring::WriteRing;
 use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
-use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node};
+use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
 use rushkv_types::{Duration, Instant, WallTime};
 
 use crate::affinity::LoopCpu;
@@ -57,6 +58,11 @@ pub struct DriverSettings {
     pub fault_file: Option<PathBuf>,
     /// The core on which the event loop runs alone.
     pub loop_cpu: Option<LoopCpu>,
+    /// Submit log writes from the event loop instead of the log thread. It is off by default because the submission
+    /// updates the time of the file, for which a journaling file system may block the loop unless it is mounted with
+    /// `lazytime`, and because containers often forbid io_uring. Turn it on when cores are scarce: it saves a sixth
+    /// of a core at full load and shortens the tail of writes. See `journal/throughput.md`.
+    pub uses_io_uring: bool,
 }
 
 /// Lets other threads control a running [`Driver`].
@@ -81,6 +87,7 @@ struct RuntimeHost {
     peers: Peers,
     clients: Clients,
     lanes: Lanes,
+    ring: Option<WriteRing>,
     counters: Counters,
     /// The node is finishing its turn and has not yet written to a client.
     should_flush_peers_first: bool,
@@ -102,6 +109,16 @@ impl Host for RuntimeHost {
 
     fn submit_job(&mut self, lane: JobLane, job: Job) {
         self.lanes.submit_job(lane, job);
+    }
+
+    fn submit_write(&mut self, write: SyncedWrite) {
+        let result = match &mut self.ring {
+            Some(ring) => ring.submit_write(write),
+            None => Err(write),
+        };
+        if let Err(write) = result {
+            self.lanes.submit_job(JobLane::Log, write.into_job());
+        }
     }
 
     fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
@@ -160,6 +177,9 @@ impl Driver {
         let client_listener = settings
             .client_listener
             .map(|socket| Listener::register(socket, registry, Source::ClientListener));
+        let ring = settings
+            .uses_io_uring
+            .then(|| WriteRing::new(storage.disk.clone(), disk_faults.clone(), registry));
         let host = RuntimeHost {
             peers: Peers::new(
                 peer_listener,
@@ -175,6 +195,7 @@ impl Driver {
                 settings.max_clients,
             ),
             lanes: Lanes::new(storage, &mailbox, &disk_faults),
+            ring: ring.transpose()?,
             counters: Counters::default(),
             should_flush_peers_first: false,
             outcome: None,
@@ -277,6 +298,11 @@ impl Driver {
 
     fn handle_messages<N: Node>(&mut self, node: &mut N, describe_node: fn(&N, &mut Report)) {
         let host = &mut self.host;
+        match host.ring.as_mut().and_then(WriteRing::poll_write) {
+            Some(Ok(output)) => node.handle_event(host, Event::JobFinished(output)),
+            Some(Err(write)) => host.lanes.submit_job(JobLane::Log, write.into_job()),
+            None => {}
+        }
         self.mailbox.take_messages(&mut self.messages);
         for message in self.messages.drain(..) {
             match message {

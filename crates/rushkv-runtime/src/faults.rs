@@ -29,6 +29,10 @@ pub(crate) struct DiskFaults {
 }
 
 impl DiskFaults {
+    pub fn is_active(&self) -> bool {
+        self.is_stalled.load(Relaxed) || self.log_delay_ms.load(Relaxed) > 0
+    }
+
     /// Blocks the calling worker for as long as the active faults require.
     pub fn delay_job(&self, lane: JobLane) {
         while self.is_stalled.load(Relaxed) {

@@ -5,7 +5,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
 use rushkv_types::Duration;
 use rushkv_types::driver::{Job, JobLane};
-use rushkv_types::storage::{Disk, Engine, Storage};
+use rushkv_types::storage::{Engine, Storage};
+
+use crate::disk::FileDisk;
 
 use crate::delays::DelayLogger;
 use crate::faults::DiskFaults;
@@ -19,7 +21,7 @@ const FOREGROUND_TIME_SLICE: Duration = Duration::from_micros(200);
 #[derive(Clone)]
 pub struct SharedStorage {
     /// The log directory.
-    pub disk: Arc<dyn Disk + Send + Sync>,
+    pub disk: Arc<FileDisk>,
     /// The key-value engine.
     pub engine: Arc<dyn Engine + Send + Sync>,
 }

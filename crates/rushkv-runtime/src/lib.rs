@@ -24,6 +24,7 @@ mod peers;
 pub mod security;
 mod stream;
 mod system;
+mod write_ring;
 
 pub use absent_engine::AbsentEngine;
 pub use affinity::{LoopCpu, list_allowed_cpus, set_allowed_cpus};

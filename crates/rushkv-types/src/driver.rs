@@ -5,7 +5,7 @@
 
 use std::any::Any;
 
-use crate::storage::Storage;
+use crate::storage::{Storage, StorageResult};
 use crate::{Instant, WallTime};
 
 /// Identifies a client connection. A driver never reuses an id within one run of a node.
@@ -16,6 +16,31 @@ pub type JobOutput = Box<dyn Any + Send>;
 
 /// Blocking storage work that the driver runs outside the event loop.
 pub type Job = Box<dyn FnOnce(Storage<'_>) -> JobOutput + Send>;
+
+/// Turns the bytes and the result of a [`SyncedWrite`] into its output.
+pub type FinishWrite = Box<dyn FnOnce(Vec<u8>, StorageResult<()>) -> JobOutput + Send>;
+
+/// A write to a file, followed by a sync of that file.
+pub struct SyncedWrite {
+    /// The file, which exists.
+    pub file_name: String,
+    /// The position in the file.
+    pub offset: u64,
+    /// The data.
+    pub bytes: Vec<u8>,
+    /// Builds the output.
+    pub finish: FinishWrite,
+}
+
+impl SyncedWrite {
+    /// Returns a job that performs the write.
+    pub fn into_job(self) -> Job {
+        Box::new(move |Storage { disk, .. }| {
+            let result = disk.write_at(&self.file_name, self.offset, &self.bytes);
+            (self.finish)(self.bytes, result.and_then(|()| disk.sync_file(&self.file_name)))
+        })
+    }
+}
 
 /// The largest frame that a node may send.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -75,6 +100,11 @@ pub trait Host {
 
     /// Runs `job` and later delivers its output as [`Event::JobFinished`].
     fn submit_job(&mut self, lane: JobLane, job: Job);
+
+    /// Performs `write` like a job of [`JobLane::Log`]. That lane must be idle, so a driver may bypass it.
+    fn submit_write(&mut self, write: SyncedWrite) {
+        self.submit_job(JobLane::Log, write.into_job());
+    }
 
     /// Writes a prefix of `bytes` and returns its length. A short write is followed by
     /// [`Event::ClientWritable`] or [`Event::ClientClosed`].

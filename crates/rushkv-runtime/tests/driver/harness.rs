@@ -81,7 +81,7 @@ pub struct RunningNode {
     actions: Sender<Action>,
     fault_file: PathBuf,
     thread: Option<JoinHandle<anyhow::Result<()>>>,
-    _directory: TempDir,
+    pub directory: TempDir,
 }
 
 impl RunningNode {
@@ -104,6 +104,7 @@ impl RunningNode {
             security,
             fault_file: Some(fault_file.clone()),
             loop_cpu: None,
+            uses_io_uring: true,
         };
         let storage =
             SharedStorage { disk: Arc::new(FileDisk::new(directory.path())), engine: Arc::new(AbsentEngine) };
@@ -114,16 +115,7 @@ impl RunningNode {
         let handle = driver.get_handle();
         let thread =
             Some(std::thread::spawn(move || driver.run_node(&mut node, |_, report| report.is_ready = true)));
-        Self {
-            peer_address,
-            client_address,
-            observations,
-            handle,
-            actions,
-            fault_file,
-            thread,
-            _directory: directory,
-        }
+        Self { peer_address, client_address, observations, handle, actions, fault_file, thread, directory }
     }
 
     /// Runs `action` in the node's next turn. The report request causes that turn.

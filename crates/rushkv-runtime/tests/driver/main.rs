@@ -9,7 +9,7 @@ use std::sync::mpsc::channel;
 use harness::{Observation, RunningNode, TIMEOUT, create_credentials, wait_until};
 use rushkv_runtime::security::Security;
 use rushkv_runtime::{DataDirectory, FileDisk, bind_listener, serve_monitoring};
-use rushkv_types::driver::{FrameLane, JobLane};
+use rushkv_types::driver::{FrameLane, JobLane, SyncedWrite};
 use rushkv_types::storage::Disk;
 use rushkv_types::{Duration, Random};
 
@@ -173,6 +173,25 @@ fn log_jobs_complete_in_order_while_another_lane_is_blocked() {
     (0..1000).for_each(|index| assert_eq!(node.receive_observation(), Observation::Job(index)));
     release.send(1000).unwrap();
     assert_eq!(node.receive_observation(), Observation::Job(1000));
+}
+
+#[test]
+fn synced_writes_of_any_size_and_alignment_reach_the_file() {
+    let node = RunningNode::start(Security::default());
+    let mut expected_contents = Vec::new();
+    // The first write opens the file on the log thread, which also takes the large and the misaligned ones.
+    for (index, byte_count) in [4096, 8192, 1 << 20, 4096, 100, 4096].into_iter().enumerate() {
+        let write = SyncedWrite {
+            file_name: "log".to_owned(),
+            offset: expected_contents.len() as u64,
+            bytes: vec![index as u8; byte_count],
+            finish: Box::new(|bytes, result| Box::new(result.map(|()| bytes.len() as u32).unwrap())),
+        };
+        expected_contents.extend_from_slice(&write.bytes);
+        node.queue_action(|host| host.submit_write(write));
+        assert_eq!(node.receive_observation(), Observation::Job(byte_count as u32));
+    }
+    assert!(std::fs::read(node.directory.path().join("log")).unwrap() == expected_contents);
 }
 
 #[test]

@@ -136,6 +136,7 @@ impl<'a> NodeProcess<'a> {
             security,
             fault_file: options.fault_file.clone(),
             loop_cpu: None,
+            uses_io_uring: false,
         };
         Ok(Self { options, log_writer, directory, driver_settings })
     }

@@ -76,6 +76,9 @@ struct TuningOptions {
     // servers share a host: it removes their waits for a core. See `journal/throughput.md`.
     #[arg(long, value_name = "CORE")]
     loop_cpu: Option<usize>,
+    /// Submit log writes through io_uring. Mount a journaling file system with `lazytime`.
+    #[arg(long)]
+    io_uring: bool,
     /// Read and write tables without the page cache.
     #[arg(long)]
     direct_io: bool,
@@ -145,6 +148,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
 
     let mut process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
     process.driver_settings.loop_cpu = loop_cpu;
+    process.driver_settings.uses_io_uring = options.tuning.io_uring;
     let engine_path = process.directory.create_subdirectory("engine")?;
     let disk = FileDisk::new(&process.directory.create_subdirectory("log")?);
     empty_released_store(&disk, &engine_path).context("cannot empty the damaged store")?;

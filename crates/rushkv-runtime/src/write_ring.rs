@@ -1,0 +1,81 @@
+//! Log writes through io_uring. On the log thread, each one needs three wake-ups, and each wake-up may wait for a core.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+
+use io_uring::{IoUring, opcode, types};
+use mio::unix::SourceFd;
+use mio::{Interest, Registry};
+use rushkv_types::driver::{JobOutput, SyncedWrite};
+
+use crate::disk::{DIRECT_ALIGNMENT, FileDisk};
+use crate::faults::DiskFaults;
+use crate::listener::Source;
+
+/// Larger writes go to the log thread, so that the event loop does not copy them.
+const MAX_WRITE_BYTES: usize = 256 << 10;
+
+/// Runs one [`SyncedWrite`] at a time.
+pub(crate) struct WriteRing {
+    ring: IoUring,
+    disk: Arc<FileDisk>,
+    faults: Arc<DiskFaults>,
+    /// Aligned for direct I/O. It is never freed, because the kernel may still read it after the ring is dropped.
+    buffer: &'static mut [u8],
+    in_flight: Option<(SyncedWrite, Arc<File>)>,
+}
+
+impl WriteRing {
+    /// Creates a ring whose completions wake the poll of `registry`.
+    pub fn new(disk: Arc<FileDisk>, faults: Arc<DiskFaults>, registry: &Registry) -> io::Result<Self> {
+        let ring = IoUring::builder().setup_coop_taskrun().build(1);
+        let ring = ring.map_err(|error| io::Error::other(format!("io_uring is unavailable: {error}")))?;
+        registry.register(&mut SourceFd(&ring.as_raw_fd()), Source::Mailbox.into(), Interest::READABLE)?;
+        // The kernel's worker threads would otherwise ignore the cores to which this process is restricted.
+        // SAFETY: zero is a valid set, and the call receives its size.
+        let cpus = unsafe {
+            let mut cpus: libc::cpu_set_t = std::mem::zeroed();
+            libc::sched_getaffinity(0, size_of::<libc::cpu_set_t>(), &mut cpus);
+            cpus
+        };
+        ring.submitter().register_iowq_aff(&cpus)?;
+        let buffer = vec![0; MAX_WRITE_BYTES + DIRECT_ALIGNMENT].leak();
+        let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
+        Ok(Self { ring, disk, faults, buffer: &mut buffer[start..][..MAX_WRITE_BYTES], in_flight: None })
+    }
+
+    /// Starts `write`, or returns it if the log thread must perform it.
+    pub fn submit_write(&mut self, write: SyncedWrite) -> Result<(), SyncedWrite> {
+        assert!(self.in_flight.is_none(), "a log write is already in flight");
+        let file = self.disk.find_direct_file(&write.file_name).filter(|_| !self.faults.is_active());
+        let (Some(file), Some(buffer)) = (file, self.buffer.get_mut(..write.bytes.len())) else {
+            return Err(write);
+        };
+        buffer.copy_from_slice(&write.bytes);
+        let entry = opcode::Write::new(types::Fd(file.as_raw_fd()), buffer.as_ptr(), buffer.len() as u32);
+        let entry = entry.offset(write.offset).rw_flags(libc::RWF_DSYNC).build();
+        // SAFETY: the buffer stays unchanged and the file stays open until the completion is taken.
+        unsafe { self.ring.submission().push(&entry) }.expect("the submission queue is empty");
+        self.ring.submit().expect("the kernel accepts one write");
+        self.in_flight = Some((write, file));
+        Ok(())
+    }
+
+    /// Returns the output of the write once it has finished, or the write if the log thread must repeat it.
+    pub fn poll_write(&mut self) -> Option<Result<JobOutput, SyncedWrite>> {
+        let return_value = self.ring.completion().next()?.result();
+        let (write, _) = self.in_flight.take().expect("a completion has a write");
+        let result = match -return_value {
+            _ if return_value == write.bytes.len() as i32 => Ok(()),
+            // After a short write, a full disk or a misalignment, only separate calls show whether the sync fails.
+            ..=0 | libc::ENOSPC | libc::EDQUOT | libc::EINVAL => return Some(Err(write)),
+            errno => {
+                let error = io::Error::from_raw_os_error(errno);
+                Err(self.disk.convert_fatal_error("write", &write.file_name, error))
+            }
+        };
+        Some(Ok((write.finish)(write.bytes, result)))
+    }
+}
