@@ -51,6 +51,21 @@ pub enum Notification {
         /// All later entries. They are committed. Some payloads are empty.
         entries: EntryRange,
     },
+    /// A promoted partition is about to pass to a backup. Call [`crate::Replicator::send_succession_hint`].
+    SuccessorChosen(PartitionId),
+    /// This server is likely to be promoted soon. Prepare, and call [`crate::Replicator::confirm_preparation`].
+    PromotionExpected {
+        /// The partition.
+        partition: PartitionId,
+        /// The replica whose engine keys hold the data.
+        replica: ReplicaId,
+        /// The engine holds at least the entries up to this version.
+        applied_version: Version,
+        /// The later entries that are committed.
+        entries: EntryRange,
+        /// What the primary's server has sent, or nothing if the primary is silent.
+        hint: Vec<u8>,
+    },
     /// A promoted partition committed all entries up to `version`.
     Committed {
         /// The partition.

@@ -50,6 +50,11 @@ pub struct EntryRange {
 }
 
 impl EntryRange {
+    /// Returns the version of the last entry, or the version before the range if it is empty.
+    pub fn get_last_version(&self) -> Version {
+        self.last
+    }
+
     /// Iterates over the entries in version order.
     pub fn iter_entries(&self) -> impl Iterator<Item = (EntryId, &[u8])> {
         self.blocks.iter().flat_map(|block| {

@@ -22,6 +22,8 @@ pub(crate) struct Follower {
     pub next_rejection_at: RunTime,
     pub copy: Option<Box<IncomingCopy>>,
     pub last_copy_attempt: u64,
+    /// When the server last prepared for a promotion.
+    pub prepared_at: Option<RunTime>,
 }
 
 impl Follower {
@@ -34,6 +36,7 @@ impl Follower {
             next_rejection_at: now,
             copy: None,
             last_copy_attempt: 0,
+            prepared_at: None,
         }
     }
 }
@@ -98,6 +101,7 @@ impl Replica {
             Message::Probe { previous, .. } => self.send_position(context, Some(previous.version)),
             Message::SnapshotOffer(offer) => self.handle_snapshot_offer(context, offer),
             Message::SnapshotChunk(chunk) => self.handle_snapshot_chunk(context, &chunk),
+            Message::SuccessionHint(hint) => self.prepare_promotion(context, hint),
             Message::DigestRequest { version } => self.handle_digest_request(context, version),
             _ => {}
         }
@@ -206,6 +210,9 @@ impl Replica {
     pub fn run_follower_tick(&mut self, context: &mut Context) -> bool {
         let is_copying = self.drive_incoming_copy(context);
         let is_silent = self.is_primary_silent(context);
+        if is_silent {
+            self.prepare_failover(context);
+        }
         let follower = self.role.expect_follower();
         let (Some(succession_index), None) = (follower.succession_index, &self.proposal) else {
             return is_copying;

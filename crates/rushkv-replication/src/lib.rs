@@ -56,6 +56,7 @@ mod saturation;
 mod settings;
 mod shared_log;
 mod start_pacing;
+mod succession;
 mod timers;
 mod validation;
 

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::peers::{PeerIndex, TimedEntry};
 use crate::primary::{Lag, Progress, Standing, Stream};
 use crate::replica::{Replica, Role};
+use crate::succession::{HANDOVER_PREPARATION_TIMEOUT, SWAP_PREPARATION_TIMEOUT};
 
 /// The number of members that a partition should have.
 pub(crate) const REPLICA_COUNT: usize = 3;
@@ -212,7 +213,7 @@ impl Replica {
         }
         if context.health.is_stopping
             && context.health.failure.is_none()
-            && !context.swap_pacer.acquire_start()
+            && !self.prepare_successor(context, *successor, HANDOVER_PREPARATION_TIMEOUT)
         {
             return false;
         }
@@ -226,6 +227,10 @@ impl Replica {
 
     /// Swaps roles as the manager asks, and returns whether a swap is due.
     fn propose_role_swap(&mut self, context: &mut Context, healthy: &[PeerIndex], is_complete: bool) -> bool {
+        // The handover chooses its own successor.
+        if context.health.is_stopping {
+            return false;
+        }
         let configuration = &context.map.partitions[self.partition as usize];
         let primary = self.role.expect_primary();
         let get_store = |follower: &Progress| context.peers[follower.peer].member.store;
@@ -234,16 +239,19 @@ impl Replica {
             backups.clone().find(|backup| Some(get_store(backup)) == configuration.preferred_primary);
         let must_leave = is_complete && !configuration.targets.contains(&context.member.store);
         let Some(successor) = preferred.or_else(|| backups.next().filter(|_| must_leave)) else {
+            primary.successor = None;
             return false;
         };
         let now = context.get_run_time();
         let is_prompt = |&peer: &PeerIndex| context.peers[peer].is_prompt(now, &context.settings);
+        let successor = successor.peer;
         if primary.is_reconciled
             && healthy.iter().all(is_prompt)
             && context.manager.is_responsive(now, &context.settings)
-            && context.swap_pacer.acquire_start()
+            && self.prepare_successor(context, successor, SWAP_PREPARATION_TIMEOUT)
         {
-            let successor = context.peers[successor.peer].member;
+            let successor = context.peers[successor].member;
+            let configuration = &context.map.partitions[self.partition as usize];
             let backups = configuration.iter_members().filter(|&member| member != successor).collect();
             self.open_proposal(context, successor, backups, ChangeReason::RoleSwap);
         }

@@ -71,6 +71,9 @@ pub(crate) enum Message<'a> {
         version: Version,
         digest: Option<u64>,
     },
+    /// Asks a backup to prepare for its promotion.
+    SuccessionHint(#[serde(with = "serde_bytes")] &'a [u8]),
+    SuccessorReady,
 }
 
 /// A follower's progress. It also ties the partition to the lease generation of the frame.

@@ -11,6 +11,7 @@ use crate::digest::Comparison;
 use crate::messages::{Acknowledgement, Envelope, Message, Position};
 use crate::peers::{PeerIndex, TimedEntry};
 use crate::replica::{Replica, Role};
+use crate::succession::Successor;
 
 /// Bounds on the uncommitted entries of one partition.
 const MAX_UNCOMMITTED_ENTRIES: u64 = 16_384;
@@ -102,6 +103,7 @@ pub(crate) struct Primary {
     /// The commit point at the previous tick.
     pub recent_commit_version: Version,
     pub comparison: Option<Box<Comparison>>,
+    pub successor: Option<Successor>,
     pub has_digest_mismatch: bool,
     /// The replica's `read_count` at the previous report.
     pub reported_read_count: u64,
@@ -230,6 +232,7 @@ impl Replica {
             }
             Message::Position(position) => self.handle_position(context, index, position),
             Message::SnapshotRequest(request) => self.handle_snapshot_request(context, request),
+            Message::SuccessorReady => self.handle_successor_ready(context, peer),
             Message::DigestReply { version, digest } => {
                 self.record_digest(context, context.peers[peer].member.store, version, digest);
             }

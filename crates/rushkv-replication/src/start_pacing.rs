@@ -4,7 +4,7 @@ use rushkv_types::Duration;
 
 use crate::clock::RunTime;
 
-/// Each change of primary starts with a replay and a cold cache. At this interval, a server passes all its
+/// Each change of primary starts with a list of keys for the successor. At this interval, a server passes all its
 /// primaries on in about a second.
 pub(crate) const SWAP_INTERVAL: Duration = Duration::from_millis(4);
 /// Small copies end before the rate limit of `copy_pacing` has any effect.

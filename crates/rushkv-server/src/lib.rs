@@ -22,6 +22,7 @@
 mod clients;
 mod commits;
 mod connection;
+mod departures;
 mod execution;
 mod exports;
 mod hot_keys;

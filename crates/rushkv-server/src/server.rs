@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_replication::{EntryRange, Notification, Replicator};
-use rushkv_store::{PayloadSource, Store, StoreEvent, apply_payloads};
+use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
 use rushkv_types::driver::{Event, Host, JobOutput, Node};
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, Random};
+use rushkv_types::{Duration, Instant, PartitionId, Random, ReplicaId, Version};
 
 use crate::clients::Clients;
 use crate::commits::UncommittedReplies;
+use crate::departures::Departures;
 use crate::exports::{ExportCompletion, Exports};
 use crate::hot_keys::HotKeySampler;
 use crate::local::CommandResult;
@@ -52,6 +53,7 @@ pub struct Server {
     pub(crate) waiting: WaitingRequests,
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) topology: Topology,
+    pub(crate) departures: Departures,
     /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
     pub(crate) promoted_partitions: BTreeSet<PartitionId>,
     pub(crate) admin_requests: HashMap<u64, Origin>,
@@ -88,6 +90,7 @@ impl Server {
             waiting: WaitingRequests::new(random.draw_u64()),
             uncommitted: UncommittedReplies::new(random.draw_u64()),
             topology: Topology::default(),
+            departures: Departures::default(),
             promoted_partitions: BTreeSet::new(),
             admin_requests: create_hash_map(random.draw_u64()),
             verifications: BTreeMap::new(),
@@ -198,21 +201,20 @@ impl Server {
                 self.waiting.wake_partition(partition);
             }
             Notification::Promoted { partition, replica, applied_version, entries } => {
-                let last_version =
-                    entries.iter_entries().last().map_or(applied_version, |(id, _)| id.version);
-                let payloads = create_payload_source(entries);
-                self.store.promote_partition(
-                    host,
-                    partition,
-                    replica,
-                    applied_version,
-                    last_version,
-                    payloads,
-                );
+                let entries = create_unapplied_entries(replica, applied_version, entries);
+                self.store.promote_partition(host, partition, entries);
                 self.promoted_partitions.insert(partition);
                 self.waiting.wake_partition(partition);
             }
+            Notification::SuccessorChosen(partition) => {
+                self.replicator.send_succession_hint(partition, &self.store.list_cached_keys(partition));
+            }
+            Notification::PromotionExpected { partition, replica, applied_version, entries, hint } => {
+                let entries = create_unapplied_entries(replica, applied_version, entries);
+                self.store.prepare_standby(host, partition, entries, hint);
+            }
             Notification::Demoted(partition) => {
+                self.departures.partitions.insert(partition);
                 self.store.demote_partition(host, partition);
                 self.promoted_partitions.remove(&partition);
                 self.orphan_uncommitted_replies(host, partition);
@@ -237,6 +239,7 @@ impl Server {
             StoreEvent::Ready(ticket) => self.resume_loaded_request(host, ticket),
             StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
             StoreEvent::KeysExpired(partition) => self.delete_expired_keys(partition),
+            StoreEvent::StandbyReady(partition) => self.replicator.confirm_preparation(partition),
             StoreEvent::Failed(error) => self.replicator.fail_store(error),
         }
     }
@@ -364,6 +367,7 @@ impl Node for Server {
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
+        let departure_deadline = self.announce_departures();
         self.flush_clients(host);
 
         // Frames and large replies can saturate a server whose execution stays within its budget.
@@ -375,9 +379,19 @@ impl Node for Server {
         if has_late_notifications || self.clients.has_scheduled() || self.waiting.has_woken() {
             return self.now;
         }
-        let client_deadline = self.get_sweep_deadline().min(self.clients.admission_deadline);
+        let client_deadline =
+            self.get_sweep_deadline().min(self.clients.admission_deadline).min(departure_deadline);
         replication_deadline.min(store_deadline).min(phase_deadline).min(export_deadline).min(client_deadline)
     }
+}
+
+fn create_unapplied_entries(
+    replica: ReplicaId,
+    applied_version: Version,
+    entries: EntryRange,
+) -> UnappliedEntries {
+    let last_version = entries.get_last_version();
+    UnappliedEntries { replica, applied_version, last_version, payloads: create_payload_source(entries) }
 }
 
 /// Adapts log entries to the form in which the store replays them.

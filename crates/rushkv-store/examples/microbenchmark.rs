@@ -12,7 +12,7 @@ use host::TestHost;
 use rushkv_check::workload::{Generator, Preloader, Workload};
 use rushkv_commands::{Request, RequestBody, resolve_command};
 use rushkv_resp::{Protocol, encode_request, split_arguments};
-use rushkv_store::{Call, MemoryEngine, Outcome, Store, StoreSettings, apply_payloads};
+use rushkv_store::{Call, MemoryEngine, Outcome, Store, StoreSettings, UnappliedEntries, apply_payloads};
 use rushkv_types::storage::WriteBatch;
 use rushkv_types::{ReplicaId, Version};
 
@@ -37,7 +37,13 @@ impl Benchmark {
         let mut store =
             Store::new(StoreSettings { memory_bytes: usize::MAX / 2, ..StoreSettings::default() }, 1);
         let mut host = TestHost::default();
-        store.promote_partition(&mut host, 0, ReplicaId(1), 0, 0, Box::new(|_| {}));
+        let entries = UnappliedEntries {
+            replica: ReplicaId(1),
+            applied_version: 0,
+            last_version: 0,
+            payloads: Box::new(|_| {}),
+        };
+        store.promote_partition(&mut host, 0, entries);
         let output = host.run_job(0, &MemoryEngine::new());
         store.handle_job(&mut host, output);
         let (reply, payload_bytes, payload_ends, turn_times) = Default::default();

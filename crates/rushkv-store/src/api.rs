@@ -5,13 +5,25 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rushkv_commands::ObjectType;
 use rushkv_types::storage::StorageError;
-use rushkv_types::{Duration, PartitionId, Version, WallTime};
+use rushkv_types::{Duration, PartitionId, ReplicaId, Version, WallTime};
 
 /// Identifies a request that waits for the store. Tickets are never reused.
 pub type Ticket = u64;
 
 /// Calls its argument with the version and the payload of consecutive log entries. It runs inside a job.
 pub type PayloadSource = Box<dyn FnOnce(&mut dyn FnMut(Version, &[u8])) + Send>;
+
+/// The committed entries of a replica that its engine may lack.
+pub struct UnappliedEntries {
+    /// The replica whose engine keys hold the data.
+    pub replica: ReplicaId,
+    /// The engine holds at least the entries up to this version.
+    pub applied_version: Version,
+    /// The version of the last entry.
+    pub last_version: Version,
+    /// Yields the entries after `applied_version`.
+    pub payloads: PayloadSource,
+}
 
 /// The limits and rates of a store.
 #[derive(Clone, Debug)]
@@ -123,6 +135,8 @@ pub enum StoreEvent {
     KeysScanned(Ticket, KeyPage),
     /// The sweep found expired keys. Call [`crate::Store::delete_expired_keys`] now if the partition can write.
     KeysExpired(PartitionId),
+    /// The cache that [`crate::Store::prepare_standby`] requested has been built.
+    StandbyReady(PartitionId),
     /// An engine read failed. The store must be taken out of service.
     Failed(StorageError),
 }

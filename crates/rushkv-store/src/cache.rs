@@ -65,6 +65,13 @@ impl Cache {
         self.sets.iter().map(|set| set.table.get_entry_count()).sum()
     }
 
+    /// Iterates over the objects, the hidden ones first.
+    pub fn iter_objects(&self) -> impl Iterator<Item = (Keyspace, &Object)> {
+        [Keyspace::Hidden, Keyspace::User].into_iter().flat_map(|keyspace| {
+            self.sets[keyspace as usize].table.iter_entries().map(move |object| (keyspace, object))
+        })
+    }
+
     /// Returns whether a key of `keyspace` that has no object is absent.
     pub fn is_complete(&self, keyspace: Keyspace) -> bool {
         self.sets[keyspace as usize].is_complete

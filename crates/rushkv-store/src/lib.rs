@@ -41,6 +41,7 @@ mod view;
 
 pub use api::{
     Call, KeyPage, KeyScan, Outcome, PayloadSource, StoreEvent, StoreSettings, StoreStatistics, Ticket,
+    UnappliedEntries,
 };
 pub use apply::apply_payloads;
 pub use export::ExportCursor;

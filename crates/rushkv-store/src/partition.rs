@@ -260,25 +260,31 @@ impl Partition {
     }
 }
 
-/// Builds the cache of a new primary in a job. The unapplied `payloads` become partial knowledge, without a read.
-pub(crate) fn build_cache(
+/// Returns an empty cache for `replica`. The engine may be ahead of `applied_version`; a replay from that version
+/// then repeats writes, which is harmless.
+pub(crate) fn open_cache(
     engine: &dyn Engine,
-    (replica, applied_version): (ReplicaId, Version),
-    payloads: PayloadSource,
+    replica: ReplicaId,
+    applied_version: Version,
     hash_seed: u64,
-    chunk_entries: usize,
 ) -> StorageResult<Cache> {
-    // The engine may be ahead of `applied_version`. The replay then repeats writes, which is harmless.
     let stored_state = engine.get_value(&layout::build_state_key(replica))?;
     let stored_state = stored_state.as_deref().map(Payload::decode_payload).transpose()?;
-    let mut cache =
-        Cache::new(stored_state.map(|payload| payload.state).unwrap_or_default(), applied_version, hash_seed);
-    let mut workspace = Workspace { chunk_entries, ..Workspace::default() };
+    Ok(Cache::new(stored_state.map(|payload| payload.state).unwrap_or_default(), applied_version, hash_seed))
+}
+
+/// Applies the committed `payloads` after `known_version`. They become partial knowledge, without a read.
+pub(crate) fn replay_payloads(
+    cache: &mut Cache,
+    known_version: Version,
+    payloads: PayloadSource,
+    workspace: &mut Workspace,
+) -> StorageResult<()> {
     let mut result = Ok(());
     payloads(&mut |version, payload| {
-        if result.is_ok() && !payload.is_empty() {
-            result = cache.commit_payload(payload, version, &mut workspace);
+        if result.is_ok() && version > known_version && !payload.is_empty() {
+            result = cache.commit_payload(payload, version, workspace);
         }
     });
-    result.map(|()| cache)
+    result
 }

@@ -5,14 +5,16 @@ use std::sync::atomic::Ordering;
 use rushkv_commands::{Key, match_glob};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Duration, PartitionId, ReplicaId, Version};
+use rushkv_types::{Duration, PartitionId};
 
+use super::standby::StandbyToken;
 use super::{Execution, Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
 use crate::load::{Load, Loaded};
-use crate::partition::{Partition, Promotion, build_cache};
+use crate::object::Workspace;
+use crate::partition::{Partition, Promotion, open_cache, replay_payloads};
 use crate::scan::{self, SweepPage};
-use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket};
+use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntries};
 
 /// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
 const LOAD_JOBS_PER_TURN: usize = 4;
@@ -29,6 +31,7 @@ pub(super) enum Completion {
     Loaded(Vec<(Promotion, Load, Loaded)>),
     KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
+    StandbyBuilt(PartitionId, StandbyToken, Box<Cache>),
     Freed,
 }
 
@@ -41,17 +44,10 @@ pub(super) fn submit_job(
 }
 
 impl Store {
-    /// Starts to serve a partition. The engine holds at least the entries up to `applied_version`, and `payloads`
-    /// yields the later ones up to `last_version`, which are all committed. Requests wait for their replay.
-    pub fn promote_partition(
-        &mut self,
-        host: &mut dyn Host,
-        id: PartitionId,
-        replica: ReplicaId,
-        applied_version: Version,
-        last_version: Version,
-        payloads: PayloadSource,
-    ) {
+    /// Starts to serve a partition. Requests wait for the replay of `entries`.
+    pub fn promote_partition(&mut self, host: &mut dyn Host, id: PartitionId, entries: UnappliedEntries) {
+        let standby = self.take_standby(host, id, &entries);
+        let UnappliedEntries { replica, applied_version, last_version, payloads } = entries;
         assert!(self.promoted_partitions.insert(id), "partition {id} is already promoted");
         self.last_generation += 1;
         let promotion = Promotion { partition: id, replica, generation: self.last_generation };
@@ -62,8 +58,13 @@ impl Store {
         self.partitions[id as usize] = Some(Box::new(partition));
         let (hash_seed, chunk_entries) = (self.random.draw_u64(), self.settings.chunk_entries);
         submit_job(host, JobLane::Read, move |engine| {
-            let cache = build_cache(engine, (replica, applied_version), payloads, hash_seed, chunk_entries)?;
-            Ok(Completion::Opened(promotion, Box::new(cache), None))
+            let (mut cache, known_version) = match standby {
+                Some(standby) => standby,
+                None => (Box::new(open_cache(engine, replica, applied_version, hash_seed)?), applied_version),
+            };
+            let mut workspace = Workspace { chunk_entries, ..Workspace::default() };
+            replay_payloads(&mut cache, known_version, payloads, &mut workspace)?;
+            Ok(Completion::Opened(promotion, cache, None))
         });
     }
 
@@ -125,6 +126,7 @@ impl Store {
             Ok(Ok(Completion::Swept(promotion, ticket, page))) => {
                 self.finish_sweep_step(host, promotion, ticket, page)
             }
+            Ok(Ok(Completion::StandbyBuilt(id, token, cache))) => self.finish_standby(id, &token, cache),
             Ok(Ok(Completion::Freed)) => {}
         }
         None

@@ -49,6 +49,7 @@ impl Store {
         self.submit_offloads(host);
         let now = host.read_clock();
         let deadline = self.evict_objects(host, now).min(self.start_sweep_step(host, now, wall_time));
+        let deadline = deadline.min(self.advance_standbys(host, now));
         self.free_garbage(host);
         if self.workspace.header_buffer.capacity() > MAX_BUFFER_BYTES {
             self.workspace.header_buffer = Vec::new();

@@ -4,6 +4,7 @@ mod jobs;
 mod maintenance;
 mod offload;
 mod prefetch;
+mod standby;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -51,6 +52,7 @@ pub struct Store {
     dirty_partition_count: usize,
     eviction: maintenance::EvictionState,
     sweep: maintenance::SweepState,
+    standbys: standby::Standbys,
 }
 
 impl Store {
@@ -76,6 +78,7 @@ impl Store {
             dirty_partition_count: 0,
             eviction: maintenance::EvictionState::default(),
             sweep: maintenance::SweepState::default(),
+            standbys: standby::Standbys::default(),
         }
     }
 

@@ -8,7 +8,8 @@ use rushkv_types::{Duration, PartitionId, ReplicaId, Version, WallTime};
 
 use super::host::TestHost;
 use crate::{
-    Call, MemoryEngine, Outcome, PayloadSource, Store, StoreEvent, StoreSettings, Ticket, apply_payloads,
+    Call, MemoryEngine, Outcome, PayloadSource, Store, StoreEvent, StoreSettings, Ticket, UnappliedEntries,
+    apply_payloads,
 };
 
 pub const PARTITION: PartitionId = 3;
@@ -89,13 +90,29 @@ impl Harness {
         })
     }
 
-    /// Demotes the partition, drops the uncommitted writes, and promotes it with an empty cache.
+    fn build_unapplied_entries(&self) -> UnappliedEntries {
+        let payloads = self.log[self.persisted_version as usize..self.committed_version as usize].to_vec();
+        let entries = (self.persisted_version + 1..).zip(payloads);
+        UnappliedEntries {
+            replica: REPLICA,
+            applied_version: self.persisted_version,
+            last_version: self.committed_version,
+            payloads: Box::new(move |visit| entries.for_each(|(version, payload)| visit(version, &payload))),
+        }
+    }
+
+    /// Starts a standby cache with the keys of the promoted partition, as its successor would.
+    pub fn prepare_standby(&mut self) {
+        let (entries, key_list) = (self.build_unapplied_entries(), self.store.list_cached_keys(PARTITION));
+        self.store.prepare_standby(&mut self.host, PARTITION, entries, key_list);
+    }
+
+    /// Demotes the partition, drops the uncommitted writes, and promotes it with an empty or a standby cache.
     pub fn promote_again(&mut self) {
         self.store.demote_partition(&mut self.host, PARTITION);
         self.log.truncate(self.committed_version as usize);
-        let (applied, committed, payloads) =
-            (self.persisted_version, self.committed_version, self.build_payload_source());
-        self.store.promote_partition(&mut self.host, PARTITION, REPLICA, applied, committed, payloads);
+        let entries = self.build_unapplied_entries();
+        self.store.promote_partition(&mut self.host, PARTITION, entries);
     }
 
     pub fn commit_version(&mut self, version: Version) {

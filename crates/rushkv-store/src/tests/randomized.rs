@@ -270,6 +270,7 @@ impl Simulation {
                     }
                 }
                 StoreEvent::KeysExpired(_) => self.check_sweep(),
+                StoreEvent::StandbyReady(_) => {}
                 event => panic!("unexpected event {event:?}"),
             }
         }
@@ -340,7 +341,8 @@ impl Simulation {
                 let request = self.draw_request();
                 self.attempt_request(request, None);
             }
-            300..480 if !harness.host.jobs.is_empty() => {
+            300..310 => harness.prepare_standby(),
+            310..480 if !harness.host.jobs.is_empty() => {
                 self.outputs
                     .push(harness.run_job(random.draw_below(harness.host.jobs.len() as u64) as usize));
             }
