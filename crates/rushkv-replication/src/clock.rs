@@ -2,6 +2,9 @@
 
 use rushkv_types::{Duration, Instant, WallTime};
 
+/// Shorter pauses are the ordinary delays of a busy host.
+const MIN_PAUSE: Duration = Duration::from_millis(25);
+
 /// A reading of the run clock, which stops while the process is frozen or starved.
 ///
 /// All accusations use this clock, so a server does not blame its peers for its own pause. It never runs
@@ -30,6 +33,8 @@ pub(crate) struct Clock {
     /// The latest reading of the monotonic clock.
     pub now: Instant,
     pub run_time: RunTime,
+    /// The end of the last pause of this process that was long enough to distort a round trip.
+    pub resumed_at: Instant,
     /// The local wall clock minus the monotonic clock, in milliseconds.
     local_wall_offset: i64,
     /// The same for the wall clock that the peers corroborate.
@@ -40,7 +45,11 @@ impl Clock {
     /// Takes a reading. Time beyond `deadline`, or beyond the previous reading if that is later, counts
     /// as run time only up to `tolerance`.
     pub fn advance_to(&mut self, now: Instant, deadline: Instant, tolerance: Duration) {
-        self.run_time = self.run_time + (now - self.now).min((deadline - self.now) + tolerance);
+        let (elapsed, limit) = (now - self.now, (deadline - self.now) + tolerance);
+        self.run_time = self.run_time + elapsed.min(limit);
+        if elapsed > limit + MIN_PAUSE {
+            self.resumed_at = now;
+        }
         self.now = now;
     }
 

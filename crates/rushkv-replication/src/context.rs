@@ -154,6 +154,7 @@ impl Context {
     /// Records that a late member has caught up after lagging for `lag_duration`.
     #[cold]
     pub fn record_recovery(&mut self, lag_duration: Duration) {
+        tracing::debug!(?lag_duration, "a late backup has caught up");
         // No permitted timeout would have outlasted a longer stall.
         if lag_duration <= self.settings.max_eviction_timeout {
             self.count_event("replication_eviction_needless");

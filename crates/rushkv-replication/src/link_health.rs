@@ -14,8 +14,8 @@ use crate::ReplicationSettings;
 /// The upper bound of the slack. A restarted server assumes that its previous run granted this much, so lowering
 /// it needs a new wire version.
 pub(crate) const MAX_SLACK: Duration = Duration::from_millis(450);
-/// The slack as a multiple of the longest round trip that a typical link has in a period.
-const PEAK_FACTOR: u32 = 5;
+/// The slack as a multiple of the part of the level that the timeouts do not cover already.
+const LEVEL_FACTOR: u32 = 7;
 /// The second highest level of this many periods counts, so one stall of this server changes nothing.
 const LEVEL_COUNT: usize = 4;
 /// A link is bad in a period if an answer is overdue for longer than this.
@@ -80,9 +80,8 @@ impl LinkHealth {
         self.levels[0] = peaks.get(peaks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let mut levels = self.levels;
         levels.sort_unstable();
-        // The timeouts without slack already cover a delay of about one beacon interval.
-        self.slack =
-            (levels[LEVEL_COUNT - 2] * PEAK_FACTOR).saturating_sub(settings.beacon_interval).min(MAX_SLACK);
+        let excess = levels[LEVEL_COUNT - 2].saturating_sub(settings.beacon_interval * 3 / 5);
+        self.slack = (excess * LEVEL_FACTOR).min(MAX_SLACK);
 
         let bad_count = peers.iter().chain([&manager]).filter(|link| link.is_bad()).count();
         self.score = if !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
@@ -125,7 +124,7 @@ mod tests {
         run_periods(&mut health, 1, &[slow, slow, slow]);
         assert_eq!(health.slack, Duration::ZERO);
         run_periods(&mut health, 1, &[slow, slow, fast]);
-        assert_eq!(health.slack, Duration::from_millis(225));
+        assert_eq!(health.slack, Duration::from_millis(245));
         run_periods(&mut health, 3, &[fast, fast, fast]);
         assert_eq!(health.slack, Duration::ZERO);
     }

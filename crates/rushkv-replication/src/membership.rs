@@ -93,16 +93,19 @@ impl Replica {
                 } else {
                     context.compute_lag_timeout(peak)
                 };
-                if now - lag.since >= timeout + context.health.link.slack {
+                // A single slow link does not extend this timeout, because its backup delays every write.
+                let slack = context.health.link.slack.min(context.peers[index].get_common_slack());
+                if now - lag.since >= timeout + slack {
                     let entry = TimedEntry { partition: self.partition, version: lag.version, time: now };
                     let peer = &mut context.peers[index];
                     if peer.late_entry.replace(entry).is_none() {
+                        tracing::debug!(address = peer.address, ?timeout, ?peak, ?slack, "a backup is late");
                         peer.lagging_since = lag.since;
                     }
                 }
             }
             None => {
-                let timeout = context.compute_lag_timeout(context.log.latency_peak.get_latency(now)) * 2;
+                let timeout = context.compute_lag_timeout(context.log.latency_peak.get_latency(now)) * 3 / 2;
                 if now - lag.since >= timeout
                     && let Some((batch, _)) = context.log.get_oldest_unsynced()
                 {

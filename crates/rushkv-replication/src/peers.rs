@@ -119,9 +119,14 @@ impl Peer {
         if header.echo > self.latest_echo {
             self.latest_echo = header.echo;
             let echo_age = clock.now - header.echo;
-            self.round_trip = echo_age.saturating_sub(Duration::from_micros(header.echo_delay_us.into()));
-            self.link_sample.peak_round_trip = self.link_sample.peak_round_trip.max(Some(self.round_trip));
-            let slack = link_health.compute_slack(self.round_trip, settings);
+            if header.echo >= clock.resumed_at {
+                self.round_trip = echo_age.saturating_sub(Duration::from_micros(header.echo_delay_us.into()));
+                self.link_sample.peak_round_trip =
+                    self.link_sample.peak_round_trip.max(Some(self.round_trip));
+            }
+            // The silence timeout must end before the lease does.
+            let slack =
+                link_health.compute_slack(self.round_trip, settings).min(lease - settings.lease_period);
             self.answered_at = self.answered_at.max(clock.run_time + slack);
             // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
             if echo_age < settings.lease_period {
@@ -162,9 +167,14 @@ impl Peer {
         self.granted_at = self.granted_at.max(now + grace_slack);
     }
 
+    /// Returns the slack that both ends consider necessary.
+    pub fn get_common_slack(&self) -> Duration {
+        self.slack.min(self.held_slack)
+    }
+
     /// Returns the longest interval between two frames to the peer. A congested network gets fewer beacons.
     pub fn get_beacon_interval(&self, settings: &ReplicationSettings) -> Duration {
-        settings.beacon_interval + self.slack.min(self.held_slack) / SLACK_PER_BEACON
+        settings.beacon_interval + self.get_common_slack() / SLACK_PER_BEACON
     }
 
     /// Counts the `elapsed` time before `now` against the link, as far as an answer was overdue.
