@@ -14,6 +14,12 @@ impl Replicator {
         self.context.notifications.pop_front()
     }
 
+    /// Iterates over the notifications that [`Self::poll_notification`] will return.
+    #[inline]
+    pub fn iter_notifications(&self) -> impl ExactSizeIterator<Item = &Notification> {
+        self.context.notifications.iter()
+    }
+
     /// Returns this server's copy of the map.
     #[inline]
     pub fn get_map(&self) -> &ClusterMap {

@@ -12,6 +12,12 @@ pub enum Protocol {
     Resp3,
 }
 
+/// Returns the last decimal digit of `value`.
+#[inline]
+fn get_digit(value: usize) -> u8 {
+    b'0' | (value % 10) as u8
+}
+
 /// Appends replies to a buffer. Types that RESP2 lacks are written as Valkey writes them in RESP2.
 pub struct ReplyWriter<'a> {
     /// The destination.
@@ -156,13 +162,21 @@ impl<'a> ReplyWriter<'a> {
         if self.is_resp3() { self.write_line(b',', text) } else { self.write_bulk(text) }
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_length(&mut self, prefix: u8, length: usize) {
-        let get_digit = |value: usize| b'0' | (value % 10) as u8;
         match length {
             0..10 => self.write_raw(&[prefix, get_digit(length), b'\r', b'\n']),
             10..100 => self.write_raw(&[prefix, get_digit(length / 10), get_digit(length), b'\r', b'\n']),
-            _ => self.write_line(prefix, itoa::Buffer::new().format(length).as_bytes()),
+            _ => self.write_long_length(prefix, length),
+        }
+    }
+
+    fn write_long_length(&mut self, prefix: u8, length: usize) {
+        if length < 1000 {
+            let digits = [length / 100, length / 10, length].map(get_digit);
+            self.write_raw(&[prefix, digits[0], digits[1], digits[2], b'\r', b'\n']);
+        } else {
+            self.write_line(prefix, itoa::Buffer::new().format(length).as_bytes());
         }
     }
 

@@ -2,6 +2,7 @@
 //! parallel. Nothing here validates input or affects a result.
 
 use rushkv_commands::{Key, build_session_name};
+use rushkv_replication::Notification;
 use rushkv_resp::native::{ClientFrame, parse_client_frame};
 use rushkv_resp::peek_request;
 use rushkv_store::PREFETCH_KEYS;
@@ -16,6 +17,17 @@ const LOOKAHEAD_REQUESTS: usize = PREFETCH_KEYS / 2;
 const LOOKAHEAD_BYTES: usize = 8 << 10;
 
 impl Server {
+    /// Prefetches for the commits among the next notifications, and returns the number of notifications covered.
+    pub(crate) fn prefetch_commits(&self) -> usize {
+        let notifications = self.replicator.iter_notifications().take(LOOKAHEAD_REQUESTS);
+        let notification_count = notifications.len();
+        self.store.prefetch_commits(notifications.filter_map(|notification| match *notification {
+            Notification::Committed { partition, version } => Some((partition, version)),
+            _ => None,
+        }));
+        notification_count
+    }
+
     /// Prefetches for the first requests of `input`, and returns the number of bytes that they cover.
     pub(crate) fn prefetch_requests(&self, input: &[u8], is_native: bool) -> usize {
         let partition_count = self.replicator.get_map().partitions.len() as u32;

@@ -178,8 +178,13 @@ impl Server {
     /// Processes everything that the replicator and the store report. Returns whether there was anything.
     fn process_notifications(&mut self, host: &mut dyn Host) -> bool {
         let mut has_processed = false;
+        let mut prefetched_count = 0;
         loop {
+            if prefetched_count == 0 && self.replicator.iter_notifications().len() > 0 {
+                prefetched_count = self.prefetch_commits();
+            }
             if let Some(notification) = self.replicator.poll_notification() {
+                prefetched_count -= 1;
                 self.handle_notification(host, notification);
             } else if let Some(event) = self.store.poll_event() {
                 self.handle_store_event(host, event);
@@ -334,7 +339,13 @@ impl Node for Server {
         self.now = host.read_clock();
         self.turn.started_at.get_or_insert(self.now);
         match event {
-            Event::ClientData(id, bytes) => return self.handle_client_data(host, id, bytes),
+            Event::ClientData(id, bytes) => {
+                // Notifications wait until a request could observe them, so that commits form larger batches.
+                self.process_notifications(host);
+                // Held requests run before any new input, so that they get the write capacity that was just freed.
+                self.resume_woken_requests(host);
+                self.handle_client_data(host, id, bytes)
+            }
             Event::Frame(frame) => self.replicator.handle_frame(host, frame),
             Event::PeerUnreachable(address) => self.replicator.handle_peer_unreachable(host, address),
             Event::JobFinished(output) => self.handle_job(host, output),
@@ -347,9 +358,6 @@ impl Node for Server {
             Event::ClientClosed(id) => self.clients.remove_connection(id),
             Event::ShutdownRequested => self.begin_shutdown(),
         }
-        self.process_notifications(host);
-        // Held requests run before any new input, so that they get the write capacity that was just freed.
-        self.resume_woken_requests(host);
     }
 
     fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {

@@ -43,7 +43,7 @@ pub struct StoreSettings {
     /// The number of headers that one step of the expiry sweep reads. At least 1.
     pub sweep_headers: usize,
     /// The number of elements that a request may visit on the event loop. A lookup counts as four, and a mutation
-    /// as eight. A request or a commit that needs more runs in a job, and delays only its own partition.
+    /// as 16. A request or a commit that needs more runs in a job, and delays only its own partition.
     pub max_inline_work: u64,
 }
 

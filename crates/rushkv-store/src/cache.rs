@@ -16,12 +16,19 @@ use crate::table::{Shard, Table};
 const SEGMENTS_PER_STEP: usize = 16;
 
 /// The cached objects of one keyspace.
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct ObjectSet {
     table: Table<Object>,
     object_bytes: usize,
     /// Every existing key has an object, so a key without one is absent and needs no load.
     is_complete: bool,
+}
+
+/// Locates the bucket of a key in one [`Cache`].
+#[derive(Clone, Copy)]
+pub(crate) struct KeyHash {
+    keyspace: Keyspace,
+    pub value: u64,
 }
 
 /// The result of [`Cache::run_eviction_step`].
@@ -35,7 +42,6 @@ pub(crate) struct EvictionStep {
 }
 
 /// The committed state of one partition as far as it is known, with the overlays of pending writes.
-#[derive(Debug)]
 pub(crate) struct Cache {
     /// The committed partition state.
     pub state: PartitionState,
@@ -83,11 +89,15 @@ impl Cache {
         self.sets[key.keyspace as usize].table.find_entry(hash, |object| object.get_name() == key.name)
     }
 
-    /// Returns the shard that would hold the object of `key`, and the hash of `key`.
     #[inline]
-    pub fn find_shard(&self, key: Key<'_>) -> (&Shard<Object>, u64) {
-        let hash = self.hasher.hash_one(key.name);
-        (self.sets[key.keyspace as usize].table.get_shard(hash), hash)
+    pub fn hash_key(&self, key: Key<'_>) -> KeyHash {
+        KeyHash { keyspace: key.keyspace, value: self.hasher.hash_one(key.name) }
+    }
+
+    /// Returns the shard that would hold the object with `hash`.
+    #[inline]
+    pub fn get_shard(&self, hash: KeyHash) -> &Shard<Object> {
+        self.sets[hash.keyspace as usize].table.get_shard(hash.value)
     }
 
     /// Runs `update` on the object of `key`, which it creates if necessary, and keeps the byte count.

@@ -156,6 +156,14 @@ impl Chunk {
         prefetch_value(&self.bytes[self.bytes.len().saturating_sub(1024)..]);
     }
 
+    /// Prefetches the slots, and the bytes before and after the position of the next entry.
+    #[inline]
+    pub fn prefetch_for_write(&self) {
+        prefetch_value(&self.slots[self.slots.len().saturating_sub(64)..]);
+        let compared_bytes = if self.bytes.len() <= 1024 { 1024 } else { 128 };
+        prefetch_value(&self.bytes[self.bytes.len().saturating_sub(compared_bytes)..]);
+    }
+
     pub fn get_live_bytes(&self) -> usize {
         self.live_bytes
     }

@@ -1,54 +1,25 @@
 //! The cached, partially known elements of one collection.
 //!
 //! The key space is divided into consecutive *segments*, each holding one [`Chunk`]. A small collection is one
-//! segment, stored inline. A large one adds a B-tree of segments, so every operation is O(log n) and the cold
+//! segment, stored inline. A large one adds a [`SegmentList`], so every operation is O(log n) and the cold
 //! parts of a collection can be evicted while its hot parts stay.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use rushkv_types::Version;
-use smallvec::SmallVec;
 
 use crate::Ticket;
 use crate::chunk::{Chunk, Entry, Point, SearchKey};
 use crate::pin::{Horizon, Pin};
+use crate::segments::{Bounded, Segment, SegmentList};
 
 /// A chunk of at least two entries is split when its keys and values exceed this size.
 const MAX_CHUNK_BYTES: usize = 16 << 10;
-/// The share of one segment in the nodes of the B-tree, which are half full after ascending insertions.
-const TREE_BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<TreeKey>());
-
-/// A lower bound. It is inline, so that a search of a B-tree node follows no pointers.
-type TreeKey = SmallVec<[u8; 64]>;
-
-#[derive(Debug)]
-struct Segment {
-    chunk: Chunk,
-    /// See [`Pin::ticket`].
-    ticket: Ticket,
-    is_referenced: Cell<bool>,
-}
-
-impl Segment {
-    fn new(chunk: Chunk, ticket: Ticket) -> Self {
-        Self { chunk, ticket, is_referenced: Cell::new(false) }
-    }
-
-    fn get_lower_bound(&self) -> &[u8] {
-        self.chunk.get_entry(0).key
-    }
-
-    fn get_tree_bytes(&self) -> usize {
-        TREE_BYTES_PER_SEGMENT + self.get_lower_bound().len() + self.chunk.get_allocated_bytes()
-    }
-}
 
 /// The segments after the first, by lower bound.
 #[derive(Debug, Default)]
 struct Tree {
-    segments: BTreeMap<TreeKey, Segment>,
+    segments: SegmentList,
     byte_count: usize,
     /// The lower bound of the segment at which eviction continues.
     eviction_cursor: Box<[u8]>,
@@ -118,15 +89,14 @@ impl Elements {
         size_of::<Self>() + self.first.chunk.get_allocated_bytes() + tree_bytes
     }
 
-    /// Prefetches the chunk that holds all of a small collection, or the highest scores of a large one.
+    /// Returns the chunk that holds all of a small collection, or the highest scores of a large one.
     #[inline]
-    pub fn prefetch_last_chunk(&self) {
-        let last = self.tree.as_ref().and_then(|tree| tree.segments.last_key_value());
-        last.map_or(&self.first, |(_, segment)| segment).chunk.prefetch_end();
+    pub fn get_last_chunk(&self) -> &Chunk {
+        &self.find_segment(Unbounded).chunk
     }
 
     pub fn get_segment_count(&self) -> usize {
-        1 + self.tree.as_ref().map_or(0, |tree| tree.segments.len())
+        1 + self.tree.as_ref().map_or(0, |tree| tree.segments.get_segment_count())
     }
 
     #[inline]
@@ -291,23 +261,17 @@ impl Elements {
     /// Returns the last segment whose lower bound is within `limit`, or else the first segment.
     #[inline]
     fn find_segment(&self, limit: Bound<&[u8]>) -> &Segment {
-        let Some(tree) = &self.tree else { return &self.first };
-        tree.segments
-            .range::<[u8], _>((Unbounded, limit))
-            .next_back()
-            .map_or(&self.first, |(_, segment)| segment)
+        self.tree.as_ref().and_then(|tree| tree.segments.find_segment(limit)).unwrap_or(&self.first)
     }
 
     fn find_next_segment(&self, key: &[u8]) -> Option<&Segment> {
-        let mut later = self.tree.as_ref()?.segments.range::<[u8], _>((Excluded(key), Unbounded));
-        later.next().map(|(_, segment)| segment)
+        self.tree.as_ref()?.segments.find_next_segment(key)
     }
 
     /// Runs `update` on the segment that contains `key`, and keeps the byte count of the tree.
     fn update_segment<T>(&mut self, key: &[u8], update: impl FnOnce(&mut Segment) -> T) -> T {
         let Some(tree) = &mut self.tree else { return update(&mut self.first) };
-        let found = tree.segments.range_mut::<[u8], _>((Unbounded, Included(key))).next_back();
-        let Some((_, segment)) = found else { return update(&mut self.first) };
+        let Some(segment) = tree.segments.find_segment_mut(key) else { return update(&mut self.first) };
         tree.byte_count -= segment.chunk.get_allocated_bytes();
         let result = update(segment);
         tree.byte_count += segment.chunk.get_allocated_bytes();
@@ -316,9 +280,8 @@ impl Elements {
 
     fn insert_segment(&mut self, segment: Segment) {
         let tree = self.tree.get_or_insert_default();
-        tree.byte_count += segment.get_tree_bytes();
-        let replaced = tree.segments.insert(segment.get_lower_bound().into(), segment);
-        assert!(replaced.is_none(), "segments have distinct lower bounds");
+        tree.byte_count += SegmentList::BYTES_PER_SEGMENT + segment.chunk.get_allocated_bytes();
+        tree.segments.insert_segment(segment);
     }
 
     /// Halves the segment that contains `key` until the part that contains `key` is small enough.
@@ -344,11 +307,10 @@ impl Elements {
         {
             return;
         }
-        let lower_bound = segment.get_lower_bound().to_vec();
         let tree = self.tree.as_mut().expect("only the first segment is outside the tree");
-        let segment = tree.segments.remove(lower_bound.as_slice()).expect("the segment was just found");
-        tree.byte_count -= segment.get_tree_bytes();
-        if tree.segments.is_empty() {
+        let segment = tree.segments.remove_segment(key).expect("the segment was just found");
+        tree.byte_count -= SegmentList::BYTES_PER_SEGMENT + segment.chunk.get_allocated_bytes();
+        if tree.segments.get_segment_count() == 0 {
             self.tree = None;
         }
         self.update_segment(key, |previous| {

@@ -73,6 +73,7 @@ impl ExportCursor {
                 self.next_position =
                     scan_headers(engine, (self.replica, self.snapshot), step, |_, name, header| {
                         self.headers.push_back((name.to_vec(), OwnedHeader::new(header)));
+                        true
                     })?;
             } else {
                 break;

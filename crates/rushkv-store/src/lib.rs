@@ -14,8 +14,8 @@
 //! it is abandoned, a job loads the missing part, and the request runs again. A load only fills what is unknown,
 //! so it never has to be ordered against writes or checkpoints.
 //!
-//! The modules build on each other: `chunk` and `elements` hold partially known collections, `object` adds the
-//! header and the overlay, `cache` holds the objects of a partition in a `table`, `partition` adds the pending
+//! The modules build on each other: `chunk`, `segments` and `elements` hold partially known collections, `object`
+//! adds the header and the `overlay`, `cache` holds the objects of a partition in a `table`, `partition` adds the pending
 //! writes and the waiting requests, and `store` joins all partitions under one memory budget. `pin` states the
 //! invariant behind eviction.
 
@@ -29,10 +29,12 @@ mod layout;
 mod load;
 mod memory_engine;
 mod object;
+mod overlay;
 mod partition;
 mod payload;
 mod pin;
 mod scan;
+mod segments;
 mod store;
 mod table;
 #[cfg(test)]

@@ -1,23 +1,24 @@
 //! What the cache knows about one key: its committed state, and the writes that are pending on top of it.
 
-use std::cell::{Cell, OnceCell};
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::cell::Cell;
 
-use rushkv_commands::{Change, Header, Miss, decode_mutations};
+use rushkv_commands::{Change, Header, Miss};
 use rushkv_types::Version;
 
 use crate::chunk::{Chunk, Point};
 use crate::elements::{Elements, KeyRange, ScanEnd};
+use crate::overlay::{MAX_REUSED_BYTES, Overlay};
 use crate::pin::Pin;
 
+/// The number of overlays, and of payload buffers, that a [`Workspace`] keeps for later writes.
+const MAX_SPARE_COUNT: usize = 512;
 /// The allocator's rounding and metadata, per object.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
 /// A header without its value.
-type HeaderFields = Header<'static>;
+pub(crate) type HeaderFields = Header<'static>;
 
-fn strip_value(header: Header<'_>) -> HeaderFields {
+pub(crate) fn strip_value(header: Header<'_>) -> HeaderFields {
     let Header { object_type, expires_at, version, member_count, value: _ } = header;
     Header { object_type, expires_at, version, member_count, value: &[] }
 }
@@ -47,11 +48,12 @@ enum HeaderState {
 }
 
 /// See the module documentation.
-#[derive(Debug)]
 pub(crate) struct Object {
     /// The name, followed by the encoded header if it is present. A string is read from this one allocation.
     bytes: Box<[u8]>,
     name_length: u32,
+    /// The unused bytes at the end of `bytes`. They spare most overwrites an allocation.
+    spare_length: u8,
     header_state: HeaderState,
     /// While `elements` is `None`: whether the key is known to have no elements, or nothing is known.
     is_known_empty: bool,
@@ -69,6 +71,7 @@ impl Object {
         Self {
             bytes: name.into(),
             name_length: name.len() as u32,
+            spare_length: 0,
             header_state: if is_known { HeaderState::Absent } else { HeaderState::Unknown },
             is_known_empty: is_known,
             is_referenced: Cell::new(false),
@@ -86,7 +89,7 @@ impl Object {
     /// Returns the name and the encoded header.
     #[inline]
     pub fn get_bytes(&self) -> &[u8] {
-        &self.bytes
+        &self.bytes[..self.bytes.len() - usize::from(self.spare_length)]
     }
 
     /// Returns the heap size of the committed state. The queue of pending payloads accounts for the overlay.
@@ -106,7 +109,7 @@ impl Object {
             HeaderState::Unknown => Err(Miss),
             HeaderState::Absent => Ok(None),
             HeaderState::Present => {
-                let header = Header::decode_from(&self.bytes[self.name_length as usize..]);
+                let header = Header::decode_from(&self.get_bytes()[self.name_length as usize..]);
                 Ok(Some(header.expect("the object holds its own encoding")))
             }
         }
@@ -115,10 +118,7 @@ impl Object {
     /// Returns the header after all pending writes.
     #[inline]
     pub fn get_pending_header(&self) -> Result<Option<Header<'_>>, Miss> {
-        match self.overlay.as_ref().and_then(|overlay| overlay.header.as_ref()) {
-            Some(header) => Ok(header.as_ref().map(OwnedHeader::as_header)),
-            None => self.get_header(),
-        }
+        self.overlay.as_ref().and_then(|overlay| overlay.get_header()).map_or_else(|| self.get_header(), Ok)
     }
 
     /// Returns a committed element.
@@ -132,12 +132,10 @@ impl Object {
     /// Returns an element after all pending writes.
     #[inline]
     pub fn get_pending_element(&self, key: &[u8]) -> Point<'_> {
-        match self.overlay.as_deref().map(|overlay| (overlay.get_elements().get(key), overlay.clear_version))
-        {
-            Some((Some(element), _)) => Point::from_value(element.value.as_deref()),
-            Some((None, Some(_))) => Point::Absent,
-            _ => self.get_element(key),
-        }
+        self.overlay
+            .as_ref()
+            .and_then(|overlay| overlay.get_element(key))
+            .unwrap_or_else(|| self.get_element(key))
     }
 
     /// Scans the committed elements. See [`Elements::scan_range`].
@@ -157,76 +155,44 @@ impl Object {
     pub fn scan_pending_elements<'a>(
         &'a self,
         range: KeyRange<'_>,
-        mut visit: impl FnMut(&'a [u8], &'a [u8]) -> bool,
+        visit: impl FnMut(&'a [u8], &'a [u8]) -> bool,
     ) -> ScanEnd {
-        let Some(overlay) = self.overlay.as_deref().filter(|_| !range.is_empty()) else {
-            return self.scan_elements(range, visit);
-        };
-        let mut changes = overlay
-            .get_elements()
-            .range::<[u8], _>((Included(range.start), range.end.map_or(Unbounded, Excluded)));
-        let next_change = || if range.is_reverse { changes.next_back() } else { changes.next() };
-        let mut changes = std::iter::from_fn(next_change)
-            .map(|(key, element)| (&**key, element.value.as_deref()))
-            .peekable();
-        if overlay.clear_version.is_none() {
-            let end = self.scan_elements(range, |key, value| {
-                let is_due = |&(changed, _): &(&[u8], _)| {
-                    if range.is_reverse { changed >= key } else { changed <= key }
-                };
-                let mut is_replaced = false;
-                while let Some((changed_key, changed_value)) = changes.next_if(is_due) {
-                    if changed_value.is_some_and(|value| !visit(changed_key, value)) {
-                        return false;
-                    }
-                    is_replaced = changed_key == key;
-                }
-                is_replaced || visit(key, value)
-            });
-            if end != ScanEnd::Exhausted {
-                return end;
+        match &self.overlay {
+            Some(overlay) => {
+                overlay.scan_elements(range, |range, visit| self.scan_elements(range, visit), visit)
             }
+            None => self.scan_elements(range, visit),
         }
-        let is_exhausted = changes.all(|(key, value)| value.is_none_or(|value| visit(key, value)));
-        if is_exhausted { ScanEnd::Exhausted } else { ScanEnd::Stopped }
     }
 
-    /// Adds a change of the pending write at `version` to the overlay. `mutations` may be the encoding of that
-    /// write if the overlay was created for the changes that it starts with, and `change` is one of those.
+    /// Returns the overlay, after creating an empty one if there is none.
     #[inline]
-    pub fn stage_change(&mut self, change: Change<'_>, version: Version, mutations: Option<&[u8]>) {
-        let overlay = self.overlay.get_or_insert_default();
-        overlay.last_version = version;
-        match change {
-            Change::PutHeader(header) => return overlay.header = Some(Some(OwnedHeader::new(header))),
-            Change::DeleteHeader => return overlay.header = Some(None),
-            Change::ClearElements { .. } => overlay.clear_version = Some(version),
-            Change::PutElement { .. } | Change::DeleteElement { .. } => {}
-        }
-        match mutations {
-            Some(bytes) => _ = overlay.unindexed_write.get_or_insert_with(|| (version, bytes.into())),
-            None => index_change(overlay.get_elements_mut(), change, version),
-        }
+    pub fn get_or_create_overlay(&mut self, workspace: &mut Workspace) -> &mut Overlay {
+        self.overlay.get_or_insert_with(|| workspace.spare_overlays.pop().unwrap_or_default())
     }
 
-    /// Applies a change of the write at `version` to the committed state, and removes it from the overlay, which
-    /// therefore stays small on a key that always has pending writes.
+    /// Applies a change of the write at `version` to the committed state, and removes it from the overlay.
     pub fn commit_change(&mut self, change: Change<'_>, version: Version, workspace: &mut Workspace) {
-        self.overlay.take_if(|overlay| overlay.last_version == version);
+        if let Some(overlay) = self.overlay.take_if(|overlay| overlay.last_version == version) {
+            workspace.recycle_overlay(overlay);
+        }
+        let chunk_entries = workspace.chunk_entries;
         match change {
             Change::PutHeader(header) => self.set_header(Some(header), workspace),
             Change::DeleteHeader => self.set_header(None, workspace),
             Change::PutElement { element, value } => {
-                self.commit_element(element, Some(value), version, workspace)
+                self.get_or_create_elements().set_value(element, Some(value), version, chunk_entries)
             }
-            Change::DeleteElement { element } => self.commit_element(element, None, version, workspace),
+            Change::DeleteElement { element } => {
+                self.get_or_create_elements().set_value(element, None, version, chunk_entries)
+            }
             Change::ClearElements { .. } => {
                 self.discard_elements(workspace);
                 self.is_known_empty = true;
-                if let Some(overlay) = &mut self.overlay {
-                    overlay.clear_version.take_if(|clear_version| *clear_version == version);
-                }
             }
+        }
+        if let Some(overlay) = &mut self.overlay {
+            overlay.remove_change(change, version);
         }
         self.pin.version = version;
     }
@@ -263,31 +229,19 @@ impl Object {
         }
     }
 
-    fn commit_element(
-        &mut self,
-        element: &[u8],
-        value: Option<&[u8]>,
-        version: Version,
-        workspace: &Workspace,
-    ) {
-        self.get_or_create_elements().set_value(element, value, version, workspace.chunk_entries);
-        if let Some(overlay) = &mut self.overlay
-            && overlay.get_elements().get(element).is_some_and(|pending| pending.version == version)
-        {
-            overlay.get_elements_mut().remove(element);
-        }
-    }
-
     fn set_header(&mut self, header: Option<Header<'_>>, workspace: &mut Workspace) {
         self.header_state = if header.is_some() { HeaderState::Present } else { HeaderState::Absent };
         let encoded = &mut workspace.header_buffer;
         encoded.clear();
         header.inspect(|header| header.encode_into(encoded));
         let (name, old_header) = self.bytes.split_at_mut(self.name_length as usize);
-        if old_header.len() == encoded.len() {
-            old_header.copy_from_slice(encoded);
+        let spare_length =
+            old_header.len().checked_sub(encoded.len()).filter(|&spare| spare <= encoded.len());
+        if let Some(spare_length) = spare_length.and_then(|spare| u8::try_from(spare).ok()) {
+            old_header[..encoded.len()].copy_from_slice(encoded);
+            self.spare_length = spare_length;
         } else {
-            self.bytes = [&*name, encoded].concat().into();
+            (self.bytes, self.spare_length) = ([&*name, encoded].concat().into(), 0);
         }
     }
 }
@@ -300,61 +254,37 @@ pub(crate) struct Workspace {
     /// Large structures that a job will free.
     pub garbage: Vec<Box<dyn Send>>,
     pub header_buffer: Vec<u8>,
+    /// The allocations of committed writes. The most recent ones are still in the processor's cache, unlike the
+    /// blocks that the allocator would return.
+    #[expect(clippy::vec_box, reason = "the boxes are the allocations that are reused")]
+    spare_overlays: Vec<Box<Overlay>>,
+    spare_payloads: Vec<Vec<u8>>,
 }
 
-/// The combined effect of the pending writes of one key.
-#[derive(Debug, Default)]
-pub(crate) struct Overlay {
-    /// The newest pending write.
-    pub last_version: Version,
-    header: Option<Option<OwnedHeader>>,
-    /// The newest pending write that clears the elements. It hides the committed elements.
-    clear_version: Option<Version>,
-    /// The version and the encoded mutations of a write whose changes to its first key belong in `elements`.
-    /// Most writes commit before another request reads their elements, and are then never indexed.
-    unindexed_write: Option<(Version, Box<[u8]>)>,
-    elements: OnceCell<PendingElements>,
-}
-
-type PendingElements = BTreeMap<Box<[u8]>, PendingElement>;
-
-impl Overlay {
-    fn get_elements(&self) -> &PendingElements {
-        self.elements.get_or_init(|| {
-            let mut elements = PendingElements::new();
-            if let Some((version, bytes)) = &self.unindexed_write {
-                let mut first_key = None;
-                decode_mutations(bytes)
-                    .map(|mutation| mutation.expect("the store encoded the mutations"))
-                    .take_while(|mutation| *first_key.get_or_insert(mutation.key) == mutation.key)
-                    .for_each(|mutation| index_change(&mut elements, mutation.change, *version));
-            }
-            elements
-        })
+impl Workspace {
+    pub fn new(chunk_entries: usize) -> Self {
+        Self { chunk_entries, ..Self::default() }
     }
 
-    fn get_elements_mut(&mut self) -> &mut PendingElements {
-        self.get_elements();
-        self.unindexed_write = None;
-        self.elements.get_mut().expect("the elements were just indexed")
+    /// Returns an empty buffer for a payload.
+    #[inline]
+    pub fn take_payload_buffer(&mut self) -> Vec<u8> {
+        self.spare_payloads.pop().unwrap_or_default()
     }
-}
 
-fn index_change(elements: &mut PendingElements, change: Change<'_>, version: Version) {
-    match change {
-        Change::PutHeader(_) | Change::DeleteHeader => {}
-        Change::PutElement { element, value } => {
-            elements.insert(element.into(), PendingElement { version, value: Some(value.into()) });
+    #[inline]
+    pub fn recycle_payload(&mut self, mut payload: Vec<u8>) {
+        if self.spare_payloads.len() < MAX_SPARE_COUNT && payload.capacity() <= MAX_REUSED_BYTES {
+            payload.clear();
+            self.spare_payloads.push(payload);
         }
-        Change::DeleteElement { element } => {
-            elements.insert(element.into(), PendingElement { version, value: None });
-        }
-        Change::ClearElements { .. } => elements.clear(),
     }
-}
 
-#[derive(Debug)]
-struct PendingElement {
-    version: Version,
-    value: Option<Box<[u8]>>,
+    #[inline]
+    fn recycle_overlay(&mut self, mut overlay: Box<Overlay>) {
+        if self.spare_overlays.len() < MAX_SPARE_COUNT {
+            overlay.clear_writes();
+            self.spare_overlays.push(overlay);
+        }
+    }
 }

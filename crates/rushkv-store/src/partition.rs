@@ -9,7 +9,7 @@ use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{PartitionId, ReplicaId, Version, WallTime};
 use smallvec::SmallVec;
 
-use crate::cache::Cache;
+use crate::cache::{Cache, KeyHash};
 use crate::load::{Load, Loaded};
 use crate::object::Workspace;
 use crate::payload::{PartitionState, Payload};
@@ -28,17 +28,22 @@ pub(crate) struct Promotion {
     pub generation: u64,
 }
 
-struct PendingWrite {
-    version: Version,
-    payload: Vec<u8>,
+/// A write that is logged but not yet in the cache.
+pub(crate) struct PendingWrite {
+    pub version: Version,
+    pub payload: Vec<u8>,
+    /// The first and the last key, for prefetching. A native write ends with its exactly-once record.
+    pub key_hashes: [Option<KeyHash>; 2],
     /// The size of the payload and of its share of the overlays.
     byte_count: usize,
-    /// A job must apply it to the cache.
-    is_large: bool,
+    /// The cost of applying it to the cache. See [`crate::StoreSettings::max_inline_work`].
+    work_units: u64,
 }
 
-/// The cost of staging and committing a mutation. See [`crate::StoreSettings::max_inline_work`].
-const WORK_UNITS_PER_MUTATION: u64 = 8;
+/// The cost of staging and committing a mutation.
+const WORK_UNITS_PER_MUTATION: u64 = 16;
+/// The cost of only committing one.
+const WORK_UNITS_PER_COMMITTED_MUTATION: u64 = 6;
 
 /// Returns whether `mutations` are too many for the event loop.
 #[inline]
@@ -168,6 +173,11 @@ impl Partition {
         }
     }
 
+    #[inline]
+    pub fn iter_pending_writes(&self) -> impl Iterator<Item = &PendingWrite> {
+        self.pending_writes.iter()
+    }
+
     pub fn get_last_payload(&self) -> &[u8] {
         &self.pending_writes.back().expect("a write was just staged").payload
     }
@@ -189,11 +199,18 @@ impl Partition {
     }
 
     /// Adds a pending write. The header of every user key that it changes must be known.
-    pub fn stage_mutations(&mut self, mutations: &MutationBuffer, version: Version, time: WallTime) {
-        let (state, mut mutation_count) = (&mut self.pending_state, 0);
+    pub fn stage_mutations(
+        &mut self,
+        mutations: &MutationBuffer,
+        version: Version,
+        time: WallTime,
+        workspace: &mut Workspace,
+    ) {
+        let (state, mut mutation_count, mut key_hashes) = (&mut self.pending_state, 0, [None; 2]);
         state.time = state.time.max(time);
         let mut remaining = mutations.iter().peekable();
         while let Some(&Mutation { key, .. }) = remaining.peek() {
+            key_hashes[usize::from(mutation_count > 0)] = Some(self.cache.hash_key(key));
             self.cache.update_object(key, |object| {
                 let encoding =
                     (mutation_count == 0 && object.overlay.is_none()).then(|| mutations.as_bytes());
@@ -207,14 +224,16 @@ impl Partition {
                     if let Change::PutHeader(header) = &change {
                         state.count_header(key, header, 1);
                     }
-                    object.stage_change(change, version, encoding);
+                    object.get_or_create_overlay(workspace).stage_change(change, version, encoding);
                 }
             });
         }
-        let payload = Payload { state: *state, clears_partition: false, mutations: mutations.as_bytes() };
-        let payload = payload.encode_payload();
+        let mut payload = workspace.take_payload_buffer();
+        Payload { state: *state, clears_partition: false, mutations: mutations.as_bytes() }
+            .encode_into(&mut payload);
         let byte_count = 2 * payload.len() + mutation_count * OVERLAY_BYTES_PER_MUTATION;
-        self.push_pending_write(PendingWrite { version, payload, byte_count, is_large: false });
+        let work_units = mutation_count as u64 * WORK_UNITS_PER_COMMITTED_MUTATION;
+        self.push_pending_write(PendingWrite { version, payload, key_hashes, byte_count, work_units });
     }
 
     /// Adds a pending write that deletes all user keys.
@@ -227,26 +246,43 @@ impl Partition {
 
     pub fn stage_exclusive_write(&mut self, version: Version, write: PreparedWrite) {
         let PreparedWrite { payload, state, is_large } = write;
-        self.push_pending_write(PendingWrite { version, byte_count: payload.len(), payload, is_large });
+        let (byte_count, work_units) = (payload.len(), if is_large { u64::MAX } else { 0 });
+        self.push_pending_write(PendingWrite {
+            version,
+            payload,
+            key_hashes: [None; 2],
+            byte_count,
+            work_units,
+        });
         (self.pending_state, self.is_exclusive_pending) = (state, true);
     }
 
-    /// Applies the committed pending writes to the cache, if the partition is open. Returns the version and the
-    /// payload of a large write, which a job must apply before anything else uses the cache.
+    /// Applies the committed pending writes to the cache, if the partition is open, until they would exceed
+    /// `max_work_units`. Returns the remaining ones, which a job must apply before anything else uses the cache.
     #[inline]
-    pub fn apply_committed_writes(&mut self, workspace: &mut Workspace) -> Option<(Version, Vec<u8>)> {
-        while self.is_open {
-            let write = self.pending_writes.pop_front_if(|write| write.version <= self.committed_version)?;
+    pub fn apply_committed_writes(
+        &mut self,
+        workspace: &mut Workspace,
+        max_work_units: u64,
+    ) -> Vec<PendingWrite> {
+        let (mut remaining_writes, mut work_units) = (Vec::new(), 0_u64);
+        while self.is_open
+            && let Some(write) =
+                self.pending_writes.pop_front_if(|write| write.version <= self.committed_version)
+        {
             self.pending_bytes -= write.byte_count;
             self.is_exclusive_pending &= !self.pending_writes.is_empty();
-            if write.is_large {
-                return Some((write.version, write.payload));
+            work_units = work_units.saturating_add(write.work_units);
+            if work_units > max_work_units {
+                remaining_writes.push(write);
+                continue;
             }
             self.cache
                 .commit_payload(&write.payload, write.version, workspace)
                 .expect("the store encoded the payload");
+            workspace.recycle_payload(write.payload);
         }
-        None
+        remaining_writes
     }
 
     #[inline]

@@ -77,12 +77,21 @@ impl<'a> Payload<'a> {
     }
 
     pub fn encode_payload(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        self.encode_into(&mut output);
+        output
+    }
+
+    #[inline]
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
         let PartitionState { time, key_count, expiring_key_count, hidden_key_count } = self.state;
         let prefix: Prefix =
             (FORMAT_VERSION, self.clears_partition, [time, key_count, expiring_key_count, hidden_key_count]);
         let mut buffer = [0; MAX_PREFIX_BYTES];
         let prefix = postcard::to_slice(&prefix, &mut buffer).expect("the buffer holds the longest prefix");
-        [prefix, self.mutations].concat()
+        output.reserve_exact(prefix.len() + self.mutations.len());
+        output.extend_from_slice(prefix);
+        output.extend_from_slice(self.mutations);
     }
 
     #[inline]

@@ -15,6 +15,8 @@ use crate::{KeyPage, KeyScan, PayloadSource};
 const MAX_STEP_BYTES: usize = 4 << 20;
 /// A step of the sweep ends once it has read this many bytes per requested header.
 const SWEEP_BYTES_PER_HEADER: usize = 512;
+/// The event loop deletes the expired keys of a step in one turn, at 1 to 2 µs each.
+const MAX_EXPIRED_KEYS_PER_STEP: usize = 128;
 /// A scan reads this many bytes of the elements of a collection before it seeks past them. A seek reads a block of
 /// every sorted run.
 const MAX_SKIPPED_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
@@ -28,17 +30,17 @@ pub(crate) struct HeaderScan {
     pub byte_count: usize,
 }
 
-/// Visits the headers of one step in `snapshot`, and returns the cursor of the next step. It never stops between
-/// two keys that have the same position.
+/// Visits the headers of one step in `snapshot`, and returns the cursor of the next step. `visit` may end the step
+/// early by returning false, but a step never ends between two keys that have the same position.
 pub(crate) fn scan_headers(
     engine: &dyn Engine,
     (replica, snapshot): (ReplicaId, SnapshotId),
     step: HeaderScan,
-    mut visit: impl FnMut(u64, &[u8], Header<'_>),
+    mut visit: impl FnMut(u64, &[u8], Header<'_>) -> bool,
 ) -> StorageResult<Option<u64>> {
     let range = layout::build_keyspace_range(replica, step.keyspace, step.cursor);
     let (mut visit_count, mut byte_count, mut last_position) = (0, 0, None);
-    let (mut header_key, mut skipped_bytes) = (Vec::new(), 0);
+    let (mut header_key, mut skipped_bytes, mut has_room) = (Vec::new(), 0, true);
     let mut visit_entry = |engine_key: &[u8], value: &[u8]| {
         byte_count += engine_key.len() + value.len();
         let Some((position, name)) = layout::decode_header_key(engine_key)? else {
@@ -46,11 +48,11 @@ pub(crate) fn scan_headers(
             let is_large = skipped_bytes > MAX_SKIPPED_BYTES && !header_key.is_empty();
             return Ok(is_large.then(|| Interruption::Seek(layout::build_prefix_end(&header_key))));
         };
-        let is_full = visit_count >= step.header_count || byte_count >= step.byte_count;
+        let is_full = !has_room || visit_count >= step.header_count || byte_count >= step.byte_count;
         if last_position.replace(position).is_some_and(|last| last != position) && is_full {
             return Ok(Some(Interruption::Finish(position)));
         }
-        visit(position, name, layout::decode_header(value)?);
+        has_room &= visit(position, name, layout::decode_header(value)?);
         (visit_count, skipped_bytes) = (visit_count + 1, 0);
         engine_key.clone_into(&mut header_key);
         Ok(None)
@@ -82,7 +84,7 @@ fn scan_latest_headers(
     engine: &dyn Engine,
     replica: ReplicaId,
     step: HeaderScan,
-    visit: impl FnMut(u64, &[u8], Header<'_>),
+    visit: impl FnMut(u64, &[u8], Header<'_>) -> bool,
 ) -> StorageResult<Option<u64>> {
     let snapshot = engine.open_snapshot();
     let result = scan_headers(engine, (replica, snapshot), step, visit);
@@ -117,6 +119,7 @@ pub(crate) fn scan_keys(
         };
         next_cursor = scan_latest_headers(engine, replica, step, |position, name, header| {
             types.insert((position, name.to_vec()), get_live_type(header));
+            true
         })?;
     }
     let positions = scan.cursor..next_cursor.unwrap_or(u64::MAX);
@@ -166,6 +169,7 @@ pub(crate) fn find_expired_keys(
     let next_cursor = scan_latest_headers(engine, replica, step, |_, name, header| {
         header_count += 1;
         expired_keys.extend(header.is_expired(time).then(|| (name.to_vec(), OwnedHeader::new(header))));
+        expired_keys.len() < MAX_EXPIRED_KEYS_PER_STEP
     })?;
     Ok(SweepPage { keyspace, expired_keys, header_count, next_cursor: next_cursor.unwrap_or(0) })
 }

@@ -4,17 +4,18 @@
 //! of small shards under linear hashing: when the average shard is full, one shard is split in two.
 
 use hashbrown::HashTable;
+use smallvec::{SmallVec, smallvec};
 
-/// The average number of entries per shard at which a shard is split.
-const SHARD_ENTRIES: usize = if cfg!(test) { 8 } else { 2048 };
+/// The average number of entries per shard at which a shard is split. Rehashing one takes about 100 µs at most.
+const SHARD_ENTRIES: usize = if cfg!(test) { 8 } else { 1024 };
 
 /// Entries are inline, which saves a cache miss per lookup. The stored hash makes rehashing sequential.
 pub(crate) type Shard<T> = HashTable<(u64, T)>;
 
 /// See the module documentation. The caller supplies the hashes.
-#[derive(Debug)]
 pub(crate) struct Table<T> {
-    shards: Vec<Shard<T>>,
+    /// The only shard of a small table is inline, which saves a cache miss per lookup.
+    shards: SmallVec<[Shard<T>; 1]>,
     entry_count: usize,
     bucket_bytes: usize,
     /// The shard and the bucket at which the clock hand points.
@@ -23,7 +24,7 @@ pub(crate) struct Table<T> {
 
 impl<T> Default for Table<T> {
     fn default() -> Self {
-        Self { shards: vec![Shard::new()], entry_count: 0, bucket_bytes: 0, hand: (0, 0) }
+        Self { shards: smallvec![Shard::new()], entry_count: 0, bucket_bytes: 0, hand: (0, 0) }
     }
 }
 

@@ -12,6 +12,29 @@ pub const SLOT_COUNT: u32 = 16_384;
 
 const CRC16: crc::Crc<u16> = crc::Crc::<u16>::new(&crc::CRC_16_XMODEM);
 
+/// Entry `[n][byte]` is the checksum of `byte` followed by `n` zero bytes.
+static CRC16_TABLES: [[u16; 256]; 4] = {
+    let (mut tables, mut index) = ([[0; 256]; 4], 0);
+    while index < 4 * 256 {
+        let input = [index as u8, 0, 0, 0];
+        tables[index / 256][index % 256] = CRC16.checksum(input.split_at(index / 256 + 1).0);
+        index += 1;
+    }
+    tables
+};
+
+/// Takes four bytes per step, whose table lookups do not depend on each other.
+#[inline]
+fn compute_crc16(bytes: &[u8]) -> u16 {
+    let look_up = |zero_count: usize, byte: u8| CRC16_TABLES[zero_count][usize::from(byte)];
+    let (words, rest) = bytes.as_chunks();
+    let checksum = words.iter().fold(0_u16, |checksum, &[first, second, third, fourth]| {
+        let [high, low] = checksum.to_be_bytes();
+        look_up(1, third) ^ look_up(0, fourth) ^ look_up(3, first ^ high) ^ look_up(2, second ^ low)
+    });
+    rest.iter().fold(checksum, |checksum, &byte| checksum << 8 ^ look_up(0, byte ^ (checksum >> 8) as u8))
+}
+
 /// Returns the hash tag of `key`, or the whole key if it has no non-empty tag.
 #[inline]
 pub fn get_hash_key(key: &[u8]) -> &[u8] {
@@ -26,7 +49,7 @@ pub fn get_hash_key(key: &[u8]) -> &[u8] {
 /// Returns the slot of `key`.
 #[inline]
 pub fn compute_slot(key: &[u8]) -> Slot {
-    CRC16.checksum(get_hash_key(key)) % SLOT_COUNT as u16
+    compute_crc16(get_hash_key(key)) % SLOT_COUNT as u16
 }
 
 /// Returns the partition that owns `slot`.
@@ -44,6 +67,14 @@ pub fn get_slot_range(partition: PartitionId, partition_count: u32) -> Range<Slo
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sliced_checksum_matches_the_reference() {
+        let bytes: Vec<u8> = (0..300_u32).map(|index| (index * 131 + index / 7) as u8).collect();
+        for length in 0..bytes.len() {
+            assert_eq!(compute_crc16(&bytes[length..]), CRC16.checksum(&bytes[length..]));
+        }
+    }
 
     #[test]
     fn slots_match_redis_cluster() {

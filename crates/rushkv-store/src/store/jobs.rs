@@ -22,7 +22,7 @@ const LOAD_JOBS_PER_TURN: usize = 4;
 const MIN_LOADS_PER_JOB: usize = 4;
 const MAX_LOADS_PER_JOB: usize = 32;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.
-const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(5);
+const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The output of a successful job.
 pub(super) enum Completion {
@@ -62,7 +62,7 @@ impl Store {
                 Some(standby) => standby,
                 None => (Box::new(open_cache(engine, replica, applied_version, hash_seed)?), applied_version),
             };
-            let mut workspace = Workspace { chunk_entries, ..Workspace::default() };
+            let mut workspace = Workspace::new(chunk_entries);
             replay_payloads(&mut cache, known_version, payloads, &mut workspace)?;
             Ok(Completion::Opened(promotion, cache, None))
         });

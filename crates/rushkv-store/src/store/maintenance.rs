@@ -10,8 +10,9 @@ use super::jobs::{Completion, submit_job};
 use super::{MAX_BUFFER_BYTES, Store, get_partition_mut};
 use crate::{Ticket, scan};
 
-/// The number of buckets that eviction examines in one turn.
-const EVICTION_COST_PER_TURN: usize = 2048;
+/// The number of buckets that eviction examines in one turn, which takes about 100 µs. It is four times as many
+/// while the cache exceeds its budget.
+const EVICTION_COST_PER_TURN: usize = 512;
 /// The pause of eviction after it has found everything pinned.
 const EVICTION_BACKOFF: Duration = Duration::from_millis(50);
 /// The number of partitions that the sweep examines for keys with an expiry in one turn.
@@ -65,10 +66,12 @@ impl Store {
 
     /// Starts a little below the budget, because a revolution may only clear reference bits.
     fn evict_objects(&mut self, host: &mut dyn Host, now: Instant) -> Instant {
-        let target_bytes = self.settings.get_budget_bytes() / 16 * 15;
+        let budget_bytes = self.settings.get_budget_bytes();
+        let target_bytes = budget_bytes / 16 * 15;
+        let max_cost = EVICTION_COST_PER_TURN * if self.statistics.used_bytes > budget_bytes { 4 } else { 1 };
         let mut cost = 0;
         while self.statistics.used_bytes > target_bytes {
-            if now < self.eviction.paused_until || cost >= EVICTION_COST_PER_TURN {
+            if now < self.eviction.paused_until || cost >= max_cost {
                 return self.eviction.paused_until.max(now);
             }
             let id = self.eviction.partition;

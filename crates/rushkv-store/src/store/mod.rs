@@ -61,7 +61,7 @@ impl Store {
         assert!(settings.chunk_entries >= 2, "chunk_entries is {}, below 2", settings.chunk_entries);
         assert!(settings.page_elements >= 1, "page_elements is 0");
         Self {
-            workspace: Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() },
+            workspace: Workspace::new(settings.chunk_entries),
             settings,
             random: Random::new(seed),
             partitions: Vec::new(),
@@ -184,12 +184,13 @@ impl Store {
 
     /// Makes the writes of a promoted partition up to `version` visible to reads.
     pub fn commit_version(&mut self, partition_id: PartitionId, version: Version) {
-        let large_write = self.update_partition(partition_id, |partition, workspace| {
+        let max_work_units = self.settings.max_inline_work;
+        let remaining_writes = self.update_partition(partition_id, |partition, workspace| {
             partition.committed_version = partition.committed_version.max(version);
-            partition.apply_committed_writes(workspace)
+            partition.apply_committed_writes(workspace, max_work_units)
         });
-        if let Some((version, payload)) = large_write {
-            self.close_partition(partition_id, Offload::Commit(version, payload));
+        if !remaining_writes.is_empty() {
+            self.close_partition(partition_id, Offload::Commit(remaining_writes));
         }
         self.unblock_requests(partition_id);
     }
@@ -244,14 +245,14 @@ impl Store {
     fn stage_mutations(&mut self, call: Call, version: Version) -> &[u8] {
         let mutations = std::mem::take(&mut self.mutations);
         let is_large = is_large_write(&mutations, self.settings.max_inline_work);
-        self.update_partition(call.partition, |partition, _| {
+        self.update_partition(call.partition, |partition, workspace| {
             if is_large {
                 let time = partition.pending_state.time.max(call.wall_time);
                 let state = PartitionState { time, ..partition.pending_state };
                 partition
                     .stage_exclusive_write(version, PreparedWrite::new(&partition.cache, state, &mutations));
             } else {
-                partition.stage_mutations(&mutations, version, call.wall_time);
+                partition.stage_mutations(&mutations, version, call.wall_time, workspace);
             }
         });
         if mutations.as_bytes().len() <= MAX_BUFFER_BYTES {
@@ -317,7 +318,7 @@ impl Store {
 
     fn unblock_requests(&mut self, id: PartitionId) {
         let partition = get_partition_mut(&mut self.partitions, id);
-        if partition.is_open && !partition.is_exclusive_pending {
+        if !partition.blocked_tickets.is_empty() && partition.is_open && !partition.is_exclusive_pending {
             std::mem::take(&mut partition.blocked_tickets)
                 .into_iter()
                 .for_each(|ticket| self.finish_wait(id, ticket));

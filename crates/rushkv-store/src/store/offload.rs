@@ -1,4 +1,4 @@
-//! Work that is too long for the event loop: a request that visits many elements, and the commit of a large write.
+//! Work that is too long for the event loop: a request that visits many elements, and the commit of many mutations.
 //!
 //! The partition closes, and a job takes ownership of its cache. Other partitions and the replication protocol
 //! continue. While the partition is closed, its requests wait, and its commits and finished loads are deferred.
@@ -20,7 +20,7 @@ use super::jobs::{Completion, submit_job};
 use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
 use crate::object::Workspace;
-use crate::partition::{PreparedWrite, Promotion};
+use crate::partition::{PendingWrite, PreparedWrite, Promotion};
 use crate::payload::PartitionState;
 use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Outcome, StoreSettings, Ticket};
@@ -33,7 +33,7 @@ const MIN_LOAD_LIMIT_BYTES: usize = if cfg!(test) { 4 << 20 } else { 32 << 20 };
 /// The work for which a job takes the cache.
 pub(super) enum Offload {
     Request(Box<OffloadedRequest>),
-    Commit(Version, Vec<u8>),
+    Commit(Vec<PendingWrite>),
 }
 
 pub(super) struct OffloadedRequest {
@@ -160,14 +160,16 @@ impl Store {
             host.count_event(if is_request { "store_request_offloaded" } else { "store_commit_offloaded" });
             let settings = self.settings.clone();
             submit_job(host, JobLane::Read, move |engine| {
-                let mut workspace =
-                    Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() };
+                let mut workspace = Workspace::new(settings.chunk_entries);
                 let execution = match offload {
                     Offload::Request(request) => {
                         request.execute_request(engine, promotion, &mut cache, &settings, &mut workspace)?
                     }
-                    Offload::Commit(version, payload) => {
-                        cache.commit_payload(&payload, version, &mut workspace).map(|()| None)?
+                    Offload::Commit(writes) => {
+                        for write in writes {
+                            cache.commit_payload(&write.payload, write.version, &mut workspace)?;
+                        }
+                        None
                     }
                 };
                 Ok(Completion::Opened(promotion, cache, execution.map(Box::new)))

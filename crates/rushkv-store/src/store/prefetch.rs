@@ -1,13 +1,15 @@
-//! Loads the objects of several requests into the processor's cache before the first of them runs.
+//! Loads the objects of several requests or commits into the processor's cache before the first of them runs.
 //!
 //! A lookup follows a chain of five or more pointers, and most of them miss the processor's cache. Following
-//! the chains of a batch level by level overlaps those misses.
+//! the chains of a batch level by level overlaps those misses. No level branches on a value that it has loaded.
 
 use rushkv_commands::Key;
-use rushkv_types::{PartitionId, prefetch_value};
+use rushkv_types::{PartitionId, Version, prefetch_value};
 use smallvec::SmallVec;
 
 use super::Store;
+use crate::cache::KeyHash;
+use crate::partition::Partition;
 
 /// The number of keys up to which [`Store::prefetch_objects`] does not allocate.
 pub const PREFETCH_KEYS: usize = 32;
@@ -19,22 +21,73 @@ type Batch<T> = SmallVec<[T; PREFETCH_KEYS]>;
 impl Store {
     /// Prefetches the cached objects of `keys`. It changes no state.
     pub fn prefetch_objects<'a>(&self, keys: impl Iterator<Item = (PartitionId, Key<'a>)>) {
-        let find_partition =
-            |(id, key): (PartitionId, _)| Some((self.partitions.get(id as usize)?.as_deref()?, key));
-        let partitions: Batch<_> = keys.filter_map(find_partition).collect();
-        partitions.iter().for_each(|(partition, _)| prefetch_value(*partition));
-        let shards: Batch<_> =
-            partitions.iter().map(|(partition, key)| partition.cache.find_shard(*key)).collect();
-        shards.iter().for_each(|(shard, _)| prefetch_value(*shard));
-        let entries = shards.iter().filter_map(|(shard, hash)| shard.iter_hash(*hash).next());
-        let objects: Batch<_> =
-            entries.inspect(|entry| prefetch_value(*entry)).map(|entry| &entry.1).collect();
-        let mut collections = Batch::new();
-        for object in objects {
-            let bytes = object.get_bytes();
-            prefetch_value(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
-            collections.extend(object.elements.as_deref().inspect(|elements| prefetch_value(*elements)));
+        let partitions = self.prefetch_partitions(keys);
+        let hashes: Batch<_> =
+            partitions.iter().map(|&(partition, key)| (partition, partition.cache.hash_key(key))).collect();
+        prefetch_hashes(&hashes, false);
+    }
+
+    /// Prefetches what [`Self::commit_version`] needs for each of `commits`, up to [`PREFETCH_KEYS`] writes. It
+    /// changes no state.
+    pub fn prefetch_commits(&self, commits: impl Iterator<Item = (PartitionId, Version)>) {
+        let partitions = self.prefetch_partitions(commits.take(PREFETCH_KEYS));
+        partitions
+            .iter()
+            .filter_map(|(partition, _)| partition.iter_pending_writes().next())
+            .for_each(prefetch_value);
+        let writes = partitions.iter().flat_map(|&(partition, version)| {
+            let writes = partition.iter_pending_writes().take_while(move |write| write.version <= version);
+            writes.map(move |write| (partition, write))
+        });
+        let mut hashes = SmallVec::<[_; 2 * PREFETCH_KEYS]>::new();
+        for (partition, write) in writes.take(PREFETCH_KEYS) {
+            prefetch_start(&write.payload);
+            write.key_hashes.iter().flatten().for_each(|&hash| hashes.push((partition, hash)));
         }
-        collections.iter().for_each(|elements| elements.prefetch_last_chunk());
+        hashes.chunks(PREFETCH_KEYS).for_each(|hashes| prefetch_hashes(hashes, true));
+    }
+
+    #[inline]
+    fn prefetch_partitions<T>(
+        &self,
+        items: impl Iterator<Item = (PartitionId, T)>,
+    ) -> Batch<(&Partition, T)> {
+        let mut partitions = Batch::new();
+        for (id, item) in items {
+            if let Some(Some(partition)) = self.partitions.get(id as usize) {
+                prefetch_value(&**partition);
+                partitions.push((&**partition, item));
+            }
+        }
+        partitions
+    }
+}
+
+#[inline]
+fn prefetch_start(bytes: &[u8]) {
+    prefetch_value(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
+}
+
+fn prefetch_hashes(hashes: &[(&Partition, KeyHash)], is_commit: bool) {
+    let shards: Batch<_> =
+        hashes.iter().map(|&(partition, hash)| (partition.cache.get_shard(hash), hash)).collect();
+    // Creating an iterator loads the control bytes of its bucket group.
+    let mut probes: Batch<_> = shards.iter().map(|(shard, hash)| shard.iter_hash(hash.value)).collect();
+    let mut objects = Batch::new();
+    for entry in probes.iter_mut().filter_map(Iterator::next) {
+        prefetch_value(entry);
+        objects.push(&entry.1);
+    }
+    let mut collections = Batch::new();
+    for object in objects {
+        prefetch_start(object.get_bytes());
+        object.overlay.iter().for_each(|overlay| overlay.prefetch_fields());
+        if let Some(elements) = object.elements.as_deref() {
+            prefetch_value(elements);
+            collections.push(elements);
+        }
+    }
+    for chunk in collections.iter().map(|elements| elements.get_last_chunk()) {
+        if is_commit { chunk.prefetch_for_write() } else { chunk.prefetch_end() }
     }
 }

@@ -71,7 +71,7 @@ impl StandbyJob {
         max_bytes: usize,
     ) -> StorageResult<Cache> {
         let UnappliedEntries { replica, applied_version, payloads, .. } = self.entries;
-        let mut workspace = Workspace { chunk_entries: settings.chunk_entries, ..Workspace::default() };
+        let mut workspace = Workspace::new(settings.chunk_entries);
         let mut cache = open_cache(engine, replica, applied_version, hash_seed)?;
         replay_payloads(&mut cache, applied_version, payloads, &mut workspace)?;
         let mut input = &self.key_list[..];

@@ -1,0 +1,188 @@
+//! The segments of a large collection, sorted by their lower bounds.
+//!
+//! It is a two-level array. Each level keeps the first eight bytes of the lower bounds in a separate array, so a
+//! search of 20,000 segments reads a few cache lines and almost never follows a pointer.
+
+use std::cell::Cell;
+use std::ops::Bound;
+
+use crate::Ticket;
+use crate::chunk::Chunk;
+
+/// A block is halved when it has more segments than this.
+const MAX_BLOCK_SEGMENTS: usize = if cfg!(test) { 4 } else { 128 };
+
+/// A chunk, and the state of its eviction.
+#[derive(Debug)]
+pub(crate) struct Segment {
+    pub chunk: Chunk,
+    /// See [`crate::pin::Pin::ticket`].
+    pub ticket: Ticket,
+    pub is_referenced: Cell<bool>,
+}
+
+impl Segment {
+    pub fn new(chunk: Chunk, ticket: Ticket) -> Self {
+        Self { chunk, ticket, is_referenced: Cell::new(false) }
+    }
+}
+
+/// A value with a position in the order of element keys. That position never changes while it is in a [`Level`].
+pub(crate) trait Bounded {
+    fn get_lower_bound(&self) -> &[u8];
+}
+
+impl Bounded for Segment {
+    #[inline]
+    fn get_lower_bound(&self) -> &[u8] {
+        self.chunk.get_entry(0).key
+    }
+}
+
+impl Bounded for Level<Segment> {
+    fn get_lower_bound(&self) -> &[u8] {
+        self.items[0].get_lower_bound()
+    }
+}
+
+/// Sorted items, and the prefix of each lower bound.
+#[derive(Debug)]
+struct Level<T> {
+    prefixes: Vec<u64>,
+    items: Vec<T>,
+}
+
+impl<T> Default for Level<T> {
+    fn default() -> Self {
+        Self { prefixes: Vec::new(), items: Vec::new() }
+    }
+}
+
+#[inline]
+fn compute_prefix(key: &[u8]) -> u64 {
+    let pad_with_zeros = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(pad_with_zeros))
+}
+
+impl<T: Bounded> Level<T> {
+    /// Returns the number of items whose lower bound is within the upper bound `limit`.
+    #[inline]
+    fn count_items(&self, limit: Bound<&[u8]>) -> usize {
+        let (Bound::Included(key) | Bound::Excluded(key)) = limit else { return self.items.len() };
+        let prefix = compute_prefix(key);
+        // Appends and reads of the newest page end here.
+        if self.prefixes.last().is_none_or(|&last| last < prefix) {
+            return self.items.len();
+        }
+        let start = self.prefixes.partition_point(|&other| other < prefix);
+        if self.prefixes[start] > prefix {
+            return start;
+        }
+        let end = self.prefixes.partition_point(|&other| other <= prefix);
+        let is_included = matches!(limit, Bound::Included(_));
+        start
+            + self.items[start..end].partition_point(|item| {
+                let order = item.get_lower_bound().cmp(key);
+                order.is_lt() || (order.is_eq() && is_included)
+            })
+    }
+
+    fn insert_item(&mut self, index: usize, item: T) {
+        self.prefixes.insert(index, compute_prefix(item.get_lower_bound()));
+        self.items.insert(index, item);
+    }
+
+    fn remove_item(&mut self, index: usize) -> T {
+        self.prefixes.remove(index);
+        let item = self.items.remove(index);
+        if self.items.len() * 4 < self.items.capacity() {
+            self.prefixes.shrink_to_fit();
+            self.items.shrink_to_fit();
+        }
+        item
+    }
+}
+
+/// See the module documentation. No block is empty.
+#[derive(Debug, Default)]
+pub(crate) struct SegmentList {
+    blocks: Level<Level<Segment>>,
+    segment_count: usize,
+}
+
+impl SegmentList {
+    /// The share of one segment in the arrays, which are half full on average.
+    pub const BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<u64>());
+
+    pub fn get_segment_count(&self) -> usize {
+        self.segment_count
+    }
+
+    /// Returns the last segment whose lower bound is within the upper bound `limit`.
+    #[inline]
+    pub fn find_segment(&self, limit: Bound<&[u8]>) -> Option<&Segment> {
+        let (block_index, index) = self.locate_segment(limit)?;
+        Some(&self.blocks.items[block_index].items[index])
+    }
+
+    /// Returns the segment that contains `key`. The caller must keep its lower bound.
+    #[inline]
+    pub fn find_segment_mut(&mut self, key: &[u8]) -> Option<&mut Segment> {
+        let (block_index, index) = self.locate_segment(Bound::Included(key))?;
+        Some(&mut self.blocks.items[block_index].items[index])
+    }
+
+    /// Returns the first segment whose lower bound is above `key`.
+    pub fn find_next_segment(&self, key: &[u8]) -> Option<&Segment> {
+        let (block_index, index) = self
+            .locate_segment(Bound::Included(key))
+            .map_or((0, 0), |(block_index, index)| (block_index, index + 1));
+        let blocks = &self.blocks.items;
+        blocks.get(block_index)?.items.get(index).or_else(|| blocks.get(block_index + 1)?.items.first())
+    }
+
+    /// Adds a segment whose lower bound is new.
+    pub fn insert_segment(&mut self, segment: Segment) {
+        self.segment_count += 1;
+        let (block_index, index) = match self.locate_segment(Bound::Included(segment.get_lower_bound())) {
+            Some((block_index, index)) => (block_index, index + 1),
+            None if self.blocks.items.is_empty() => {
+                let mut block = Level::default();
+                block.insert_item(0, segment);
+                return self.blocks.insert_item(0, block);
+            }
+            None => (0, 0),
+        };
+        let block = &mut self.blocks.items[block_index];
+        block.insert_item(index, segment);
+        self.blocks.prefixes[block_index] = block.prefixes[0];
+        if block.items.len() > MAX_BLOCK_SEGMENTS {
+            let half = block.items.len() / 2;
+            let upper =
+                Level { prefixes: block.prefixes.split_off(half), items: block.items.split_off(half) };
+            block.prefixes.shrink_to(MAX_BLOCK_SEGMENTS);
+            block.items.shrink_to(MAX_BLOCK_SEGMENTS);
+            self.blocks.insert_item(block_index + 1, upper);
+        }
+    }
+
+    /// Removes the segment that contains `key`.
+    pub fn remove_segment(&mut self, key: &[u8]) -> Option<Segment> {
+        let (block_index, index) = self.locate_segment(Bound::Included(key))?;
+        self.segment_count -= 1;
+        let block = &mut self.blocks.items[block_index];
+        let segment = block.remove_item(index);
+        match block.prefixes.first() {
+            Some(&prefix) => self.blocks.prefixes[block_index] = prefix,
+            None => drop(self.blocks.remove_item(block_index)),
+        }
+        Some(segment)
+    }
+
+    /// Returns the index of the block and the index in it of the last segment within `limit`.
+    #[inline]
+    fn locate_segment(&self, limit: Bound<&[u8]>) -> Option<(usize, usize)> {
+        let block_index = self.blocks.count_items(limit).checked_sub(1)?;
+        Some((block_index, self.blocks.items[block_index].count_items(limit) - 1))
+    }
+}
