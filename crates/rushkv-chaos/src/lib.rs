@@ -1,7 +1,7 @@
 //! Checks the promises on real processes. `rushkv chaos` and the end-to-end tests are built on it.
 //!
 //! - [`Cluster`] runs `rushkv dev` on free ports, and kills, freezes, wipes and restarts its nodes.
-//! - [`Fault`] composes those actions into failures that the design promises to survive.
+//! - [`Fault`] composes those actions into failures that the cluster must survive.
 //! - [`Recorder`] sends requests through native and stock-protocol clients, and records their history.
 //! - [`run_chaos`] injects faults under that load, and checks the history, the outages and the replicas.
 

@@ -225,7 +225,7 @@ pub enum FaultKind {
     Stop(StopKind),
     /// Ends the process, and ends its recovery again after this many storage operations.
     StopDuringRecovery(StopKind, u64),
-    /// Ends the process and loses synced data, if the design promises to survive that.
+    /// Ends the process and loses synced data, if the cluster must survive that.
     LoseData(DataLoss),
     /// Records an image of the disk for [`DataLoss::OldDisk`].
     SaveDiskImage,
@@ -271,7 +271,7 @@ pub enum FaultKind {
     ShiftWallClockMs(i64),
     /// Drains the server, and activates it again after the duration.
     Drain,
-    /// Cuts the server off from the managers and sends `admin remove`, if the design promises to survive the loss
+    /// Cuts the server off from the managers and sends `admin remove`, if the cluster must survive the loss
     /// of its data. After the duration, it returns with an empty disk.
     Remove,
 }

@@ -1,4 +1,4 @@
-//! Keeps faults within what the design promises to survive, and decides when service is owed.
+//! Keeps faults within what the cluster must survive, and decides when service is owed.
 //!
 //! Crashes, power loss, freezes and network faults are never restricted. The restrictions are:
 //!
@@ -108,7 +108,7 @@ impl Injector {
         !managers.contains(&machine) || managers.clone().filter(is_stable_voter).count() > managers.len() / 2
     }
 
-    /// Returns whether the design promises that `partition` serves while the current outages last.
+    /// Returns whether `partition` must serve while the current outages last.
     pub fn is_recoverable(&self, scope: &Scope<'_>, partition: PartitionId) -> bool {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
         let is_available = |machine: &Endpoint| {
