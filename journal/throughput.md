@@ -19,7 +19,8 @@ with `--memory 4GiB` and one disk.
 
 CPU fits. A write needs three one-way hops, the rest of the backup's current sync, and a sync of its own, on the slowest
 of three replicas. The six logs share one virtual disk with a single queue, on which a sync alone has a p99 of about 1 ms
-with six writers. Checkpoints and compaction write to the same queue. So the limit is the write tail, not the rate.
+with six writers. Checkpoints and compaction write to the same queue. So the limit is the write tail, not the rate. The next two
+sections are the first attempt at it.
 
 ## What each change gained
 
@@ -51,6 +52,64 @@ with six writers. Checkpoints and compaction write to the same queue. So the lim
   load generator by 105 ms at p99; without them (`--memory 1900MiB`), 124 and 7 ms. Without them, however, the loops were
   saturated at 850,000 ops/s (writes 7.8/98). They stay on from 2 GiB. The larger checkpoints probably make the seconds
   after a bulk load worse than they were in the baseline, since they need more fresh memory; that was not isolated.
+
+## The tail, second attempt
+
+The first attempt ended with a p99 of 21 to 104 ms and blamed the shared disk. That was mostly wrong. This time each stall
+was traced before anything changed: per-second scheduler statistics of each thread, and kernel tracepoints for wake-ups,
+block requests and system calls.
+
+**The disk alone.** Six writers of 12 KiB with a sync each had a p99 of 0.87 ms. A background writer changed that to 0.87 at
+100 MB/s and to 1.3 at 400 MB/s, buffered or direct, in 64 or 256 KiB pieces. Deleting a file of 64 MB stalled them for 26 ms,
+because the file system is mounted with `discard`.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Two event loops shared a core while others were idle | During checkpoints, loops spent 30-39% of a second in the run queue with 0.9 cores idle. A loop needs half of a core for its requests, so it fell behind by 300 ms | `--loop-cpu` |
+| All six checkpoints ran at once | Only the interval had jitter, and under load the limits of size and of replay trigger | Jitter on every limit |
+| The loops took faults of fresh huge pages, 10 ms each | About 50 turns over 5 ms per run, all in the kernel's page clearing | See below |
+| A log write needs three wake-ups of its thread | 4% of those wake-ups waited over 0.5 ms for a core. The device answered 99% of requests within 1 ms | `--io-uring` |
+| Compaction read its inputs from the device | RocksDB's table writer evicts its file from the page cache. Reads into fresh pages block the device's single host thread | Tables are written through a file in memory; disk reads fell from 2,500 to 28 MB per 50 s |
+| Deleting compacted tables | The discards above | They are truncated by 1 MiB every 8 ms |
+| A checkpoint built one batch of up to 256 MiB | Fresh memory for each | One replica at a time |
+
+**The heap reserve did the opposite of its purpose.** It allocated a probe of 64 MiB to find where the heap grows, and then
+populated that range. mimalloc returns any block of 32 MiB or more to the system as soon as it is freed, so each probe
+discarded the previous reserve, and the thread used 0.17 cores for nothing. The purge every 30 s added more faults. Now
+nothing is purged below the budget, and the whole arena up to the probe is populated. Faults of the event loops fell from
+18,000 to under 5 per run. The price is that resident memory does not shrink after a load ends, and is about 250 MB higher.
+
+*Quiet*, 850,000 ops/s for 25 s right after the preload, one run each, with the new reserve, the jitter and the streamed
+checkpoints, and before the two changes to tables. Those three were not measured separately.
+
+| Loops pinned | Log writes | Other | Reads | Writes |
+|---|---|---|---|---|
+| No | Thread | | 0.53/1.6 | 2.6/7.6 |
+| No | io_uring | | 0.42/1.2 | 1.7/4.3 |
+| Yes | Thread | | 0.39/1.1 | 1.8/3.8 |
+| Yes | io_uring | | 0.41/1.1 | 1.6/3.6 |
+| Yes | io_uring | The generator polls without sleeping | 0.34/3.6 | 1.7/6.4 |
+| Yes | io_uring | The same, with 7 servers | 0.33/1.1 | 1.6/3.7 |
+| Yes | Thread | Polling generator; background threads in `SCHED_IDLE` | 0.36/1.3 | 2.1/4.7 |
+| No | io_uring, always through a kernel worker | Background threads in `SCHED_IDLE` | 0.43/1.4 | 2.1/6.2 |
+| Yes | The same | Polling generator | 0.33/1.4 | 1.9/6.2 |
+| Yes | The same | Polling generator; output is also flushed before clients are served | 0.38/1.4 | 1.9/5.6 |
+| Yes | The same | Polling generator; `--direct-io` | 0.33/1.1 | 1.8/5.2 |
+
+In the fifth row the balancer made no role swap, so the busiest loop kept more load; polling is probably not the cause.
+
+**Why both are options.** Pinning is right only if the core is free, which a process cannot know. A submission to io_uring
+runs the file system's write path on the event loop, and ext4 updates the file's time there, which with a journal can wait for
+the disk. Forcing a kernel worker avoids that, but brings the wake-up back and lost most of the gain. The test machine's file
+system has no journal. With io_uring, the kernel issues the flush on the core that takes the disk's interrupts, which is
+not among the nine; that core was about a third busy.
+
+| Also tried | Result | Kept |
+|---|---|---|
+| `SCHED_IDLE` for background threads, unpinned, on a busy machine | Read p99 fell from 211-312 to 11, because the scheduler treats such a core as idle. But an unprivileged thread cannot leave that class, and with scarce cores checkpoints starved until writes were held for 2 s | No |
+| The log thread on the core of its loop, on a busy machine | No remote wake-up, but it takes 15% of that core: 0.60/9.9 and 3.7/22 | No |
+| Seven servers with log threads, on a busy machine | Two cores were too few for the logs and checkpoints; writes were held for 5 s | No |
+| An unshared open block in each replica's log; short integers without `memcpy` | They were 2.6% and about 2% of a loop's profile. Not measured alone | Yes |
 
 ## Not tried
 
