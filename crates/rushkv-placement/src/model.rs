@@ -7,9 +7,8 @@ use smallvec::SmallVec;
 
 use crate::{Availability, Move, MoveReason, Plan, PlanInput, REPLICA_COUNT};
 
-/// Every store may send, and receive, this many copies at once, whatever their size.
-const MIN_CONCURRENT_COPY_COUNT: u32 = 2;
-/// Further copies start while the total stays within this size.
+/// A store takes part in several copies only while they total at most this size. They share its rate limit, so
+/// large ones would all finish later than in sequence.
 const COPY_BUDGET_BYTES: u64 = 512 << 20;
 /// The charge for a small partition, which limits a store to 64 copies.
 const MIN_COPY_BYTES: u64 = 8 << 20;
@@ -22,21 +21,18 @@ pub type StoreList = SmallVec<[usize; 4]>;
 /// The number of replica pairs on one host, and in one zone.
 pub type DomainCost = (u32, u32);
 
-/// The copies that a store sends, or receives.
+/// The copies that a store sends or receives.
 #[derive(Clone, Copy, Default)]
 pub struct CopyBudget {
-    count: u32,
     bytes: u64,
 }
 
 impl CopyBudget {
     pub fn has_capacity(self, size_bytes: u64) -> bool {
-        self.count < MIN_CONCURRENT_COPY_COUNT
-            || self.bytes + size_bytes.max(MIN_COPY_BYTES) <= COPY_BUDGET_BYTES
+        self.bytes == 0 || self.bytes + size_bytes.max(MIN_COPY_BYTES) <= COPY_BUDGET_BYTES
     }
 
     fn add_copy(&mut self, size_bytes: u64) {
-        self.count += 1;
         self.bytes += size_bytes.max(MIN_COPY_BYTES);
     }
 }
@@ -53,8 +49,7 @@ pub struct Store {
     pub primaries: Vec<usize>,
     pub load: u64,
     pub bytes: u64,
-    pub incoming: CopyBudget,
-    pub outgoing: CopyBudget,
+    pub copies: CopyBudget,
 }
 
 impl Store {
@@ -214,7 +209,7 @@ impl Model {
                 self.is_overfull(candidate),
                 zone_cost,
                 store.partitions.len() >= self.fair_share,
-                prefers_idle && !store.incoming.has_capacity(partition.size_bytes),
+                prefers_idle && !store.copies.has_capacity(partition.size_bytes),
                 store.partitions.len(),
                 self.count_shared_partitions(candidate, others.iter().copied()),
                 tie_breaker.draw_u64(),
@@ -230,8 +225,8 @@ impl Model {
             .iter()
             .filter(|store| !partition.targets.contains(store) && !partition.holders.contains(store));
         receivers.all(|receiver| {
-            self.stores[*receiver].incoming.has_capacity(partition.size_bytes)
-                && self.stores[partition.primary].outgoing.has_capacity(partition.size_bytes)
+            self.stores[*receiver].copies.has_capacity(partition.size_bytes)
+                && self.stores[partition.primary].copies.has_capacity(partition.size_bytes)
         })
     }
 
@@ -320,8 +315,8 @@ impl Model {
         for &store in &partition.targets {
             let is_copy = !partition.holders.contains(&store) && !charged_targets.contains(&store);
             if is_copy && self.stores[store].is_working() && partition.members.contains(&partition.primary) {
-                self.stores[store].incoming.add_copy(partition.size_bytes);
-                self.stores[partition.primary].outgoing.add_copy(partition.size_bytes);
+                self.stores[store].copies.add_copy(partition.size_bytes);
+                self.stores[partition.primary].copies.add_copy(partition.size_bytes);
             }
         }
     }
@@ -389,8 +384,7 @@ fn build_stores(input: PlanInput<'_>) -> Vec<Store> {
             primaries: Vec::new(),
             load: 0,
             bytes: 0,
-            incoming: CopyBudget::default(),
-            outgoing: CopyBudget::default(),
+            copies: CopyBudget::default(),
         }
     });
     stores.collect()

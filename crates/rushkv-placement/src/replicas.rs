@@ -117,7 +117,7 @@ fn choose_backup(model: &Model, donor: usize, receiver: usize, examined_count: &
         |index| {
             let partition = &model.partitions[*index];
             let others = partition.targets.iter().copied().filter(|store| *store != donor);
-            let is_source_busy = !model.stores[partition.primary].outgoing.has_capacity(partition.size_bytes);
+            let is_source_busy = !model.stores[partition.primary].copies.has_capacity(partition.size_bytes);
             (model.count_shared_partitions(receiver, others), is_source_busy)
         },
     )

@@ -120,8 +120,7 @@ impl Scenario {
             (Self::Swarm, _) => return crate::swarm::draw_plan(seed),
             (Self::Fleet1000, FleetSize::Full) => (5, 1_000, 16_384, 850_000, 1_500_000_000),
             (Self::Fleet1000, FleetSize::Small) => (5, 40, 640, 24_000, 150_000_000),
-            // With few partitions, the drain gives no sender a second copy.
-            (Self::PartitionCopy, FleetSize::Small) => (3, 12, 12, 24_000, 500_000_000),
+            (Self::PartitionCopy, FleetSize::Small) => (3, 12, 96, 24_000, 500_000_000),
             // At the peak rate, 30 minutes take hours to simulate.
             (Self::Endurance, FleetSize::Full) => (5, 300, 2_048, 21_250, 1_500_000_000),
             (Self::Endurance, FleetSize::Small) => (3, 12, 96, 12_000, 150_000_000),

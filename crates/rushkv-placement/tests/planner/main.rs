@@ -70,7 +70,7 @@ fn scale_out_copies_little_more_than_the_minimum() {
         for _ in 0..30 / batch_size {
             fleet.add_stores(batch_size);
             let totals = fleet.run_until_settled();
-            assert!(totals.max_incoming_count <= 2);
+            assert!(totals.max_incoming_count <= 1);
             copy_count += totals.copy_count;
         }
         println!("{zone_count} zones, batches of {batch_size}: {copy_count} copies");
@@ -163,7 +163,7 @@ fn zone_loss_starts_no_copy_until_its_servers_are_removed() {
     fleet.availability.insert(fleet.stores[1], Availability::Stable);
 
     lost_stores.iter().for_each(|store| fleet.map.stores.get_mut(store).unwrap().state = StoreState::Removed);
-    assert!(fleet.run_until_settled().max_incoming_count <= 2);
+    assert!(fleet.run_until_settled().max_incoming_count <= 1);
     assert!(fleet.map.partitions.iter().all(|configuration| configuration.backups.len() == 2));
 }
 

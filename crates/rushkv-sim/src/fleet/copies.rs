@@ -1,13 +1,15 @@
 //! Scenarios in which an operator's action moves roles and data.
 
+use rushkv_check::workload::{Generator, OperationWeights, Service, Workload};
 use rushkv_manager::admin::AdminRequest;
-use rushkv_types::StoreId;
+use rushkv_types::{Configuration, PartitionId, StoreId, get_partition};
 
 use super::trials::{TrialPlan, Victims};
 use super::{Fleet, ScriptResult, convert_to_seconds};
 use crate::clients::WindowResult;
 use crate::driver::SECOND;
 use crate::plan::FaultKind;
+use crate::scenarios::FleetSize;
 
 impl Fleet<'_> {
     pub(super) fn run_maintenance(&mut self) -> ScriptResult {
@@ -47,18 +49,27 @@ impl Fleet<'_> {
     }
 
     /// Drains a backup of the hottest partition, and measures that partition while it is copied. The oracles
-    /// compare the new replica with the reference, which proves that it missed no write.
+    /// compare the new replica with the reference, which proves that it missed no write. The drained backup is
+    /// the one that leaves the primary the most copies to send.
     pub(super) fn run_partition_copy(&mut self) -> ScriptResult {
-        self.start_load(90 * SECOND)?;
         let partition = self.watched_partitions[0];
+        if self.benchmark.size == FleetSize::Small {
+            self.add_hot_writes(partition);
+        }
+        self.start_load(90 * SECOND)?;
         let window = self.open_window(false);
         self.get_load().set_partition_included(window, partition, true);
         self.run_for(self.select_by_size(3, 10) * SECOND)?;
         let baseline = self.close_window(window)?;
-        let (store, old_targets) = (
-            self.get_configuration(partition).backups[0].store,
-            self.get_configuration(partition).targets.clone(),
-        );
+        let Configuration { primary, backups, targets: old_targets, .. } =
+            self.get_configuration(partition).clone();
+        let count_copies = |store| {
+            let partitions = self.list_partitions(store).into_iter();
+            partitions.filter(|&other| self.get_configuration(other).primary == primary).count()
+        };
+        let choices = backups.iter().map(|backup| (count_copies(backup.store), backup.store));
+        let (copy_count, store) = choices.max().expect("a partition has a backup");
+        self.add_figure("copy_count_of_the_sender", copy_count as f64, None);
         self.drain_server(store)?;
         self.wait_until("the copy starts", 60 * SECOND, |fleet| {
             fleet.get_configuration(partition).targets != old_targets
@@ -71,15 +82,35 @@ impl Fleet<'_> {
         })?;
         self.add_marker("the copy ends".to_owned());
         let result = self.close_window(window)?;
-        self.add_figure(
+        self.require_at_least(
             "partition_writes_per_s",
             result.summary.writes.count as f64 / result.summary.duration_s,
-            None,
+            2_000.0,
         );
         let megabytes = self.benchmark.padding.replica_bytes as f64 / 1e6;
         self.require_at_least("copy_rate_mb_per_s", megabytes / convert_to_seconds(copy_time), 100.0);
         self.require_unaffected_latency(&result, &baseline);
         Ok(())
+    }
+
+    /// Makes about a tenth of the requests write one key of `partition`.
+    fn add_hot_writes(&mut self, partition: PartitionId) {
+        let (workload, partition_count) = (&mut self.traffic.0, self.plan.topology.partition_count);
+        let template = workload.services[0].clone();
+        let operations = OperationWeights { read: 0.0, ..template.operations };
+        let mut services = (0..).map(|index| Service {
+            name: format!("hot-{index}"),
+            share: 0.1,
+            key_count: 1,
+            operations,
+            ..template.clone()
+        });
+        let service = services.find(|service| {
+            let candidate = Workload { services: vec![service.clone()], ..workload.clone() };
+            let operation = Generator::new(&candidate, 0, 1.0, None).generate_operation(0, &mut Vec::new());
+            get_partition(operation.slot, partition_count) == partition
+        });
+        workload.services.extend(service);
     }
 
     pub(super) fn run_scale_out(&mut self) -> ScriptResult {
