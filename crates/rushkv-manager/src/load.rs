@@ -11,11 +11,11 @@ use rushkv_types::control::PrimaryReport;
 use rushkv_types::{Duration, Epoch, Instant};
 
 /// The number of samples after which an estimate is frozen.
-const ESTIMATE_SAMPLE_COUNT: u64 = 16;
+const ESTIMATE_SAMPLE_COUNT: u64 = 12;
 /// The inverse weight of a new sample in the moving average.
 const AVERAGE_WINDOW: u64 = 8;
 /// An estimate is steady once it has this many samples.
-const STEADY_SAMPLE_COUNT: u64 = 8;
+const STEADY_SAMPLE_COUNT: u64 = 6;
 /// The estimates are published while those that are not steady have at most this share of the load.
 const MAX_UNSTEADY_PERCENT: u64 = 10;
 /// A load that never becomes steady is published at this interval.

@@ -55,9 +55,8 @@ impl Fleet<'_> {
         self.add_marker("the load is steady".to_owned());
         self.traffic.0 = peak_workload;
         self.lower_rate(10, "the steady phase");
-        // This is a shift too. The manager needs a few seconds to notice it, and 16 more to fix its estimates.
-        self.run_for(40 * SECOND)?;
-        self.wait_until_settled(60 * SECOND)?;
+        // This is a shift too. The manager needs a few seconds to notice it, and more to fix its estimates.
+        self.run_for(20 * SECOND)?;
         self.take_counters()?;
         let result = self.measure_for(self.select_steady_duration(600, 20))?;
         let counters = self.take_counters()?;
@@ -70,9 +69,9 @@ impl Fleet<'_> {
         Ok(())
     }
 
-    /// Gives the balancer 12 s, and then measures the busiest server.
+    /// Gives the balancer 10 s, as for uneven primary counts, and then measures the busiest server.
     fn require_balanced_load(&mut self, phase: &str) -> ScriptResult {
-        self.run_for(12 * SECOND)?;
+        self.run_for(10 * SECOND)?;
         let result = self.measure_for(2 * SECOND)?;
         let (imbalance, counters) =
             (result.compute_imbalance(self.plan.topology.server_count), self.take_counters()?);
