@@ -49,7 +49,7 @@ impl Fleet<'_> {
 
         let goodput =
             self.measure_overload("", peak_rate, self.select_by_size(30, 5), peak_rate / 2, &baseline)?;
-        // Three times the peak saturates only the hottest servers. Three times that goodput saturates most.
+        // Three times the peak saturates only the hottest servers. Three times that goodput saturates more.
         self.measure_overload("second_", goodput, 5, peak_rate / 2, &baseline).map(drop)
     }
 
