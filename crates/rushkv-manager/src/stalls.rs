@@ -2,9 +2,10 @@
 //!
 //! Two servers may both reach the manager but not each other. The planner then sees two working targets and adds
 //! none, and if both are members they take the role of primary from each other after every grace period. A stalled
-//! partition therefore gets a third working target, and its primary keeps the role for long enough to fill it.
+//! partition therefore gets a third working target, and its primary keeps the role for long enough to fill it. If
+//! that target does not end the outage either, for whatever reason, the partition gets a fourth.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rushkv_types::control::PrimaryReport;
 use rushkv_types::{Duration, Instant, PartitionId};
@@ -12,9 +13,12 @@ use rushkv_types::{Duration, Instant, PartitionId};
 /// How long a partition must have been out of service, and the shortest tenure of its primary from then on.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+const MAX_EXTRA_TARGET_COUNT: usize = 2;
+
 struct Outage {
     started_at: Instant,
-    is_stalled: bool,
+    /// One for each [`STALL_TIMEOUT`] without progress.
+    extra_target_count: usize,
     /// The bytes that the current primary has reported for its copies.
     copied_bytes: Option<u64>,
     /// Until this time, a copy counts as making progress.
@@ -52,29 +56,30 @@ impl StallDetector {
     pub fn permits_failover(&mut self, partition: PartitionId, now: Instant) -> bool {
         let outage = self.record_outage(partition, now);
         let is_permitted =
-            now >= outage.copying_until && (!outage.is_stalled || now >= outage.next_failover_at);
+            now >= outage.copying_until && (outage.extra_target_count == 0 || now >= outage.next_failover_at);
         if is_permitted {
             (outage.copied_bytes, outage.next_failover_at) = (None, now + STALL_TIMEOUT);
         }
         is_permitted
     }
 
-    /// Returns the partitions that need a third working target.
-    pub fn list_stalled_partitions(&self) -> BTreeSet<PartitionId> {
-        self.outages.iter().filter(|(_, outage)| outage.is_stalled).map(|(partition, _)| *partition).collect()
+    /// Returns the partitions that need more than two working targets, and how many more.
+    pub fn list_stalled_partitions(&self) -> BTreeMap<PartitionId, usize> {
+        let counts = self.outages.iter().map(|(partition, outage)| (*partition, outage.extra_target_count));
+        counts.filter(|(_, count)| *count > 0).collect()
     }
 
     fn record_outage(&mut self, partition: PartitionId, now: Instant) -> &mut Outage {
         let new_outage = Outage {
             started_at: now,
-            is_stalled: false,
+            extra_target_count: 0,
             copied_bytes: None,
             copying_until: now,
             next_failover_at: now,
         };
         let outage = self.outages.entry(partition).or_insert(new_outage);
-
-        outage.is_stalled |= now - outage.started_at >= STALL_TIMEOUT;
+        let timeout_count = ((now - outage.started_at).as_millis() / STALL_TIMEOUT.as_millis()) as usize;
+        outage.extra_target_count = timeout_count.clamp(outage.extra_target_count, MAX_EXTRA_TARGET_COUNT);
         outage
     }
 }

@@ -3,7 +3,7 @@
 //! Planning, recovery and status replies run as background jobs on such a view, so they never delay a
 //! proposal. Their results carry epochs, and are ignored if the map has changed in the meantime.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
@@ -19,7 +19,7 @@ pub struct ClusterView {
     /// One element for every store in the map.
     pub stores: BTreeMap<StoreId, StoreView>,
     pub loads: Vec<PartitionLoad>,
-    pub stalled_partitions: BTreeSet<PartitionId>,
+    pub stalled_partitions: BTreeMap<PartitionId, usize>,
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
 }
@@ -55,7 +55,11 @@ impl ClusterView {
             .into_iter()
             .chain(stores)
             .chain(loads)
-            .chain(self.stalled_partitions.iter().map(|&partition| partition.into()))
+            .chain(
+                self.stalled_partitions
+                    .iter()
+                    .flat_map(|(&partition, &count)| [partition.into(), count as u64]),
+            )
             .fold(0, |hash, value| Random::new(hash ^ value).draw_u64())
     }
 

@@ -23,7 +23,7 @@ mod primaries;
 mod repair;
 mod replicas;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use rushkv_types::{ClusterMap, Epoch, PartitionId, StoreId};
@@ -75,8 +75,8 @@ pub struct PlanInput<'a> {
     pub loads: &'a [PartitionLoad],
     /// Evicted stores that still hold a partition's data.
     pub former_members: &'a BTreeMap<PartitionId, Vec<StoreId>>,
-    /// Partitions whose working replicas cannot reach each other, so that two of them do not suffice.
-    pub stalled_partitions: &'a BTreeSet<PartitionId>,
+    /// Partitions that do not serve although two targets work, each with the number of further ones that it needs.
+    pub stalled_partitions: &'a BTreeMap<PartitionId, usize>,
     /// Plan only repairs and drains.
     pub is_balance_paused: bool,
 }

@@ -87,7 +87,7 @@ pub struct Partition {
     /// The primary works, and no move is in progress or planned.
     pub is_settled: bool,
     /// See [`PlanInput::stalled_partitions`].
-    pub is_stalled: bool,
+    pub extra_target_count: usize,
 }
 
 impl Partition {
@@ -289,7 +289,7 @@ impl Model {
             preferred: configuration.preferred_primary.map(find_store),
             load: load.operation_rate,
             size_bytes: load.size_bytes,
-            is_stalled: input.stalled_partitions.contains(&(index as u32)),
+            extra_target_count: input.stalled_partitions.get(&(index as u32)).copied().unwrap_or(0),
             ..Partition::default()
         };
         for member in configuration.iter_members() {

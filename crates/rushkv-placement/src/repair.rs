@@ -84,7 +84,7 @@ fn repair_partition(model: &mut Model, index: usize) {
 
 /// Returns the number of working targets without which the partition does not serve.
 fn get_min_working_count(model: &Model, index: usize) -> usize {
-    2 + usize::from(model.partitions[index].is_stalled)
+    2 + model.partitions[index].extra_target_count
 }
 
 fn select_working(model: &Model, targets: &[usize]) -> StoreList {

@@ -68,8 +68,13 @@ impl Replica {
         let now = context.get_run_time();
         let primary = self.role.expect_primary();
         let required = primary.followers.iter().filter(|follower| follower.is_required());
+        // A backup that has withdrawn its lease blocks the partition even if it has every entry.
+        let get_version = |follower: &Progress| {
+            let is_confirmed = follower.confirmed_generation >= context.peers[follower.peer].held_generation;
+            if is_confirmed { follower.acknowledged.durable_version } else { 0 }
+        };
         let mut versions: SmallVec<[_; 4]> =
-            required.map(|follower| (follower.acknowledged.durable_version, Some(follower.peer))).collect();
+            required.map(|follower| (get_version(follower), Some(follower.peer))).collect();
         versions.push((self.durable_version, None));
         versions.sort();
         let ((lowest_version, slowest), next_version) = (versions[0], versions[1].0);

@@ -132,6 +132,7 @@ impl Replicator {
             || context.health.link.is_degraded
             || context.health.is_stopping
             || context.health.failure.is_some()
+            || context.log.file.is_out_of_space()
             || context.checkpoint.is_out_of_space
             || context.checkpoint.is_overfull(settings);
         let mut has_changes = is_unfit != context.health.unfit_since.is_some();

@@ -1,0 +1,48 @@
+# Repairing a damaged table
+
+**Problem.** A server that met a bad checksum in a RocksDB table handed over and exited. It then restarted as if it were
+intact, served until it reached the same block, and exited again. The simulator failed only single reads, so it never showed
+that loop.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Replace only the affected replica with a snapshot | Rejected on reading, not built. A range deletion does not spare compaction from reading the block, and a failed compaction refuses every later ingestion. One block can also hold keys of several replicas, or the catalog |
+| Empty the store at once, and rely on the rules for empty disks | Rejected. A copy reads a whole replica, so each repair exposes the latent damage of its source. Three servers with damage in three different partitions would empty themselves in turn, although every partition had two good copies |
+| Keep running with a damage mark until the store is dispensable | Rejected. The damage may prevent opening the engine or replaying the log, so a second path would be needed anyway |
+| Run a quarantine node instead of the server until the manager releases the store | Chosen |
+
+The quarantine node opens neither the engine nor the log, so it works for any damage. It does not know its store id, and
+names its peer address instead.
+
+## Safety
+
+- Damaged bytes are never served, copied or applied, because RocksDB verifies each block. That was already so.
+- A quarantined server neither registers nor reports a log position. To the protocol it is a server that is down.
+- The manager releases a store that is in no configuration, if each partition that targets it has two verified members with
+  recent heartbeats. Every member holds all committed entries, so two other disks hold them.
+- A delayed admission can still name the old incarnation after the release. The primary is then the only intact member, as
+  after any replaced disk, and the rules for empty disks apply.
+- The answer carries a random request id, so a delayed answer to an earlier quarantine releases nothing.
+- An unknown address is never released. `--managers` might name another cluster.
+- Only RocksDB's own `Corruption` status is `StorageError::DamagedTable`. An unknown format version is `Corrupt`, which only
+  stops the server, so starting the wrong binary empties nothing.
+
+## Costs and limits
+
+A whole store is copied for one bad block, and the repair takes two restarts by a supervisor. Replacing the process with
+`exec` was rejected, because it would inherit the affinity of a pinned event loop.
+
+A partition with two members stops if one is quarantined and the other restarts, since one log is no proof against an old disk.
+The operator then removes the damaged server. A damaged *log* has no such case, because its server still reports a position.
+
+## Tests
+
+The swarm's fault `damage_table` makes every read of one key fail for good, and after up to 31 engine writes all writes too, as
+a compaction would. In 3,000 seeds, 160 had the fault, and 89 of those ended with a release; in the rest nothing reached the block, or
+the store stayed in quarantine. One seed failed: the damage preceded the store's registration, so its address was unknown. That
+is the last row of the operator's table, and the swarm now damages registered stores only.
+
+`crates/rushkv/tests/damaged_table.rs` overwrites 64 bytes of a real table. It checks the rebuilt store, and that nothing is
+deleted while another server is down.
