@@ -7,8 +7,9 @@ use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-/// The version of the catalog and of the log records. It is the first byte of every catalog value.
-const FORMAT_VERSION: u8 = 1;
+/// The version of the catalog, of the log records and of the engine's key layout. It is the first byte of every
+/// catalog value.
+const FORMAT_VERSION: u8 = 2;
 
 /// Prefixes the replica records. It sorts before [`STORE_KEY`].
 pub(crate) const REPLICA_KEY_PREFIX: &[u8] = b"\0r";

@@ -97,6 +97,12 @@ impl CheckpointState {
         self.logged_bytes + self.captured_bytes
     }
 
+    /// Returns whether the engine is so far behind that the partitions of this server must hold new writes.
+    #[inline]
+    pub fn is_backlogged(&self, settings: &ReplicationSettings) -> bool {
+        self.get_unapplied_bytes() >= settings.checkpoint_bytes * 3
+    }
+
     /// Returns whether the engine is so far behind that the server must stop accepting entries.
     #[inline]
     pub fn is_overfull(&self, settings: &ReplicationSettings) -> bool {

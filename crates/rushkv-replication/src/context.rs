@@ -65,6 +65,8 @@ pub(crate) struct Health {
     pub link_suspected_until: RunTime,
     /// Until then a silent peer may still be waiting for the initial placement, and is not accused.
     pub placement_pending_until: RunTime,
+    /// Some peer needs backpressure, so writes must check the members of their partition.
+    pub has_backlogged_peer: bool,
     pub saturation: SaturationDetector,
     pub disk: DiskHealth,
     pub link: LinkHealth,

@@ -28,6 +28,8 @@ pub(crate) struct FrameHeader {
     pub is_isolated: bool,
     /// The sender is overloaded, so it is late now and then without being faulty.
     pub is_saturated: bool,
+    /// The engine of the sender is so far behind its log that new writes must wait.
+    pub is_backlogged: bool,
     /// The sender's fastest recent log write, or 0 if unknown.
     pub disk_latency_ms: u8,
     pub wall_time: WallTime,

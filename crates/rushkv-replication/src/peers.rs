@@ -88,6 +88,7 @@ pub(crate) struct Peer {
     is_unfit: bool,
     is_isolated: bool,
     pub is_saturated: bool,
+    is_backlogged: bool,
     pub disk_latency_ms: u8,
     flap_count: u32,
     pub readmit_at: RunTime,
@@ -106,6 +107,11 @@ pub(crate) struct HeaderChanges {
 }
 
 impl Peer {
+    /// Returns whether writes must wait for a checkpoint of this peer. They never wait for a suspect.
+    pub fn needs_backpressure(&self) -> bool {
+        self.is_backlogged && !self.is_suspect
+    }
+
     pub fn handle_header(
         &mut self,
         header: &FrameHeader,
@@ -143,6 +149,7 @@ impl Peer {
             self.is_unfit = header.is_unfit;
             self.is_isolated = header.is_isolated;
             self.is_saturated = header.is_saturated;
+            self.is_backlogged = header.is_backlogged;
             self.link_sample.is_peer_impaired = Some(header.is_impaired);
             self.disk_latency_ms = header.disk_latency_ms;
             if !self.is_refusing {
@@ -284,6 +291,7 @@ pub(crate) struct LocalState {
     pub member: Member,
     pub is_unfit: bool,
     pub is_impaired: bool,
+    pub is_backlogged: bool,
     pub is_isolated: bool,
     pub is_saturated: bool,
     pub disk_latency_ms: u8,
@@ -419,6 +427,7 @@ impl Peers {
                 is_unfit: local.is_unfit,
                 is_isolated: local.is_isolated,
                 is_saturated: local.is_saturated,
+                is_backlogged: local.is_backlogged,
                 disk_latency_ms: local.disk_latency_ms,
                 wall_time: clock.get_local_wall_time(),
             };

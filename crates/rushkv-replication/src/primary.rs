@@ -149,9 +149,17 @@ impl Replica {
         self.log.get_last().version - self.commit_version < MAX_UNCOMMITTED_ENTRIES
             && self.log.get_bytes_after(self.commit_version) < MAX_UNCOMMITTED_BYTES
             && context.log.file.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
-            && context.checkpoint.get_unapplied_bytes() < context.settings.checkpoint_bytes * 3
+            && !context.checkpoint.is_backlogged(&context.settings)
+            && !(context.health.has_backlogged_peer && self.has_backlogged_member(context))
             && !context.log.file.is_out_of_space()
             && context.health.failure.is_none()
+    }
+
+    #[cold]
+    fn has_backlogged_member(&self, context: &Context) -> bool {
+        let Role::Primary(primary) = &self.role else { return false };
+        let mut members = primary.followers.iter().filter(|follower| follower.is_required());
+        members.any(|member| context.peers[member.peer].needs_backpressure())
     }
 
     #[inline]

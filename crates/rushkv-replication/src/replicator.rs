@@ -265,6 +265,7 @@ impl Replicator {
             is_unfit: context.health.unfit_since.is_some(),
             disk_latency_ms: context.health.disk.latency_ms,
             is_saturated: context.health.saturation.is_saturated(now),
+            is_backlogged: context.checkpoint.is_backlogged(&context.settings),
             is_impaired: context.health.link.is_impaired(),
             is_isolated: is_cut_off || context.health.link.is_degraded,
         };

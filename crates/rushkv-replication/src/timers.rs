@@ -145,6 +145,7 @@ impl Replicator {
         // A few lost heartbeats must not restart the period before a refusal.
         let has_manager = context.manager.has_answered_within(settings.heartbeat_interval * 4, now);
         let mut lapsing_count = 0;
+        context.health.has_backlogged_peer = false;
         for position in 0..context.peers.linked.len() {
             let index = context.peers.linked[position];
             let peer = &mut context.peers[index];
@@ -154,6 +155,7 @@ impl Replicator {
             }
 
             has_changes |= peer.update_suspicion(now, settings);
+            context.health.has_backlogged_peer |= peer.needs_backpressure();
             lapsing_count += usize::from(peer.is_lapsing && peer.is_current);
         }
         // The loss of one zone in three silences half of the peers.

@@ -77,5 +77,5 @@ pub(crate) fn decode_header(value: &[u8]) -> StorageResult<Header<'_>> {
 }
 
 pub(crate) fn build_corruption(subject: &str) -> StorageError {
-    StorageError::Corrupt(format!("{subject} is malformed or has an unknown format version"))
+    StorageError::Corrupt(format!("{subject} is malformed"))
 }

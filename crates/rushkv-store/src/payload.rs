@@ -5,11 +5,12 @@
 
 use rushkv_commands::{Header, Key, Keyspace, MUTATION_FORMAT_VERSION, Mutation, decode_mutations};
 use rushkv_types::WallTime;
-use rushkv_types::storage::StorageResult;
+use rushkv_types::storage::{StorageError, StorageResult};
 
 use crate::layout::build_corruption;
 
-/// The version of the payload format and of the engine layout.
+/// The version of the payload format and of the engine layout. A backup never reads its objects, so a new layout
+/// also needs a new version of the replica catalog.
 const FORMAT_VERSION: u8 = 2;
 const _: () = assert!(MUTATION_FORMAT_VERSION == 1, "a new mutation format needs a new FORMAT_VERSION");
 
@@ -69,7 +70,7 @@ impl<'a> Payload<'a> {
         let Ok(((FORMAT_VERSION, clears_partition, fields), mutations)) =
             postcard::take_from_bytes::<Prefix>(bytes)
         else {
-            return Err(build_corruption("a payload"));
+            return Err(describe_invalid_payload(bytes));
         };
         let [time, key_count, expiring_key_count, hidden_key_count] = fields;
         let state = PartitionState { time, key_count, expiring_key_count, hidden_key_count };
@@ -97,5 +98,15 @@ impl<'a> Payload<'a> {
     #[inline]
     pub fn iter_mutations(&self) -> impl Iterator<Item = StorageResult<Mutation<'a>>> + use<'a> {
         decode_mutations(self.mutations).map(|mutation| mutation.map_err(|_| build_corruption("a mutation")))
+    }
+}
+
+#[cold]
+fn describe_invalid_payload(bytes: &[u8]) -> StorageError {
+    match bytes.first() {
+        Some(&version) if version != FORMAT_VERSION => StorageError::Corrupt(format!(
+            "a payload has format version {version}; this build supports version {FORMAT_VERSION}"
+        )),
+        _ => build_corruption("a payload"),
     }
 }
