@@ -220,7 +220,7 @@ impl Server {
             }
             Notification::Demoted(partition) => {
                 self.departures.partitions.insert(partition);
-                self.store.demote_partition(host, partition);
+                self.store.demote_partition(partition);
                 self.promoted_partitions.remove(&partition);
                 self.orphan_uncommitted_replies(host, partition);
                 self.waiting.wake_partition(partition);

@@ -7,6 +7,7 @@ use rushkv_commands::{Header, Key, Keyspace, Mutation};
 use rushkv_types::Version;
 use rushkv_types::storage::StorageResult;
 
+use crate::garbage::Garbage;
 use crate::object::{Object, Workspace};
 use crate::payload::{PartitionState, Payload};
 use crate::pin::Horizon;
@@ -69,6 +70,10 @@ impl Cache {
 
     pub fn get_object_count(&self) -> usize {
         self.sets.iter().map(|set| set.table.get_entry_count()).sum()
+    }
+
+    pub fn discard_into(self, garbage: &mut Garbage) {
+        self.sets.into_iter().for_each(|set| garbage.discard_table(set.table));
     }
 
     /// Iterates over the objects, the hidden ones first.
@@ -135,9 +140,8 @@ impl Cache {
         if payload.clears_partition {
             // The set stays complete until this version is persisted, because all its objects will be newer.
             let empty_set = ObjectSet { is_complete: true, ..ObjectSet::default() };
-            workspace
-                .garbage
-                .push(Box::new(std::mem::replace(&mut self.sets[Keyspace::User as usize], empty_set)));
+            let old_set = std::mem::replace(&mut self.sets[Keyspace::User as usize], empty_set);
+            workspace.garbage.discard_table(old_set.table);
             self.deletion_floor = version;
         }
         let mut mutations = payload.iter_mutations().peekable();

@@ -84,6 +84,11 @@ impl Elements {
             .then(|| Self { first: Segment::new(chunk.clone(), ticket), tree: None })
     }
 
+    /// Returns the segments after the first.
+    pub fn into_later_segments(self) -> impl Iterator<Item = Segment> {
+        self.tree.into_iter().flat_map(|tree| tree.segments.into_segments())
+    }
+
     pub fn get_byte_count(&self) -> usize {
         let tree_bytes = self.tree.as_ref().map_or(0, |tree| size_of::<Tree>() + tree.byte_count);
         size_of::<Self>() + self.first.chunk.get_allocated_bytes() + tree_bytes

@@ -7,6 +7,7 @@ use rushkv_types::Version;
 
 use crate::chunk::{Chunk, Point};
 use crate::elements::{Elements, KeyRange, ScanEnd};
+use crate::garbage::Garbage;
 use crate::overlay::{MAX_REUSED_BYTES, Overlay};
 use crate::pin::Pin;
 
@@ -222,11 +223,8 @@ impl Object {
         self.elements.get_or_insert_with(|| Box::new(Elements::new(self.is_known_empty, self.pin)))
     }
 
-    /// Frees the elements, outside the event loop if there are many.
     fn discard_elements(&mut self, workspace: &mut Workspace) {
-        if let Some(elements) = self.elements.take().filter(|elements| elements.get_segment_count() > 16) {
-            workspace.garbage.push(elements);
-        }
+        self.elements.take().into_iter().for_each(|elements| workspace.garbage.discard_elements(*elements));
     }
 
     fn set_header(&mut self, header: Option<Header<'_>>, workspace: &mut Workspace) {
@@ -251,8 +249,7 @@ impl Object {
 pub(crate) struct Workspace {
     /// See [`crate::StoreSettings::chunk_entries`].
     pub chunk_entries: usize,
-    /// Large structures that a job will free.
-    pub garbage: Vec<Box<dyn Send>>,
+    pub garbage: Garbage,
     pub header_buffer: Vec<u8>,
     /// The allocations of committed writes. The most recent ones are still in the processor's cache, unlike the
     /// blocks that the allocator would return.

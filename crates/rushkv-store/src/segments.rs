@@ -111,6 +111,10 @@ pub(crate) struct SegmentList {
 }
 
 impl SegmentList {
+    pub fn into_segments(self) -> impl Iterator<Item = Segment> {
+        self.blocks.items.into_iter().flat_map(|block| block.items)
+    }
+
     /// The share of one segment in the arrays, which are half full on average.
     pub const BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<u64>());
 

@@ -60,6 +60,10 @@ impl<T> Table<T> {
         self.shards.iter().flatten().map(|entry| &entry.1)
     }
 
+    pub fn into_entries(self) -> impl Iterator<Item = T> {
+        self.shards.into_iter().flatten().map(|entry| entry.1)
+    }
+
     /// Inserts an entry that is not in the table.
     pub fn insert_entry(&mut self, hash: u64, entry: T) -> &mut T {
         if self.entry_count >= self.shards.len() * SHARD_ENTRIES {

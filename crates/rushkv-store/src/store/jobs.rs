@@ -1,4 +1,4 @@
-//! The work that a [`Store`] does outside the event loop: promotion, loads, scans and deallocation.
+//! The work that a [`Store`] does outside the event loop: promotion, loads and scans.
 
 use std::sync::atomic::Ordering;
 
@@ -32,7 +32,6 @@ pub(super) enum Completion {
     KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
     StandbyBuilt(PartitionId, StandbyToken, Box<Cache>),
-    Freed,
 }
 
 pub(super) fn submit_job(
@@ -69,7 +68,7 @@ impl Store {
     }
 
     /// Forgets a partition and its pending writes, if it is promoted. Its waiting requests become ready.
-    pub fn demote_partition(&mut self, host: &mut dyn Host, id: PartitionId) {
+    pub fn demote_partition(&mut self, id: PartitionId) {
         let Some(partition) = self.partitions.get_mut(id as usize).and_then(Option::take) else { return };
         partition.is_demoted.store(true, Ordering::SeqCst);
         self.promoted_partitions.remove(&id);
@@ -78,8 +77,7 @@ impl Store {
         let waiting = partition.waiters.iter().filter(|(_, waiter)| waiter.wait_count > 0);
         let tickets = waiting.map(|(&ticket, _)| ticket).filter(|&ticket| Some(ticket) != self.sweep.ticket);
         self.events.extend(tickets.map(|ticket| (id, StoreEvent::Ready(ticket))));
-        self.workspace.garbage.push(partition);
-        self.free_garbage(host);
+        partition.cache.discard_into(&mut self.workspace.garbage);
     }
 
     /// Starts one step of a key scan, which [`StoreEvent::KeysScanned`] answers. `payloads` yields the entries
@@ -127,7 +125,6 @@ impl Store {
                 self.finish_sweep_step(host, promotion, ticket, page)
             }
             Ok(Ok(Completion::StandbyBuilt(id, token, cache))) => self.finish_standby(id, &token, cache),
-            Ok(Ok(Completion::Freed)) => {}
         }
         None
     }
@@ -149,16 +146,6 @@ impl Store {
         }
     }
 
-    pub(super) fn free_garbage(&mut self, host: &mut dyn Host) {
-        if !self.workspace.garbage.is_empty() {
-            let garbage = std::mem::take(&mut self.workspace.garbage);
-            submit_job(host, JobLane::Bulk, move |_| {
-                drop(garbage);
-                Ok(Completion::Freed)
-            });
-        }
-    }
-
     pub(super) fn is_current(&self, promotion: Promotion) -> bool {
         self.partitions[promotion.partition as usize]
             .as_ref()
@@ -174,7 +161,7 @@ impl Store {
     ) {
         if !self.is_current(promotion) {
             host.count_event("store_demoted_while_opening");
-            return self.workspace.garbage.push(cache);
+            return cache.discard_into(&mut self.workspace.garbage);
         }
         let id = promotion.partition;
         let deferred_loads = self.update_partition(id, |partition, _| {

@@ -1,4 +1,4 @@
-//! What a [`Store`] does at the end of a turn: bounded eviction and the paced expiry sweep.
+//! What a [`Store`] does at the end of a turn: bounded eviction and deallocation, and the paced expiry sweep.
 
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -51,11 +51,10 @@ impl Store {
         let now = host.read_clock();
         let deadline = self.evict_objects(host, now).min(self.start_sweep_step(host, now, wall_time));
         let deadline = deadline.min(self.advance_standbys(host, now));
-        self.free_garbage(host);
         if self.workspace.header_buffer.capacity() > MAX_BUFFER_BYTES {
             self.workspace.header_buffer = Vec::new();
         }
-        deadline
+        if self.workspace.garbage.free_items() { now } else { deadline }
     }
 
     /// Returns the first promoted partition after `id`, in circular order.

@@ -149,7 +149,7 @@ impl Store {
     fn discard_standby(&mut self, id: PartitionId) {
         if let Some(standby) = self.standbys.by_partition.remove(&id) {
             self.standbys.queue.retain(|job| job.partition != id);
-            self.workspace.garbage.extend(standby.cache.map(|cache| cache as Box<dyn Send>));
+            standby.cache.into_iter().for_each(|cache| cache.discard_into(&mut self.workspace.garbage));
         }
     }
 
@@ -160,7 +160,7 @@ impl Store {
                 standby.cache = Some(cache);
                 self.events.push_back((id, StoreEvent::StandbyReady(id)));
             }
-            None => self.workspace.garbage.push(cache),
+            None => cache.discard_into(&mut self.workspace.garbage),
         }
     }
 

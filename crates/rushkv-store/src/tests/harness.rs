@@ -109,7 +109,7 @@ impl Harness {
 
     /// Demotes the partition, drops the uncommitted writes, and promotes it with an empty or a standby cache.
     pub fn promote_again(&mut self) {
-        self.store.demote_partition(&mut self.host, PARTITION);
+        self.store.demote_partition(PARTITION);
         self.log.truncate(self.committed_version as usize);
         let entries = self.build_unapplied_entries();
         self.store.promote_partition(&mut self.host, PARTITION, entries);

@@ -392,7 +392,7 @@ impl Simulation {
         write_checkpoint(&other_engine, &self.harness.log);
         assert!(entries == dump_replica(&other_engine), "the engine depends on the checkpoint boundaries");
         assert_eq!(entries.len(), 1 + self.models.last().unwrap().count_entries());
-        self.harness.store.demote_partition(&mut self.harness.host, PARTITION);
+        self.harness.store.demote_partition(PARTITION);
         assert_eq!(self.harness.store.get_statistics().used_bytes, 0);
     }
 }
