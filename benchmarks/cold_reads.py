@@ -26,7 +26,9 @@ SERVER_COUNT = 3
 def count_engine_reads(servers: list[dict[str, Any]]) -> int:
     """Returns the number of read system calls that the load threads of `servers` have made."""
     tasks = [task for server in servers for task in Path(f"/proc/{server['pid']}/task").iterdir()]
-    counters = [(task / "io").read_text().split() for task in tasks if (task / "comm").read_text() == "read\n"]
+    counters = [
+        (task / "io").read_text().split() for task in tasks if (task / "comm").read_text() == "read\n"
+    ]
     return sum(int(fields[fields.index("syscr:") + 1]) for fields in counters)
 
 
@@ -74,7 +76,9 @@ def main() -> None:
     print(*lines, sep="\n")
     summary = ", ".join(f"{name} {cost:.1f}" for name, cost in costs.items() if cost >= 0.1)
     print(f"{miss_count:.0f} misses; per miss: {reads_per_miss:.2f} file reads, CPU microseconds {summary}")
-    print(f"per server: {stored_bytes >> 20} MiB of tables; peak resident {peak} MiB, preload {preload_peak} MiB")
+    print(
+        f"per server: {stored_bytes >> 20} MiB of tables; peak resident {peak} MiB, preload {preload_peak} MiB"
+    )
 
 
 if __name__ == "__main__":

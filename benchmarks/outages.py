@@ -20,7 +20,14 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from clusters import REPOSITORY, add_cluster_arguments, run_bench, start_rushkv
+from clusters import (
+    REPOSITORY,
+    add_cluster_arguments,
+    add_tuning_argument,
+    list_tuning_options,
+    run_bench,
+    start_rushkv,
+)
 from fault_harness import Harness, Node, Status, is_replicated, list_stalls
 
 Figures = dict[str, float]
@@ -35,6 +42,9 @@ FILLER_VALUE_BYTES = 1000
 # The approximate size of a stored key with its header.
 FILLER_KEY_BYTES = 30
 FILLER_BATCH_SIZE = 2000
+BALANCE_PERIOD_S = 30
+# The compactions that follow the fill would otherwise inflate the latency before the first copy.
+FILL_SETTLING_S = 15
 # For these figures, the lowest value is the worst.
 MINIMIZED_FIGURES = {"successors", "mb_per_s", "goodput_percent", "peak_ops_per_s"}
 
@@ -158,15 +168,30 @@ def measure_leader_and_server_kill(harness: Harness) -> Figures:
     return figures
 
 
-def measure_steady_load(harness: Harness) -> Figures:
-    """No fault. Also reports the busiest server relative to the lower bound of its load."""
-    harness.wait_until_balanced()
+def measure_no_fault(harness: Harness) -> Figures:
+    """The control for the planned changes: about as long as one of their trials."""
     with harness.observe_cluster() as figures:
-        time.sleep(harness.arguments.duration or 600)
-    status = harness.fetch_status()
+        time.sleep(2)
+    return figures
+
+
+def compute_busiest_percent(status: Status) -> float:
+    """Returns the rate of the busiest server, relative to its lower bound."""
     rates = [server["operation_rate"] for server in status["servers"]]
     hottest_rate = max(partition["operation_rate"] for partition in status["partitions"])
-    return figures | {"busiest_percent": 100 * max(rates) / max(statistics.mean(rates), hottest_rate)}
+    return float(100 * max(rates) / max(statistics.mean(rates), hottest_rate))
+
+
+def measure_steady_load(harness: Harness) -> Figures:
+    """No fault, once the balancer has had `BALANCE_PERIOD_S` to follow the load."""
+    time.sleep(BALANCE_PERIOD_S)
+    harness.wait_until_balanced()
+    percentages = []
+    with harness.observe_cluster() as figures:
+        for _ in range(0, harness.arguments.duration or 600, 5):
+            time.sleep(5)
+            percentages.append(compute_busiest_percent(harness.fetch_status()))
+    return figures | {"busiest_percent": max(percentages)}
 
 
 def measure_flapping_server(harness: Harness) -> Figures:
@@ -309,7 +334,7 @@ def compute_p99_ms(measurement: dict[str, Any], kind_index: int, start_time: flo
 def measure_copy(harness: Harness) -> Figures:
     """Drains a backup of the large partition. The percentiles cover at most `--duration` of the copy."""
     victim, output_path = list_large_members(harness)[-1], harness.cluster.directory / "copy.json"
-    baseline_s, duration_s = 5, harness.arguments.duration or 10
+    baseline_s, duration_s = 10, harness.arguments.duration or 15
     with ThreadPoolExecutor() as executor, harness.observe_cluster() as figures:
         probe_rate = harness.arguments.rate // 10
         probe = executor.submit(
@@ -342,6 +367,7 @@ SCENARIOS = {
     "primary-freeze": Scenario(measure_primary_freeze, 20),
     "primary-kill": Scenario(measure_primary_kill, 20),
     "primary-disk-stall": Scenario(measure_primary_disk_stall, 20),
+    "no-fault": Scenario(measure_no_fault, 20),
     "role-swap": Scenario(measure_role_swaps, 20),
     "drain": Scenario(measure_drain, 3),
     "rolling-restart": Scenario(measure_restart, 20),
@@ -361,7 +387,8 @@ SCENARIOS = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.set_defaults(server_cpus="0-11", load_cpus="12-15")
+    add_tuning_argument(parser)
+    parser.set_defaults(server_cpus="0-23", load_cpus="24-29", tuning="none")
     parser.add_argument(
         "scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=" ".join(SCENARIOS)
     )
@@ -394,6 +421,7 @@ def format_result(name: str, trials: list[Figures]) -> str:
 @contextmanager
 def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) -> Iterator[Harness]:
     options = ["--servers", arguments.servers, "--faults", *arguments.dev_options.split()]
+    options += list_tuning_options(arguments)
     options += ["--partitions", LARGE_CLUSTER_PARTITIONS] if has_large_partition else []
     with start_rushkv(arguments, options) as cluster, ExitStack() as stack:
         harness = Harness(arguments, cluster, stack)
@@ -404,6 +432,7 @@ def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) ->
             # Otherwise it copies other replicas between and during the trials.
             harness.run_admin("balance", "pause")
             fill_large_partition(harness)
+            time.sleep(FILL_SETTLING_S)
         print("preload:", format_figures(harness.fetch_status()["counters"]), file=sys.stderr)
         with harness.generate_load():
             yield harness
@@ -423,16 +452,13 @@ def run_scenario(harness: Harness, name: str) -> str:
 
 
 def main() -> None:
-    arguments, results = parse_arguments(), []
-    try:
-        for is_large in (False, True):
-            names = [name for name in arguments.scenarios if SCENARIOS[name].has_large_partition == is_large]
-            if names:
-                with prepare_cluster(arguments, is_large) as harness:
-                    for name in names:
-                        results.append(run_scenario(harness, name))
-    finally:
-        print("\n".join(results))
+    arguments = parse_arguments()
+    for is_large in (False, True):
+        names = [name for name in arguments.scenarios if SCENARIOS[name].has_large_partition == is_large]
+        if names:
+            with prepare_cluster(arguments, is_large) as harness:
+                for name in names:
+                    print(run_scenario(harness, name), flush=True)
 
 
 if __name__ == "__main__":
