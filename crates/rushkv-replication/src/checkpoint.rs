@@ -5,6 +5,7 @@ use rushkv_log::{BatchNumber, LogPosition};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{
     ApplyPayloads, Engine, SnapshotId, StorageError, StorageResult, WriteBatch, get_replica_range,
+    is_continued_payload,
 };
 use rushkv_types::{ClusterId, Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
 use serde_bytes::ByteBuf;
@@ -175,7 +176,7 @@ impl Replica {
         if !self.is_dirty && digest_version.is_none() {
             return None;
         }
-        let version = digest_version.unwrap_or(self.commit_version);
+        let version = digest_version.unwrap_or_else(|| self.find_last_complete_version());
         self.is_dirty = version < self.commit_version;
         self.applying_version = version;
         self.log.close_block();
@@ -188,6 +189,14 @@ impl Replica {
             tail: self.log.get_range(version, self.log.get_last().version),
             needs_digest: digest_version.is_some(),
         })
+    }
+
+    /// Returns the last committed version that is not inside a write of several entries.
+    fn find_last_complete_version(&self) -> Version {
+        let is_complete = |&version: &Version| {
+            !self.log.get_entry(version).is_some_and(|entry| is_continued_payload(entry.1))
+        };
+        (self.applied_version..=self.commit_version).rev().find(is_complete).unwrap_or(self.applied_version)
     }
 
     /// Returns the version through which the log can be freed without forcing a new snapshot on a

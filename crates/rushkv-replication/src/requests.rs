@@ -8,7 +8,7 @@ use crate::replica::Role;
 use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
 
 impl Replicator {
-    /// Returns the next notification. The server drains them after every event and timer call.
+    /// Returns the next notification. The server drains them before it runs a request, and in every turn.
     #[inline]
     pub fn poll_notification(&mut self) -> Option<Notification> {
         self.context.notifications.pop_front()

@@ -20,6 +20,8 @@ use crate::waiting::Wait;
 
 /// The capacity above which the shared reply buffer is freed after use.
 const MAX_RETAINED_REPLY_BYTES: usize = 1 << 20;
+/// The size of the fragments of large writes after which a turn logs no further one.
+const FRAGMENT_BYTES_PER_TURN: usize = 128 << 10;
 
 /// A request whose partition has not been determined. The fields are those of [`Request`].
 pub(crate) struct Submission<'a> {
@@ -342,6 +344,23 @@ impl Server {
         let payloads =
             create_payload_source(self.replicator.inspect_entries(partition, status.applied_version));
         Wait::Load(self.store.start_key_scan(host, scan, payloads))
+    }
+
+    /// Logs the next fragments of large writes. Returns whether more are due at once.
+    #[inline]
+    pub(crate) fn append_fragments(&mut self) -> bool {
+        let mut byte_count = 0;
+        for partition in self.store.list_fragmenting_partitions() {
+            while byte_count < FRAGMENT_BYTES_PER_TURN
+                && self.replicator.get_route(partition, self.now) == Route::Serve
+                && let Some(version) = self.get_next_version(partition)
+                && let Some(fragment) = self.store.take_fragment(partition, version)
+            {
+                self.replicator.append_entry(partition, &fragment);
+                byte_count += fragment.len();
+            }
+        }
+        byte_count >= FRAGMENT_BYTES_PER_TURN
     }
 
     /// Logs the deletions that the expiry sweep has found. If that is not possible now, a later sweep does.

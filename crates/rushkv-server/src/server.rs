@@ -365,6 +365,9 @@ impl Node for Server {
         let started_at = self.turn.started_at.unwrap_or(self.now);
         self.replicator.run_timers(host);
         self.process_notifications(host);
+        let has_due_fragments = self.append_fragments();
+        // The request whose fragments are complete logs its last one before any other write runs.
+        self.process_notifications(host);
         self.resolve_orphaned_replies(host);
         self.sweep_timeouts(host);
         let export_deadline = self.exports.expire_idle(host, self.now);
@@ -384,7 +387,11 @@ impl Node for Server {
                 && host.read_clock() - started_at > self.settings.max_turn_duration * 4;
         self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
         self.turn = TurnUsage::default();
-        if has_late_notifications || self.clients.has_scheduled() || self.waiting.has_woken() {
+        if has_late_notifications
+            || has_due_fragments
+            || self.clients.has_scheduled()
+            || self.waiting.has_woken()
+        {
             return self.now;
         }
         let client_deadline =

@@ -45,6 +45,8 @@ pub struct StoreSettings {
     /// The number of elements that a request may visit on the event loop. A lookup counts as four, and a mutation
     /// as 16. A request or a commit that needs more runs in a job, and delays only its own partition.
     pub max_inline_work: u64,
+    /// The number of log entries into which the write of a request that ran in a job is divided. At least 2.
+    pub fragment_count: usize,
 }
 
 impl StoreSettings {
@@ -67,6 +69,7 @@ impl Default for StoreSettings {
             sweep_interval: Duration::from_millis(100),
             sweep_headers: 512,
             max_inline_work: 16_384,
+            fragment_count: 192,
         }
     }
 }

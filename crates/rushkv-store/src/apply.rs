@@ -5,12 +5,14 @@
 //! element reaches the batch. The resulting engine contents depend on the payloads alone, not on how they were
 //! divided into checkpoints.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use rushkv_commands::{Change, Header, Key, Keyspace};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, Scan, StorageResult, WriteBatch};
 
+use crate::fragments::join_fragments;
 use crate::layout::{self, ELEMENT_TAG, POSITION_BITS};
 use crate::payload::{PartitionState, Payload};
 
@@ -45,9 +47,9 @@ pub(crate) struct SortedWrites<'a> {
 }
 
 impl<'a> SortedWrites<'a> {
-    pub fn new(payloads: &[&'a [u8]]) -> StorageResult<Self> {
+    pub fn new(payloads: &'a [Cow<'_, [u8]>]) -> StorageResult<Self> {
         let mut sorted = Self::default();
-        for payload in payloads.iter().filter(|payload| !payload.is_empty()) {
+        for payload in payloads {
             sorted.push_payload(Payload::decode_payload(payload)?)?;
         }
         sorted.writes.sort_unstable_by_key(|write| (write.order, write.changes.start));
@@ -107,7 +109,8 @@ pub fn apply_payloads(
     payloads: &[&[u8]],
     batch: &mut WriteBatch,
 ) -> StorageResult<()> {
-    let sorted = SortedWrites::new(payloads)?;
+    let payloads = join_fragments(payloads.iter().copied())?;
+    let sorted = SortedWrites::new(&payloads)?;
     if sorted.is_cleared {
         batch.delete_range(layout::build_keyspace_range(replica, Keyspace::User, 0));
     }

@@ -25,6 +25,7 @@ mod cache;
 mod chunk;
 mod elements;
 mod export;
+mod fragments;
 mod garbage;
 mod layout;
 mod load;

@@ -10,6 +10,7 @@ use rushkv_types::{PartitionId, ReplicaId, Version, WallTime};
 use smallvec::SmallVec;
 
 use crate::cache::{Cache, KeyHash};
+use crate::fragments::FragmentJoiner;
 use crate::load::{Load, Loaded};
 use crate::object::Workspace;
 use crate::payload::{PartitionState, Payload};
@@ -54,7 +55,7 @@ pub(crate) fn is_large_write(mutations: &MutationBuffer, max_inline_work: u64) -
 
 /// A write that gets no overlays, because later writes wait for its commit.
 pub(crate) struct PreparedWrite {
-    payload: Vec<u8>,
+    pub payload: Vec<u8>,
     state: PartitionState,
     is_large: bool,
 }
@@ -114,7 +115,9 @@ pub(crate) struct Partition {
     /// The partition state after all pending writes.
     pub pending_state: PartitionState,
     /// The last pending write has no overlays: it is large, or clears the partition. Later writes wait for it.
-    pub is_exclusive_pending: bool,
+    is_exclusive_pending: bool,
+    /// The first fragments of a write are being logged. Later writes wait for it.
+    pub is_fragmenting: bool,
     pub waiters: BTreeMap<Ticket, Waiter>,
     /// The requests that wait for the partition to open, or for an exclusive write to commit.
     pub blocked_tickets: Vec<Ticket>,
@@ -145,6 +148,7 @@ impl Partition {
             pending_bytes: 0,
             pending_state: PartitionState::default(),
             is_exclusive_pending: false,
+            is_fragmenting: false,
             waiters: BTreeMap::new(),
             blocked_tickets: Vec::new(),
             loads: BTreeMap::new(),
@@ -162,6 +166,12 @@ impl Partition {
     #[inline]
     pub fn has_unpersisted_writes(&self) -> bool {
         self.written_version > self.persisted_version
+    }
+
+    /// Returns whether a request that sees pending writes can run.
+    #[inline]
+    pub fn is_writable(&self) -> bool {
+        self.is_open && !self.is_exclusive_pending && !self.is_fragmenting
     }
 
     pub fn get_horizon(&self) -> Horizon {
@@ -316,10 +326,14 @@ pub(crate) fn replay_payloads(
     payloads: PayloadSource,
     workspace: &mut Workspace,
 ) -> StorageResult<()> {
-    let mut result = Ok(());
-    payloads(&mut |version, payload| {
-        if result.is_ok() && version > known_version && !payload.is_empty() {
-            result = cache.commit_payload(payload, version, workspace);
+    let (mut joiner, mut result) = (FragmentJoiner::default(), Ok(()));
+    let mut replay_entry = |version, entry: &[u8]| match joiner.push_entry(entry)? {
+        Some(payload) if version > known_version => cache.commit_payload(&payload, version, workspace),
+        _ => Ok(()),
+    };
+    payloads(&mut |version, entry| {
+        if result.is_ok() {
+            result = replay_entry(version, entry);
         }
     });
     result

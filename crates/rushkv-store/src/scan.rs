@@ -7,6 +7,7 @@ use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Version, WallTime};
 
 use crate::apply::SortedWrites;
+use crate::fragments::join_fragments;
 use crate::layout;
 use crate::object::OwnedHeader;
 use crate::{KeyPage, KeyScan, PayloadSource};
@@ -104,7 +105,8 @@ pub(crate) fn scan_keys(
     payloads(&mut |version, payload| {
         committed_payloads.extend((version <= committed_version).then(|| payload.to_vec()))
     });
-    let sorted = SortedWrites::new(&committed_payloads.iter().map(Vec::as_slice).collect::<Vec<_>>())?;
+    let committed_payloads = join_fragments(committed_payloads.iter().map(Vec::as_slice))?;
+    let sorted = SortedWrites::new(&committed_payloads)?;
 
     let get_live_type =
         |header: Header<'_>| (!header.is_expired(scan.wall_time)).then_some(header.object_type);

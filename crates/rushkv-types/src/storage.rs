@@ -114,6 +114,15 @@ pub fn get_replica_range(replica: ReplicaId) -> Range<Vec<u8>> {
     prefix.to_vec()..[&prefix[..], &[0xff]].concat()
 }
 
+/// The smallest first byte of a payload that the next entry continues.
+pub const MIN_CONTINUED_TAG: u8 = 0xfe;
+
+/// Returns whether `payload` is an incomplete part of a write. A checkpoint must not end with its entry.
+#[inline]
+pub fn is_continued_payload(payload: &[u8]) -> bool {
+    payload.first().is_some_and(|&tag| tag >= MIN_CONTINUED_TAG)
+}
+
 /// Adds the effects of committed log payloads, given in version order, to a batch in key order. Runs on
 /// [`crate::driver::JobLane::EngineWrite`]. Empty payloads have no effect.
 pub type ApplyPayloads = fn(&dyn Engine, ReplicaId, &[&[u8]], &mut WriteBatch) -> StorageResult<()>;

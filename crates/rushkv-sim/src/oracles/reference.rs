@@ -5,7 +5,7 @@
 
 use rushkv_store::{MemoryEngine, apply_payloads};
 use rushkv_types::storage::{
-    Engine, REPLICA_PREFIX_BYTES, Scan, StorageResult, WriteBatch, get_replica_range,
+    Engine, REPLICA_PREFIX_BYTES, Scan, StorageResult, WriteBatch, get_replica_range, is_continued_payload,
 };
 use rushkv_types::{EntryId, ReplicaId, Version};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -24,6 +24,8 @@ pub(super) struct ReferenceLog {
     /// The entry of version `v` is at index `v - 1`.
     entries: Vec<CommittedEntry>,
     engine: MemoryEngine,
+    /// The last entries, while they are incomplete parts of a write.
+    fragments: Vec<Vec<u8>>,
     /// The payload of each entry, if the log can be truncated.
     payloads: Option<Vec<Vec<u8>>>,
 }
@@ -91,8 +93,14 @@ impl ReferenceLog {
     /// Applies `payload` and returns the new digest.
     fn apply_payload(&mut self, payload: &[u8]) -> StorageResult<u64> {
         let mut digest = self.entries.last().map_or(0, |entry| entry.digest);
+        if is_continued_payload(payload) {
+            self.fragments.push(payload.to_vec());
+            return Ok(digest);
+        }
+        let fragments = std::mem::take(&mut self.fragments);
+        let payloads: Vec<_> = fragments.iter().map(Vec::as_slice).chain([payload]).collect();
         let (mut batch, mut deletion) = (WriteBatch::default(), WriteBatch::default());
-        apply_payloads(&self.engine, REFERENCE_REPLICA, &[payload], &mut batch)?;
+        apply_payloads(&self.engine, REFERENCE_REPLICA, &payloads, &mut batch)?;
         for range in batch.get_deleted_ranges() {
             digest = digest.wrapping_sub(compute_digest(&self.engine, &range.start, &range.end)?);
             deletion.delete_range(range.clone());

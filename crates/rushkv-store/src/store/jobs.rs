@@ -7,6 +7,7 @@ use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, PartitionId};
 
+use super::fragmenting::FragmentedWrite;
 use super::standby::StandbyToken;
 use super::{Execution, Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
@@ -72,6 +73,7 @@ impl Store {
         let Some(partition) = self.partitions.get_mut(id as usize).and_then(Option::take) else { return };
         partition.is_demoted.store(true, Ordering::SeqCst);
         self.promoted_partitions.remove(&id);
+        self.fragmented_writes.remove(&id);
         self.statistics.used_bytes -= partition.get_byte_count();
         self.dirty_partition_count -= usize::from(partition.has_unpersisted_writes());
         let waiting = partition.waiters.iter().filter(|(_, waiter)| waiter.wait_count > 0);
@@ -169,9 +171,17 @@ impl Store {
             std::mem::take(&mut partition.deferred_loads)
         });
         if let Some((ticket, execution)) = execution.map(|boxed| *boxed) {
-            let waiter = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket);
-            waiter.expect("a ticket is live while it waits").execution = Some(Box::new(execution));
-            self.finish_wait(id, ticket);
+            let first_version = execution.get_first_version(self.settings.fragment_count);
+            let partition = get_partition_mut(&mut self.partitions, id);
+            let waiter = partition.waiters.get_mut(&ticket).expect("a ticket is live while it waits");
+            waiter.execution = Some(Box::new(execution));
+            if let Some(first_version) = first_version {
+                host.count_event("store_write_fragmented");
+                partition.is_fragmenting = true;
+                self.fragmented_writes.insert(id, FragmentedWrite::new(ticket, first_version));
+            } else {
+                self.finish_wait(id, ticket);
+            }
         }
         self.commit_version(id, 0);
         deferred_loads.into_iter().for_each(|(load, loaded)| self.finish_load(promotion, load, loaded));

@@ -1,12 +1,13 @@
 //! The facade that the server uses.
 
+mod fragmenting;
 mod jobs;
 mod maintenance;
 mod offload;
 mod prefetch;
 mod standby;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_commands::{Environment, Key, MutationBuffer, Request};
 use rushkv_types::{PartitionId, Random, Version};
@@ -44,6 +45,9 @@ pub struct Store {
     queued_loads: Vec<(Promotion, Load)>,
     /// The caches that the end of this turn hands to jobs.
     queued_offloads: Vec<(Promotion, Box<Cache>, Offload)>,
+    fragmented_writes: BTreeMap<PartitionId, fragmenting::FragmentedWrite>,
+    /// The entry that the last [`Outcome::Write`] of a fragmented write refers to.
+    last_fragment: Vec<u8>,
     mutations: MutationBuffer,
     reply_version: Version,
     workspace: Workspace,
@@ -59,6 +63,7 @@ impl Store {
     /// Creates a store without partitions. `seed` determines the hash functions and the random commands.
     pub fn new(settings: StoreSettings, seed: u64) -> Self {
         assert!(settings.chunk_entries >= 2, "chunk_entries is {}, below 2", settings.chunk_entries);
+        assert!(settings.fragment_count >= 2, "fragment_count is {}, below 2", settings.fragment_count);
         assert!(settings.page_elements >= 1, "page_elements is 0");
         Self {
             workspace: Workspace::new(settings.chunk_entries),
@@ -72,6 +77,8 @@ impl Store {
             ready_tickets: Vec::new(),
             queued_loads: Vec::new(),
             queued_offloads: Vec::new(),
+            fragmented_writes: BTreeMap::new(),
+            last_fragment: Vec::new(),
             mutations: MutationBuffer::default(),
             reply_version: 0,
             statistics: StoreStatistics::default(),
@@ -88,7 +95,7 @@ impl Store {
         let mut sees_pending = call.sees_pending || request.is_write();
         loop {
             let partition = get_partition(&self.partitions, call.partition);
-            if !partition.is_open || (sees_pending && partition.is_exclusive_pending) {
+            if !partition.is_open || (sees_pending && !partition.is_writable()) {
                 return Outcome::Waiting(self.block_request(call));
             }
             let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
@@ -154,7 +161,7 @@ impl Store {
     /// Deletes all user keys of a partition with one write. The caller supplies the reply.
     pub fn clear_partition(&mut self, call: Call) -> Outcome<'_> {
         let partition = get_partition(&self.partitions, call.partition);
-        if !partition.is_open || partition.is_exclusive_pending {
+        if !partition.is_writable() {
             return Outcome::Waiting(self.block_request(call));
         }
         let Some(version) = call.next_version else { return Outcome::WriteRefused };
@@ -167,7 +174,7 @@ impl Store {
     pub fn delete_expired_keys(&mut self, call: Call) -> Option<&[u8]> {
         let partition = self.partitions.get_mut(call.partition as usize)?.as_mut()?;
         let expired_keys = std::mem::take(&mut partition.expired_keys);
-        let version = call.next_version.filter(|_| partition.is_open && !partition.is_exclusive_pending)?;
+        let version = call.next_version.filter(|_| partition.is_writable())?;
         let now = call.wall_time.max(partition.pending_state.time);
         self.mutations.clear();
         for (keyspace, name) in &expired_keys {
@@ -318,7 +325,7 @@ impl Store {
 
     fn unblock_requests(&mut self, id: PartitionId) {
         let partition = get_partition_mut(&mut self.partitions, id);
-        if !partition.blocked_tickets.is_empty() && partition.is_open && !partition.is_exclusive_pending {
+        if !partition.blocked_tickets.is_empty() && partition.is_writable() {
             std::mem::take(&mut partition.blocked_tickets)
                 .into_iter()
                 .for_each(|ticket| self.finish_wait(id, ticket));

@@ -19,6 +19,7 @@ use rushkv_types::{PartitionId, Version};
 use super::jobs::{Completion, submit_job};
 use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
+use crate::fragments::encode_fragment;
 use crate::object::Workspace;
 use crate::partition::{PendingWrite, PreparedWrite, Promotion};
 use crate::payload::PartitionState;
@@ -60,6 +61,15 @@ pub(crate) struct Execution {
 impl Execution {
     pub fn is_write(&self) -> bool {
         self.write.is_some()
+    }
+
+    pub fn get_payload(&self) -> Option<&[u8]> {
+        self.write.as_ref().map(|(_, write)| write.payload.as_slice())
+    }
+
+    /// Returns the version of the first fragment, if the request is a write that had a version.
+    pub fn get_first_version(&self, fragment_count: usize) -> Option<Version> {
+        (self.write.as_ref()?.0 + 1).checked_sub(fragment_count as Version)
     }
 }
 
@@ -128,7 +138,7 @@ impl Store {
     #[cold]
     pub(super) fn offload_request(&mut self, call: Call, request: &Request<'_>, seed: u64) -> Ticket {
         let partition = get_partition(&self.partitions, call.partition);
-        if partition.is_exclusive_pending {
+        if !partition.is_writable() {
             return self.block_request(call);
         }
         let (pending_state, written_version) = (partition.pending_state, partition.written_version);
@@ -136,7 +146,9 @@ impl Store {
         let environment = Environment {
             now: call.wall_time.max(pending_state.time),
             partition_time: partition.cache.state.time,
-            next_version: call.next_version.unwrap_or(0),
+            next_version: call
+                .next_version
+                .map_or(0, |version| version + self.settings.fragment_count as Version - 1),
             seed,
         };
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
@@ -182,9 +194,12 @@ impl Store {
     pub(super) fn take_execution(&mut self, call: Call, ticket: Ticket) -> Option<Execution> {
         let partition = get_partition_mut(&mut self.partitions, call.partition);
         let execution = *partition.waiters.get_mut(&ticket)?.execution.take()?;
-        let assumed_version = execution.write.as_ref().map(|(version, _)| *version);
-        let is_version_taken = assumed_version.is_some() && assumed_version != call.next_version;
-        (execution.written_version == partition.written_version && !is_version_taken).then_some(execution)
+        let has_fragments = self
+            .fragmented_writes
+            .get(&call.partition)
+            .is_some_and(|write| write.is_continued_by(ticket, call.next_version));
+        (execution.written_version == partition.written_version && (has_fragments || !execution.is_write()))
+            .then_some(execution)
     }
 
     /// Turns a valid `execution` into the outcome of its request.
@@ -202,10 +217,13 @@ impl Store {
         }
         self.reply_version = execution.reply_version;
         if let Some((version, write)) = execution.write {
+            let fragment_count = self.settings.fragment_count;
+            self.last_fragment = encode_fragment(&write.payload, fragment_count - 1, fragment_count);
+            self.fragmented_writes.remove(&call.partition);
             self.update_partition(call.partition, |partition, _| {
                 partition.stage_exclusive_write(version, write)
             });
-            return Outcome::Write(get_partition(&self.partitions, call.partition).get_last_payload());
+            return Outcome::Write(&self.last_fragment);
         }
         let is_committed =
             execution.dependency <= get_partition(&self.partitions, call.partition).committed_version;

@@ -3,7 +3,7 @@
 use rushkv_commands::{Request, RequestBody, resolve_command};
 use rushkv_resp::Protocol;
 use rushkv_types::driver::JobOutput;
-use rushkv_types::storage::{Engine, Scan, WriteBatch, get_replica_range};
+use rushkv_types::storage::{Engine, Scan, WriteBatch, get_replica_range, is_continued_payload};
 use rushkv_types::{Duration, PartitionId, ReplicaId, Version, WallTime};
 
 use super::host::TestHost;
@@ -120,7 +120,11 @@ impl Harness {
         self.store.commit_version(PARTITION, version);
     }
 
-    pub fn apply_version(&mut self, version: Version) -> WriteBatch {
+    /// Applies the entries up to `version`, or up to the start of the fragments that it is among.
+    pub fn apply_version(&mut self, mut version: Version) -> WriteBatch {
+        while version > 0 && is_continued_payload(&self.log[version as usize - 1]) {
+            version -= 1;
+        }
         let first_index = std::mem::replace(&mut self.applied_version, version) as usize;
         write_checkpoint(&self.engine, &self.log[first_index..version as usize])
     }
@@ -157,6 +161,10 @@ impl Harness {
         while !self.host.jobs.is_empty() {
             let output = self.run_job(0);
             self.deliver_output(output);
+        }
+        while let Some(fragment) = self.store.take_fragment(PARTITION, self.get_last_version() + 1) {
+            self.log.push(fragment);
+            self.commit_version(self.get_last_version());
         }
         std::iter::from_fn(|| self.store.poll_event()).collect()
     }

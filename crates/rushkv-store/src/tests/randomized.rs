@@ -9,10 +9,12 @@ use rushkv_commands::{
 use rushkv_resp::Protocol;
 use rushkv_resp::native::Envelope;
 use rushkv_types::driver::JobOutput;
+use rushkv_types::storage::is_continued_payload;
 use rushkv_types::{Duration, Random, Version};
 
 use super::harness::{Harness, PARTITION, dump_replica, write_checkpoint};
 use super::model::Model;
+use crate::fragments::join_fragments;
 use crate::payload::Payload;
 use crate::{Call, KeyScan, MemoryEngine, Outcome, StoreEvent, StoreSettings, Ticket};
 
@@ -39,6 +41,7 @@ const RARE_TEMPLATES: &[&str] = &[
 ];
 /// A request that needs more attempts than this makes no progress.
 const MAX_ATTEMPTS: usize = 150;
+const FRAGMENT_COUNT: usize = 3;
 
 #[derive(Debug)]
 struct TestRequest {
@@ -47,13 +50,13 @@ struct TestRequest {
     envelope: Option<Envelope>,
     sees_pending: bool,
     attempt_count: usize,
-    job_result: Option<JobResult>,
+    job_results: Vec<JobResult>,
 }
 
 /// The reply, the mutations and the version of the reply.
 type Effects = (Vec<u8>, Vec<u8>, Version);
 
-/// What the request yields if its previous attempt was handed to a job.
+/// What the request yields if one of its attempts was handed to a job.
 #[derive(Debug)]
 struct JobResult {
     effects: Effects,
@@ -85,6 +88,7 @@ impl Simulation {
             sweep_interval: Duration::from_millis(random.draw_below(400)),
             sweep_headers: random.draw_between(1, 20) as usize,
             memory_limit: None,
+            fragment_count: FRAGMENT_COUNT,
             max_inline_work: [0, 30, 60, 1 << 20][random.draw_below(4) as usize],
         };
         let (key_count, member_count) = (random.draw_between(1, 8), random.draw_between(3, 60));
@@ -150,7 +154,7 @@ impl Simulation {
             envelope: self.random.draw_chance(1, 10).then_some(envelope),
             sees_pending: self.random.draw_chance(1, 5),
             attempt_count: 0,
-            job_result: None,
+            job_results: Vec::new(),
         }
     }
 
@@ -173,7 +177,7 @@ impl Simulation {
         };
         let request = Request { body, envelope: test_request.envelope, protocol: Protocol::Resp2 };
         let call = Call { sees_pending: test_request.sees_pending, ..self.harness.build_call(ticket) };
-        if let Some(ticket) = self.check_request(call, &request, &mut test_request.job_result) {
+        if let Some(ticket) = self.check_request(call, &request, &mut test_request.job_results) {
             test_request.attempt_count += 1;
             assert!(test_request.attempt_count < MAX_ATTEMPTS, "no progress: {test_request:?}");
             assert!(self.waiting_requests.insert(ticket, test_request).is_none());
@@ -185,16 +189,16 @@ impl Simulation {
         &mut self,
         call: Call,
         request: &Request<'_>,
-        job_result: &mut Option<JobResult>,
+        job_results: &mut Vec<JobResult>,
     ) -> Option<Ticket> {
         let (committed_version, last_version) =
             (self.harness.committed_version, self.harness.get_last_version());
         let models = &self.models;
-        let run_model = |version: Version, time_version: Version| {
+        let run_model_at = |version: Version, time_version: Version, next_version: Version| {
             let environment = Environment {
                 now: call.wall_time.max(models[time_version as usize].time),
                 partition_time: models[committed_version as usize].time,
-                next_version: last_version + 1,
+                next_version,
                 seed: 0,
             };
             let (model, mut reply, mut mutations) =
@@ -203,6 +207,7 @@ impl Simulation {
                 rushkv_commands::execute_request(model, request, &environment, &mut reply, &mut mutations);
             (reply, mutations.as_bytes().to_vec(), outcome.unwrap().version)
         };
+        let run_model = |version, time_version| run_model_at(version, time_version, last_version + 1);
         let is_pending_view = call.sees_pending
             || request.is_write()
             || !run_model(committed_version, committed_version).1.is_empty();
@@ -218,11 +223,12 @@ impl Simulation {
         };
         let (dependency, payload) = match outcome {
             Outcome::Waiting(ticket) => {
-                let effects = run_model(last_version, last_version);
+                let run_job =
+                    |version| run_model_at(version, last_version, last_version + FRAGMENT_COUNT as Version);
+                let effects = run_job(last_version);
                 let mut versions = committed_version..=last_version;
-                let dependency =
-                    versions.find(|&version| run_model(version, last_version) == effects).unwrap();
-                *job_result = Some(JobResult { effects, last_version, dependency });
+                let dependency = versions.find(|&version| run_job(version) == effects).unwrap();
+                job_results.push(JobResult { effects, last_version, dependency });
                 return Some(ticket).inspect(|_| assert!(reply.is_empty()));
             }
             Outcome::Read => (committed_version, None),
@@ -230,12 +236,16 @@ impl Simulation {
             Outcome::Write(payload) => (last_version, Some(payload.to_vec())),
             Outcome::WriteRefused => unreachable!("the call has a version"),
         };
+        let whole_payload =
+            payload.as_ref().map(|payload| self.join_payload(payload).expect("a write is complete"));
         let mutations =
-            payload.as_ref().map(|payload| Payload::decode_payload(payload).unwrap().mutations.to_vec());
+            whole_payload.map(|payload| Payload::decode_payload(&payload).unwrap().mutations.to_vec());
         let actual = (reply, mutations.unwrap_or_default(), self.harness.store.get_reply_version());
-        let is_job_result = job_result.take().is_some_and(|job| {
-            let later_payloads = self.harness.log.get(job.last_version as usize..).unwrap_or_default();
-            let is_current = later_payloads.iter().all(|later| later.is_empty() && payload.is_none());
+        let is_job_result = job_results.iter().any(|job| {
+            let later_entries = self.harness.log.get(job.last_version as usize..).unwrap_or_default();
+            let is_current = later_entries
+                .iter()
+                .all(|entry| is_continued_payload(entry) || (entry.is_empty() && payload.is_none()));
             is_current && actual == job.effects && dependency >= job.dependency
         });
         if !is_job_result {
@@ -250,9 +260,24 @@ impl Simulation {
         None
     }
 
+    /// Returns the payload that takes effect if `entry` is appended.
+    fn join_payload(&self, entry: &[u8]) -> Option<Vec<u8>> {
+        let log = &self.harness.log;
+        let start = log.iter().rposition(|entry| !is_continued_payload(entry)).map_or(0, |index| index + 1);
+        let entries = log[start..].iter().map(Vec::as_slice).chain([entry]);
+        join_fragments(entries).unwrap().pop().map(|payload| payload.to_vec())
+    }
+
+    fn append_fragment(&mut self) {
+        let next_version = self.harness.get_last_version() + 1;
+        if let Some(fragment) = self.harness.store.take_fragment(PARTITION, next_version) {
+            self.append_payload(fragment);
+        }
+    }
+
     fn append_payload(&mut self, payload: Vec<u8>) {
         let mut model = self.models.last().unwrap().clone();
-        if !payload.is_empty() {
+        if let Some(payload) = self.join_payload(&payload) {
             model.apply_payload(&payload, self.models.len() as Version);
         }
         self.models.push(model);
@@ -351,7 +376,11 @@ impl Simulation {
                     self.outputs.remove(random.draw_below(self.outputs.len() as u64) as usize),
                 );
             }
-            660..820 => harness.finish_turn(),
+            660..760 => harness.finish_turn(),
+            760..820 => {
+                harness.finish_turn();
+                (0..random.draw_between(1, 4)).for_each(|_| self.append_fragment());
+            }
             820..880 => harness
                 .commit_version(random.draw_between(harness.committed_version, harness.get_last_version())),
             880..920 => drop(
@@ -378,6 +407,7 @@ impl Simulation {
             self.harness.deliver_output(output);
         }
         for _ in 0..MAX_ATTEMPTS {
+            (0..FRAGMENT_COUNT).for_each(|_| self.append_fragment());
             self.harness.commit_version(self.harness.get_last_version());
             self.handle_events();
             self.harness.finish_turn();
