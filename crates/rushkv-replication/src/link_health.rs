@@ -4,8 +4,9 @@
 //! on a fast network. Each frame names the slack of the lease that it grants, so safety never depends on a
 //! measurement, or on two servers agreeing about one.
 //!
-//! A server is **impaired** while most of its links often miss beacons. It is unfit only if its peers are not
-//! impaired, so a network that is bad everywhere makes nobody unfit. See `journal/gray-failures.md`.
+//! A server is **degraded**, and so unfit, while most of its links keep missing beacons although most of its peers
+//! report good links of their own. A network that is bad everywhere therefore makes nobody unfit. See
+//! `journal/gray-failures.md`.
 
 use rushkv_types::Duration;
 
@@ -14,14 +15,18 @@ use crate::ReplicationSettings;
 /// The upper bound of the slack. A restarted server assumes that its previous run granted this much, so lowering
 /// it needs a new wire version.
 pub(crate) const MAX_SLACK: Duration = Duration::from_millis(450);
-/// The slack as a multiple of the part of the level that the timeouts do not cover already.
-const LEVEL_FACTOR: u32 = 7;
+/// The slack as a multiple of the level.
+const LEVEL_FACTOR: u32 = 6;
 /// The second highest level of this many periods counts, so one stall of this server changes nothing.
 const LEVEL_COUNT: usize = 4;
 /// A link is bad in a period if an answer is overdue for longer than this.
 const MAX_OVERDUE_DURATION: Duration = Duration::from_millis(150);
+/// A server is idle once this many periods have ended since its last read or entry.
+const IDLE_PERIOD_COUNT: u8 = 3;
+/// The beacon interval grows by one part in this many of the slack, which is its share of the default lease.
+pub(crate) const SLACK_PER_BEACON: u32 = 6;
 /// A period with mostly bad links adds one to the score, and any other period subtracts one.
-const IMPAIRED_SCORE: u8 = 2;
+const DEGRADED_SCORE: u8 = 2;
 
 /// Returns the addition to the grace period that outlasts `slack` on clocks whose rates are within 10% of true.
 pub(crate) fn compute_grace_slack(slack: Duration) -> Duration {
@@ -35,7 +40,7 @@ pub(crate) struct LinkSample {
     pub peak_round_trip: Option<Duration>,
     /// The time for which an answer was overdue.
     pub overdue_duration: Duration,
-    /// Whether the other end is impaired, or `None` if no frame has arrived.
+    /// The other end's [`LinkHealth::is_impaired`], or `None` if no frame has arrived.
     pub is_peer_impaired: Option<bool>,
 }
 
@@ -52,19 +57,37 @@ pub(crate) struct LinkHealth {
     /// The slack that every link of this server has at least.
     pub slack: Duration,
     score: u8,
-    /// This server is impaired and most of its peers are not.
+    idle_period_count: u8,
+    /// Most links or the link to the manager have recently been bad, so this server cannot tell where a fault is.
+    pub is_impaired: bool,
     pub is_degraded: bool,
 }
 
 impl LinkHealth {
-    pub fn is_impaired(&self) -> bool {
-        self.score >= IMPAIRED_SCORE
+    pub fn is_idle(&self) -> bool {
+        self.idle_period_count >= IDLE_PERIOD_COUNT
     }
 
-    /// Returns the slack of a link whose latest round trip took `round_trip`.
+    /// Records a read or an entry.
     #[inline]
-    pub fn compute_slack(&self, round_trip: Duration, settings: &ReplicationSettings) -> Duration {
-        (round_trip.saturating_sub(settings.beacon_interval) * 2).clamp(self.slack, MAX_SLACK)
+    pub fn record_activity(&mut self) {
+        self.idle_period_count = 0;
+    }
+
+    /// Returns the slack of a link whose latest round trip took `round_trip`. Two idle servers halve their
+    /// beacons, which are all the work that they do.
+    #[inline]
+    pub fn compute_slack(
+        &self,
+        round_trip: Duration,
+        is_peer_idle: bool,
+        settings: &ReplicationSettings,
+    ) -> Duration {
+        let mut slack = self.slack.max(round_trip.saturating_sub(settings.beacon_interval) * 2);
+        if is_peer_idle && self.is_idle() {
+            slack = slack.max(settings.beacon_interval * SLACK_PER_BEACON);
+        }
+        slack.min(MAX_SLACK)
     }
 
     /// Ends a period. `peers` omits those that have been silent for so long that they may be down.
@@ -80,12 +103,15 @@ impl LinkHealth {
         self.levels[0] = peaks.get(peaks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let mut levels = self.levels;
         levels.sort_unstable();
-        let excess = levels[LEVEL_COUNT - 2].saturating_sub(settings.beacon_interval * 3 / 5);
-        self.slack = (excess * LEVEL_FACTOR).min(MAX_SLACK);
+        // The timeouts cover short delays already, so the slack fades in from three fifths of the beacon interval.
+        let level = levels[LEVEL_COUNT - 2];
+        let faded_level = level.saturating_sub(settings.beacon_interval * 3 / 5) * 2;
+        self.slack = (level.min(faded_level) * LEVEL_FACTOR).min(MAX_SLACK);
+        self.idle_period_count = self.idle_period_count.saturating_add(1);
 
         let bad_count = peers.iter().chain([&manager]).filter(|link| link.is_bad()).count();
         self.score = if !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
-            (self.score + 1).min(IMPAIRED_SCORE + 1)
+            (self.score + 1).min(DEGRADED_SCORE + 1)
         } else {
             self.score.saturating_sub(1)
         };
@@ -93,7 +119,8 @@ impl LinkHealth {
         let reports = peers.iter().filter_map(|peer| peer.is_peer_impaired);
         let (report_count, impaired_count) = (reports.clone().count(), reports.filter(|&flag| flag).count());
         let is_outlier = if report_count == 0 { self.is_degraded } else { impaired_count * 2 < report_count };
-        self.is_degraded = self.is_impaired() && is_outlier;
+        self.is_impaired = self.score > 0 || manager.is_bad();
+        self.is_degraded = self.score >= DEGRADED_SCORE && is_outlier;
     }
 }
 
@@ -124,7 +151,7 @@ mod tests {
         run_periods(&mut health, 1, &[slow, slow, slow]);
         assert_eq!(health.slack, Duration::ZERO);
         run_periods(&mut health, 1, &[slow, slow, fast]);
-        assert_eq!(health.slack, Duration::from_millis(245));
+        assert_eq!(health.slack, Duration::from_millis(300));
         run_periods(&mut health, 3, &[fast, fast, fast]);
         assert_eq!(health.slack, Duration::ZERO);
     }
@@ -133,12 +160,12 @@ mod tests {
     fn server_is_degraded_only_while_its_peers_are_not_impaired() {
         let mut health = LinkHealth::default();
         run_periods(&mut health, 1, &[create_sample(1, 500, false); 2]);
-        assert!(!health.is_impaired());
+        assert!(health.is_impaired && !health.is_degraded);
         run_periods(&mut health, 1, &[create_sample(1, 500, false); 2]);
         assert!(health.is_degraded);
         run_periods(&mut health, 1, &[create_sample(1, 500, true); 2]);
-        assert!(health.is_impaired() && !health.is_degraded);
-        run_periods(&mut health, 2, &[create_sample(1, 500, false), create_sample(1, 0, false)]);
-        assert!(!health.is_impaired());
+        assert!(health.is_impaired && !health.is_degraded);
+        run_periods(&mut health, 3, &[create_sample(1, 0, false), create_sample(1, 500, false)]);
+        assert!(!health.is_impaired && !health.is_degraded);
     }
 }

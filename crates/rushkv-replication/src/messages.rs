@@ -20,7 +20,9 @@ pub(crate) struct FrameHeader {
     pub is_granting: bool,
     /// The time that the sender adds to that lease, and to its own timeouts.
     pub slack_ms: u16,
-    /// Most of the sender's links often miss beacons.
+    /// The sender has had no read and no entry for a while.
+    pub is_idle: bool,
+    /// Most of the sender's links, or its link to the manager, have recently been bad.
     pub is_impaired: bool,
     /// The sender is stopping, or its disk or its link is degraded.
     pub is_unfit: bool,

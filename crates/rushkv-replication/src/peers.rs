@@ -15,7 +15,7 @@ use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, PartitionId, 
 
 use crate::ReplicationSettings;
 use crate::clock::{Clock, LatencyPeak, RunTime};
-use crate::link_health::{LinkHealth, LinkSample, MAX_SLACK, compute_grace_slack};
+use crate::link_health::{LinkHealth, LinkSample, MAX_SLACK, SLACK_PER_BEACON, compute_grace_slack};
 use crate::messages::{Envelope, FrameHeader};
 
 /// A peer that has stayed admitted this long is no longer considered to be flapping.
@@ -29,8 +29,6 @@ const LATENESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A longer silence says nothing about the quality of the link.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
-/// The beacon interval grows by one part in this many of the slack, which is its share of the default lease.
-const SLACK_PER_BEACON: u32 = 6;
 
 pub(crate) type PeerIndex = usize;
 
@@ -131,8 +129,9 @@ impl Peer {
                     self.link_sample.peak_round_trip.max(Some(self.round_trip));
             }
             // The silence timeout must end before the lease does.
-            let slack =
-                link_health.compute_slack(self.round_trip, settings).min(lease - settings.lease_period);
+            let slack = link_health
+                .compute_slack(self.round_trip, header.is_idle, settings)
+                .min(lease - settings.lease_period);
             self.answered_at = self.answered_at.max(clock.run_time + slack);
             // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
             if echo_age < settings.lease_period {
@@ -143,7 +142,7 @@ impl Peer {
         }
         if header.sent_at > self.peer_sent_at {
             (self.peer_sent_at, self.received_at) = (header.sent_at, clock.now);
-            self.slack = link_health.compute_slack(self.round_trip, settings);
+            self.slack = link_health.compute_slack(self.round_trip, header.is_idle, settings);
             self.held_slack = lease - settings.lease_period;
             changes.has_become_unfit = header.is_unfit && !self.is_unfit;
             self.is_unfit = header.is_unfit;
@@ -290,6 +289,7 @@ impl Peer {
 pub(crate) struct LocalState {
     pub member: Member,
     pub is_unfit: bool,
+    pub is_idle: bool,
     pub is_impaired: bool,
     pub is_backlogged: bool,
     pub is_isolated: bool,
@@ -423,6 +423,7 @@ impl Peers {
                 generation: peer.granted_generation,
                 is_granting: !peer.is_refusing,
                 slack_ms: peer.slack.as_millis() as u16,
+                is_idle: local.is_idle,
                 is_impaired: local.is_impaired,
                 is_unfit: local.is_unfit,
                 is_isolated: local.is_isolated,

@@ -82,6 +82,7 @@ impl Replica {
 
     #[inline]
     pub fn append_entry(&mut self, context: &mut Context, epoch: Epoch, payload: &[u8]) -> EntryId {
+        context.health.link.record_activity();
         let entry = self.log.push_entry(epoch, payload);
         let record =
             LogRecord::Append { partition: self.partition, entry, commit_version: self.commit_version };

@@ -266,7 +266,8 @@ impl Replicator {
             disk_latency_ms: context.health.disk.latency_ms,
             is_saturated: context.health.saturation.is_saturated(now),
             is_backlogged: context.checkpoint.is_backlogged(&context.settings),
-            is_impaired: context.health.link.is_impaired(),
+            is_idle: context.health.link.is_idle(),
+            is_impaired: context.health.link.is_impaired,
             is_isolated: is_cut_off || context.health.link.is_degraded,
         };
         context.peers.flush_output(host, &context.clock, local);

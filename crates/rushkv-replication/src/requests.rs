@@ -71,6 +71,7 @@ impl Replicator {
     pub fn record_read(&mut self, partition: PartitionId) {
         if let Some(replica) = self.replicas.get_mut(partition) {
             replica.read_count += 1;
+            self.context.health.link.record_activity();
         }
     }
 

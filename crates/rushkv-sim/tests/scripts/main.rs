@@ -10,5 +10,6 @@ mod disks;
 mod harness;
 mod leases;
 mod membership;
+mod networks;
 mod reconciliation;
 mod restart;

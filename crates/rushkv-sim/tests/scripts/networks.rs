@@ -1,0 +1,72 @@
+//! Slow and lossy networks.
+
+use rushkv_sim::driver::{Endpoint, LinkEffect};
+use rushkv_sim::plan::FaultKind;
+
+use crate::harness::{Script, run_script};
+
+fn list_machines(script: &Script) -> Vec<Endpoint> {
+    (0..script.simulation.world.machines.len()).collect()
+}
+
+#[test]
+fn lease_grows_with_round_trips_that_exceed_it() {
+    run_script(|script| {
+        let machines = list_machines(script);
+        script.impair_link(&machines, &machines, LinkEffect::DelayMs(90), 9_000);
+        script.run_load(4_000);
+        let (primary, epoch) = (script.get_primary(), script.get_configuration().epoch);
+        script.set_load_enabled(true);
+        script.assert_throughout(2_000, |script| script.has_lease(primary));
+        assert_eq!(script.get_configuration().epoch, epoch);
+        // The oracles check that the successor outlasts the longer lease.
+        script.inject_fault(&[primary], FaultKind::Freeze, 2_000);
+        assert!(script.wait_for_probe("replication_failover_proposed") > 600);
+    });
+}
+
+#[test]
+fn primary_on_a_lossy_link_leaves_its_configuration_until_the_link_recovers() {
+    run_script(|script| {
+        let (primary, machines) = (script.get_primary(), list_machines(script));
+        script.impair_link(&[primary], &machines, LinkEffect::LosePercent(60), 12_000);
+        script.impair_link(&machines, &[primary], LinkEffect::LosePercent(60), 12_000);
+        script.set_load_enabled(true);
+        script.wait_until(|script| script.get_primary() != primary);
+        script.run_for(3_000);
+        script.assert_throughout(2_000, |script| script.get_primary() != primary && script.is_serving());
+    });
+}
+
+#[test]
+fn network_that_is_lossy_everywhere_makes_no_server_unfit() {
+    run_script(|script| {
+        let machines = list_machines(script);
+        script.impair_link(&machines, &machines, LinkEffect::LosePercent(60), 12_000);
+        script.run_load(10_000);
+        assert_eq!(script.count_probe("replication_link_degraded"), 0);
+    });
+}
+
+#[test]
+fn idle_servers_extend_their_lease_until_the_next_request() {
+    run_script(|script| {
+        let [primary, _, _] = script.get_members();
+        let measure_lease_ms = |script: &mut Script| {
+            let (world, cluster) = (&script.simulation.world, &script.simulation.cluster);
+            let now = world.clocks[primary].read_monotonic(world.now);
+            let has_lease = |&offset_ms: &u64| {
+                cluster
+                    .get_replicator(primary)
+                    .unwrap()
+                    .has_lease(0, now + std::time::Duration::from_millis(offset_ms))
+            };
+            (0..1_000).take_while(has_lease).count()
+        };
+        script.run_for(4_000);
+        assert!((151..=300).contains(&measure_lease_ms(script)));
+        script.execute_command("GET {s}:a");
+        script.run_for(300);
+        assert!((1..=150).contains(&measure_lease_ms(script)));
+    });
+}
