@@ -20,6 +20,10 @@ use crate::state::{ClusterState, Command, Effects, GroupId, InitialSize, Manager
 
 const MAX_MANAGER_COUNT: usize = 15;
 
+/// A leader with a bad reach lets the others campaign for this many election timeouts. It may have the only log that
+/// can win, so it cannot abstain for good.
+const ABSTENTION_TIMEOUT_COUNT: u32 = 6;
+
 /// The interval between hellos while no manager waits for one.
 const IDLE_HELLO_TICKS: u32 = 5;
 
@@ -168,6 +172,7 @@ impl Consensus {
             return false;
         };
         host.count_event("manager_leader_cut_off_from_servers");
+        self.next_campaign_at = now + self.settings.election_timeout * ABSTENTION_TIMEOUT_COUNT;
         // A transfer needs several messages to arrive in time, which a lossy link may never allow.
         let term = self.node.raft.term;
         if std::mem::replace(&mut self.transfer_term, term) == term {

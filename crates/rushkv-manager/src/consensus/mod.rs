@@ -77,6 +77,8 @@ pub struct Consensus {
     reach: Reach,
     /// The last term in which this manager tried to pass the leadership to one with a better reach.
     transfer_term: u64,
+    /// After such an attempt, this manager starts no election before this time.
+    next_campaign_at: Instant,
 }
 
 impl Consensus {
@@ -105,6 +107,7 @@ impl Consensus {
             leader_seen_at: Instant::ZERO,
             reach: Reach::default(),
             transfer_term: 0,
+            next_campaign_at: Instant::ZERO,
         })
     }
 
@@ -250,6 +253,7 @@ impl Consensus {
     fn can_campaign(&self) -> bool {
         let log = &self.node.raft.raft_log;
         self.is_voting()
+            && self.next_tick_at >= self.next_campaign_at
             && log.persisted == log.last_index()
             && self.pending_readies.len() < MAX_PENDING_READY_COUNT
     }
