@@ -43,7 +43,8 @@ def main() -> None:
                 options += ["--stock", "--pipeline", 1, "--connections", 240, "--batch-interval", 0]
                 for seed, (name, endpoint) in enumerate([("direct", cluster), ("proxy", proxy)], rate):
                     result = run_bench(arguments, endpoint, [*options, "--seed", seed])
-                    print(name, format_percentiles(result), flush=True)
+                    lag = f"generator lag p99 {result['scheduling_lag']['p99_ms']:.2f}"
+                    print(name, format_percentiles(result), lag, flush=True)
 
 
 if __name__ == "__main__":

@@ -31,6 +31,8 @@ use self::worker::{Schedule, Worker};
 
 /// The rate that one worker thread generates with capacity to spare.
 const RATE_PER_THREAD: u64 = 150_000;
+/// The same without pipelining, where each request costs two system calls and a wake-up of the server.
+const UNPIPELINED_RATE_PER_THREAD: u64 = 15_000;
 /// The time that worker threads get to start before the first arrival.
 const START_DELAY: Duration = Duration::from_millis(50);
 
@@ -60,7 +62,7 @@ pub struct BenchArguments {
     /// Counts a missing key as a wrong reply, because an earlier run has just preloaded the keys.
     #[arg(long, conflicts_with = "preload")]
     preloaded: bool,
-    /// Worker threads [default: one per 150,000 ops/s].
+    /// Worker threads [default: one per 150,000 ops/s, or per 15,000 with --pipeline 1].
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// The least time between two batches of one thread. The delay counts as latency.
@@ -158,8 +160,10 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     let mut workload = Workload::parse_json(&text).with_context(|| path.display().to_string())?;
     workload.seed = arguments.seed.unwrap_or(workload.seed);
     let rate = arguments.rate.map_or(workload.rate_ops_per_s, NonZeroU64::get);
+    let rate_per_thread =
+        if arguments.stock.is_pipelined() { RATE_PER_THREAD } else { UNPIPELINED_RATE_PER_THREAD };
     let default_thread_count =
-        (rate.div_ceil(RATE_PER_THREAD) as usize).min(thread::available_parallelism()?.get());
+        (rate.div_ceil(rate_per_thread) as usize).min(thread::available_parallelism()?.get());
     let run = Run {
         config: arguments.client.load_config()?,
         duration: arguments.duration.unwrap_or(Duration::from_secs(workload.duration_s)),

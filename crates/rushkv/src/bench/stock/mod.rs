@@ -45,6 +45,13 @@ pub struct StockOptions {
     waitaof: Option<u8>,
 }
 
+impl StockOptions {
+    /// Returns whether a connection may carry several commands per system call.
+    pub fn is_pipelined(&self) -> bool {
+        self.pipeline.get() > 1
+    }
+}
+
 /// The connections to one server that carry reads, writes or both.
 #[derive(Default)]
 struct Pool {
