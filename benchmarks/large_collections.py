@@ -26,6 +26,15 @@ Command = Sequence[object]
 END_MARKER = b"$10\r\nend-marker\r\n"
 
 
+def encode_pipeline(commands: Iterable[Command]) -> bytes:
+    """Encodes `commands`, followed by one whose reply is `END_MARKER`."""
+    parts = []
+    for command in [*commands, ["ECHO", "end-marker"]]:
+        parts.append(f"*{len(command)}\r\n")
+        parts.extend(f"${len(text)}\r\n{text}\r\n" for text in map(str, command))
+    return "".join(parts).encode()
+
+
 class Connection:
     """A RESP connection that does not parse replies, so that the client's time stays negligible."""
 
@@ -35,11 +44,11 @@ class Connection:
 
     def send_commands(self, commands: Iterable[Command]) -> bytes:
         """Sends `commands` as one pipeline, and returns their replies."""
-        parts = []
-        for command in [*commands, ["ECHO", "end-marker"]]:
-            parts.append(f"*{len(command)}\r\n")
-            parts.extend(f"${len(text)}\r\n{text}\r\n" for text in map(str, command))
-        self.socket.sendall("".join(parts).encode())
+        return self.send_pipeline(encode_pipeline(commands))
+
+    def send_pipeline(self, pipeline: bytes) -> bytes:
+        """Sends a result of `encode_pipeline`, and returns its replies."""
+        self.socket.sendall(pipeline)
         replies = bytearray()
         while not replies.endswith(END_MARKER):
             if not (received := self.socket.recv(1 << 20)):
@@ -85,9 +94,21 @@ class Benchmark:
         """Runs `commands` in pipelines of `batch_size`, and fails on an error reply."""
         iterator = iter(commands)
         while batch := list(itertools.islice(iterator, batch_size)):
-            replies = self.connection.send_commands(batch)
-            if (offset := (b"\n" + replies).find(b"\n-")) >= 0:
-                raise RuntimeError(f"{batch[0][:2]} failed: {replies[offset : offset + 100]!r}")
+            self.run_pipeline(encode_pipeline(batch))
+
+    def run_pipeline(self, pipeline: bytes) -> None:
+        replies = self.connection.send_pipeline(pipeline)
+        if (offset := (b"\n" + replies).find(b"\n-")) >= 0:
+            raise RuntimeError(f"{pipeline[:50]!r} failed: {replies[offset : offset + 100]!r}")
+
+    def read_cpu_seconds(self) -> float:
+        return sum(read_thread_seconds(self.servers).values())
+
+    def is_idle(self) -> bool:
+        """Returns whether the servers use less than a third of a core, so that no checkpoint is running."""
+        old_seconds = self.read_cpu_seconds()
+        time.sleep(0.3)
+        return self.read_cpu_seconds() - old_seconds < 0.1
 
     def fill_collection(self, name: str, key: str, size: int, build_member: Callable[[int], Command]) -> None:
         batches = (range(start, min(start + 100, size)) for start in range(0, size, 100))
@@ -102,10 +123,13 @@ class Benchmark:
 
     def measure_cost(self, commands: list[Command]) -> str:
         """Returns the CPU time of all servers and the elapsed time per command, in pipelines of 100."""
-        old_seconds, start = sum(read_thread_seconds(self.servers).values()), time.monotonic()
-        self.run_commands(commands, 100)
+        pipelines = [encode_pipeline(commands[start : start + 100]) for start in range(0, len(commands), 100)]
+        wait_until(self.is_idle, "idle servers")
+        old_seconds, start = self.read_cpu_seconds(), time.monotonic()
+        for pipeline in pipelines:
+            self.run_pipeline(pipeline)
         elapsed_us = (time.monotonic() - start) / len(commands) * 1e6
-        cpu_us = (sum(read_thread_seconds(self.servers).values()) - old_seconds) / len(commands) * 1e6
+        cpu_us = (self.read_cpu_seconds() - old_seconds) / len(commands) * 1e6
         return f"{cpu_us:.1f} / {elapsed_us:.1f}"
 
     def report_stall(self, label: str, action: Callable[[], object]) -> None:

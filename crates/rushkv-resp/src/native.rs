@@ -362,6 +362,13 @@ pub fn write_reply(output: &mut Vec<u8>, tag: Tag, version: Version, reply: &[u8
     finish_frame(output, start);
 }
 
+/// Appends the start of a `Reply` frame. A RESP reply of `reply_length` bytes must follow it on the connection.
+pub fn write_reply_header(output: &mut Vec<u8>, tag: Tag, version: Version, reply_length: usize) {
+    let start = begin_reply(output, tag, version);
+    let end = output.len() + reply_length;
+    set_frame_length(output, start, end);
+}
+
 /// Starts a `Reply` frame and returns its offset in `output`. The caller appends one RESP reply and passes
 /// the offset to [`finish_frame`], or truncates `output` to the offset to abandon the frame.
 #[inline]
@@ -428,7 +435,12 @@ fn begin_frame(output: &mut Vec<u8>, kind: u8) -> usize {
 /// Sets the length of the frame that starts at offset `start` and ends at the end of `output`.
 #[inline]
 pub fn finish_frame(output: &mut [u8], start: usize) {
-    let length = u32::try_from(output.len() - start - LENGTH_BYTES).expect("frame length exceeds u32");
+    set_frame_length(output, start, output.len());
+}
+
+#[inline]
+fn set_frame_length(output: &mut [u8], start: usize, end: usize) {
+    let length = u32::try_from(end - start - LENGTH_BYTES).expect("frame length exceeds u32");
     output[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 

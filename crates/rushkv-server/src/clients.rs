@@ -29,6 +29,8 @@ const PAUSE_INPUT_BYTES: usize = 16 << 10;
 const PIPELINE_INPUT_BYTES: usize = 32 << 20;
 /// The limit of unsent replies per connection while more than three quarters of the total memory are in use.
 const LOW_MEMORY_OUTPUT_BYTES: usize = 16 << 10;
+/// The most output of one connection that a turn writes. Copying it into the socket takes about 0.3 ms.
+const MAX_WRITE_BYTES_PER_TURN: usize = 512 << 10;
 /// The bounds of the pool of output buffers.
 const MAX_POOLED_BUFFERS: usize = 128;
 const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
@@ -40,6 +42,8 @@ pub(crate) struct Clients {
     connections: HashMap<ConnectionId, Box<Connection>>,
     /// The connections whose state changed in this turn.
     dirty: Vec<ConnectionId>,
+    /// The connections whose output the last flush cut off at [`MAX_WRITE_BYTES_PER_TURN`].
+    unflushed: Vec<ConnectionId>,
     /// The connections with executable input, in round-robin order.
     scheduled: VecDeque<ConnectionId>,
     /// The native connections that receive route changes.
@@ -67,6 +71,7 @@ impl Clients {
         Self {
             connections: create_hash_map(seed),
             dirty: Vec::new(),
+            unflushed: Vec::new(),
             scheduled: VecDeque::new(),
             subscribers: BTreeSet::new(),
             unauthenticated: BTreeSet::new(),
@@ -199,6 +204,7 @@ impl Clients {
         host: &mut dyn Host,
         mut wake_output_waiters: impl FnMut(ConnectionId),
     ) {
+        std::mem::take(&mut self.unflushed).into_iter().for_each(|id| _ = self.modify_connection(id));
         let mut dirty = std::mem::take(&mut self.dirty);
         for id in dirty.drain(..) {
             if self.flush_connection(host, id) {
@@ -216,6 +222,12 @@ impl Clients {
             true => self.max_output_bytes.min(LOW_MEMORY_OUTPUT_BYTES),
             false => self.max_output_bytes,
         };
+    }
+
+    /// Returns whether a connection could accept more of its output in the next turn.
+    #[inline]
+    pub(crate) fn has_unflushed_output(&self) -> bool {
+        !self.unflushed.is_empty()
     }
 
     /// Returns whether less than half of the total memory is in use.
@@ -288,13 +300,20 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
         let mut written_bytes = 0;
-        if !connection.is_write_blocked && !connection.output.get_sendable().is_empty() {
-            written_bytes = host.write_client(id, connection.output.get_sendable());
-            connection.output.consume_sendable(written_bytes);
-            connection.is_write_blocked = !connection.output.get_sendable().is_empty();
-            self.output_bytes += written_bytes as u64;
+        while !connection.is_write_blocked && connection.output.get_sendable_bytes() > 0 {
+            if written_bytes == MAX_WRITE_BYTES_PER_TURN {
+                self.unflushed.push(id);
+                break;
+            }
+            let bytes = connection.output.get_sendable();
+            let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES_PER_TURN - written_bytes)];
+            let accepted_bytes = host.write_client(id, bytes);
+            connection.is_write_blocked = accepted_bytes < bytes.len();
+            connection.output.consume_sendable(accepted_bytes);
+            written_bytes += accepted_bytes;
         }
-        let unsent_bytes = connection.output.get_sendable().len();
+        self.output_bytes += written_bytes as u64;
+        let unsent_bytes = connection.output.get_sendable_bytes();
         let is_drained = unsent_bytes == 0 && connection.output.get_reservation_count() == 0;
         let is_over_limit = connection.identity == Identity::Unauthenticated
             && unsent_bytes > 0

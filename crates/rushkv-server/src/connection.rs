@@ -136,7 +136,7 @@ impl Connection {
     /// Returns the size of all replies that exist and have not been sent.
     #[inline]
     pub(crate) fn get_reply_bytes(&self) -> usize {
-        self.output.get_sendable().len() + self.output.get_delayed_bytes() + self.uncommitted_reply_bytes
+        self.output.get_sendable_bytes() + self.output.get_delayed_bytes() + self.uncommitted_reply_bytes
     }
 
     /// Returns the memory that the connection holds or has been granted.

@@ -256,6 +256,9 @@ impl Server {
         }
         let reported_version = self.store.get_reply_version();
         match commit_dependency {
+            None if reply.len() > MAX_RETAINED_REPLY_BYTES => {
+                self.send_large_reply(host, header.origin, reported_version, std::mem::take(reply))
+            }
             None => self.send_reply(host, header.origin, reported_version, reply),
             // The lease just confirmed shows that no other primary has written, so the reply is correct as
             // soon as the entries that it depends on commit.

@@ -34,6 +34,31 @@ impl Server {
         }
     }
 
+    /// Like [`Self::send_reply`], but takes the buffer instead of copying it, unless an earlier reply is not ready.
+    #[cold]
+    pub(crate) fn send_large_reply(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        version: Version,
+        reply: Vec<u8>,
+    ) {
+        let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
+        let output = &mut connection.output;
+        match origin.destination {
+            Destination::Next if output.get_reservation_count() == 0 => output.adopt_reply(reply),
+            Destination::Reserved(index) if output.is_first_reservation(index) => {
+                output.adopt_reply(reply);
+                output.fill_reservation(index, &[]);
+            }
+            Destination::Tag(tag) => {
+                native::write_reply_header(output.get_unordered_buffer(), tag, version, reply.len());
+                output.adopt_reply(reply);
+            }
+            _ => self.send_reply(host, origin, version, &reply),
+        }
+    }
+
     /// Sends an error reply. `message` starts with its code.
     #[cold]
     pub(crate) fn send_error(&mut self, host: &mut dyn Host, origin: Origin, message: impl AsRef<[u8]>) {

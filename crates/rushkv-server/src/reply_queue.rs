@@ -19,8 +19,11 @@ struct Reservation {
 /// Bytes that can be sent, followed by reserved positions and the replies that they delay.
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
+    /// Large replies that were moved in, and the output before each. They precede `sendable`.
+    sealed: VecDeque<Vec<u8>>,
+    sealed_bytes: usize,
     sendable: Vec<u8>,
-    /// The length of the prefix of `sendable` that the driver has accepted.
+    /// The length of the prefix of the first buffer that the driver has accepted.
     sent_bytes: usize,
     reservations: VecDeque<Reservation>,
     first_index: ReplyIndex,
@@ -84,15 +87,37 @@ impl ReplyQueue {
         &mut self.sendable
     }
 
-    /// Returns the bytes that can be sent now.
-    #[inline]
-    pub(crate) fn get_sendable(&self) -> &[u8] {
-        &self.sendable[self.sent_bytes..]
+    /// Appends `reply` to the output that needs no ordering, without copying it.
+    pub(crate) fn adopt_reply(&mut self, reply: Vec<u8>) {
+        for buffer in
+            [std::mem::take(&mut self.sendable), reply].into_iter().filter(|buffer| !buffer.is_empty())
+        {
+            self.sealed_bytes += buffer.len();
+            self.sealed.push_back(buffer);
+        }
     }
 
-    /// Drops the first `byte_count` sendable bytes.
+    /// Returns the first of the bytes that can be sent now.
+    #[inline]
+    pub(crate) fn get_sendable(&self) -> &[u8] {
+        &self.sealed.front().unwrap_or(&self.sendable)[self.sent_bytes..]
+    }
+
+    /// Returns the number of bytes that can be sent now.
+    #[inline]
+    pub(crate) fn get_sendable_bytes(&self) -> usize {
+        self.sealed_bytes + self.sendable.len() - self.sent_bytes
+    }
+
+    /// Drops the first `byte_count` bytes of [`Self::get_sendable`].
     pub(crate) fn consume_sendable(&mut self, byte_count: usize) {
         self.sent_bytes += byte_count;
+        if !self.sealed.is_empty() {
+            if self.sealed.pop_front_if(|buffer| buffer.len() == self.sent_bytes).is_some() {
+                self.sealed_bytes -= std::mem::take(&mut self.sent_bytes);
+            }
+            return;
+        }
         // Compacting only after half of the buffer is sent keeps the copying linear in the output size.
         if self.sent_bytes * 2 >= self.sendable.len() {
             self.sendable.drain(..self.sent_bytes);
@@ -125,7 +150,7 @@ impl ReplyQueue {
 
     /// Returns the heap memory that the queue holds.
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.sendable.capacity() + self.filled_bytes + self.get_reservation_capacity()
+        self.sealed_bytes + self.sendable.capacity() + self.filled_bytes + self.get_reservation_capacity()
     }
 
     fn get_reservation_capacity(&self) -> usize {
@@ -150,6 +175,7 @@ mod tests {
                 expected.extend_from_slice(&reply);
                 match random.draw_chance(1, 3) {
                     true => reserved.push((queue.reserve_reply(), reply)),
+                    false if reserved.is_empty() && random.draw_chance(1, 4) => queue.adopt_reply(reply),
                     false => queue.push_reply(&reply),
                 }
                 while !reserved.is_empty() && (request_index == 299 || random.draw_chance(1, 4)) {
@@ -161,7 +187,10 @@ mod tests {
                 sent.extend_from_slice(&queue.get_sendable()[..byte_count]);
                 queue.consume_sendable(byte_count);
             }
-            sent.extend_from_slice(queue.get_sendable());
+            while queue.get_sendable_bytes() > 0 {
+                sent.extend_from_slice(queue.get_sendable());
+                queue.consume_sendable(queue.get_sendable().len());
+            }
             assert_eq!(sent, expected, "seed {seed}");
             assert_eq!((queue.get_reservation_count(), queue.get_delayed_bytes()), (0, 0));
         }

@@ -390,6 +390,7 @@ impl Node for Server {
         if has_late_notifications
             || has_due_fragments
             || self.clients.has_scheduled()
+            || self.clients.has_unflushed_output()
             || self.waiting.has_woken()
         {
             return self.now;

@@ -283,7 +283,7 @@ impl Server {
                 connection.get_reply_bytes()
             }
             Destination::Tag(_) => connection.get_reply_bytes(),
-            _ => connection.output.get_sendable().len(),
+            _ => connection.output.get_sendable_bytes(),
         };
         let wait = if reply_bytes >= limits.output_bytes {
             connection.has_output_waiters = true;

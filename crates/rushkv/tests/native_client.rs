@@ -5,7 +5,7 @@ mod common;
 use rushkv_client::{Client, ClientConfig, Error, Reply, Transaction};
 use tokio::task::JoinSet;
 
-use self::common::TestCluster;
+use self::common::{ClusterSettings, Role, TIMEOUT, TestCluster, wait_until};
 
 #[tokio::test]
 async fn commands_and_transactions_report_versions_and_errors() {
@@ -59,4 +59,35 @@ async fn concurrent_increments_apply_once_while_a_primary_is_frozen() {
     let expected: Vec<_> =
         (0..key_count).flat_map(|key_index| (1..=round_count).map(move |count| (key_index, count))).collect();
     assert_eq!(counts, expected);
+}
+
+#[tokio::test]
+async fn a_write_larger_than_a_checkpoint_survives_a_restart_of_all_servers() {
+    let extra_arguments = ["--memory", "128MiB"].map(str::to_owned).to_vec();
+    let settings = ClusterSettings {
+        server_count: 3,
+        partition_count: 1,
+        extra_arguments,
+        ..ClusterSettings::default()
+    };
+    let mut cluster = TestCluster::start_with_settings(settings);
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    let (field_count, value) = (40_000, "v".repeat(200));
+    for start in (0..field_count).step_by(100) {
+        let fields = (start..start + 100).flat_map(|index| [index.to_string(), value.clone()]);
+        let arguments: Vec<_> = ["HSET".to_owned(), "{u}old".to_owned()].into_iter().chain(fields).collect();
+        client.execute_command(&arguments).await.unwrap();
+    }
+    let expected = client.execute_command(&["HGETALL", "{u}old"]).await.unwrap().reply;
+    assert!(matches!(&expected, Reply::Array(items) if items.len() == 2 * field_count));
+
+    let version = client.execute_command(&["RENAME", "{u}old", "{u}new"]).await.unwrap().version;
+    let servers = cluster.list_nodes(Role::Server);
+    cluster.kill_nodes(&servers).unwrap();
+    cluster.restart_nodes(&servers).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    assert_eq!(client.get_key_version("{u}new").await, Ok(version));
+    assert_eq!(client.get_key_version("{u}old").await, Ok(0));
+    assert!(client.execute_command(&["HGETALL", "{u}new"]).await.unwrap().reply == expected);
+    wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
 }
