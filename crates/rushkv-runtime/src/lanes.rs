@@ -1,7 +1,8 @@
 //! The worker threads that run jobs. Threads start on demand, so an idle node has few.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, Thread};
 
 use rushkv_types::Duration;
 use rushkv_types::driver::{Job, JobLane};
@@ -59,14 +60,14 @@ static LANE_SETTINGS: [LaneSettings; 4] = [
 struct Queue {
     jobs: VecDeque<Job>,
     thread_count: usize,
-    idle_count: usize,
+    /// The last one is woken first. Its memory is the most likely to be in the processor's cache.
+    idle_threads: Vec<Thread>,
     is_closed: bool,
 }
 
 struct Lane {
     settings: &'static LaneSettings,
     queue: Mutex<Queue>,
-    job_available: Condvar,
     storage: SharedStorage,
     mailbox: Arc<Mailbox>,
     faults: Arc<DiskFaults>,
@@ -78,14 +79,17 @@ impl Lane {
     }
 
     fn wait_for_job(&self) -> Option<Job> {
-        let mut queue = self.lock_queue();
+        let (mut queue, current) = (self.lock_queue(), thread::current());
         while !queue.is_closed {
             if let Some(job) = queue.jobs.pop_front() {
                 return Some(job);
             }
-            queue.idle_count += 1;
-            queue = self.job_available.wait(queue).unwrap_or_else(PoisonError::into_inner);
-            queue.idle_count -= 1;
+            queue.idle_threads.push(current.clone());
+            drop(queue);
+            thread::park();
+            queue = self.lock_queue();
+            // The wake-up may have been spurious.
+            queue.idle_threads.retain(|idle| idle.id() != current.id());
         }
         None
     }
@@ -116,7 +120,6 @@ impl Lanes {
             Arc::new(Lane {
                 settings,
                 queue: Mutex::default(),
-                job_available: Condvar::new(),
                 storage: storage.clone(),
                 mailbox: mailbox.clone(),
                 faults: faults.clone(),
@@ -129,9 +132,9 @@ impl Lanes {
             self.0.iter().find(|candidate| candidate.settings.lane == lane).expect("every lane has settings");
         let mut queue = lane.lock_queue();
         queue.jobs.push_back(job);
-        if queue.jobs.len() <= queue.idle_count {
+        if let Some(worker) = queue.idle_threads.pop() {
             drop(queue);
-            lane.job_available.notify_one();
+            worker.unpark();
         } else if queue.thread_count < lane.settings.max_threads {
             let worker = lane.clone();
             match spawn_thread(lane.settings.thread_name, move || worker.run_worker()) {
@@ -145,8 +148,9 @@ impl Lanes {
 impl Drop for Lanes {
     fn drop(&mut self) {
         for lane in &self.0 {
-            lane.lock_queue().is_closed = true;
-            lane.job_available.notify_all();
+            let mut queue = lane.lock_queue();
+            queue.is_closed = true;
+            queue.idle_threads.iter().for_each(Thread::unpark);
         }
     }
 }
