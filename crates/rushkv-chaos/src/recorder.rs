@@ -38,6 +38,8 @@ const MAX_PROBE_PAUSE_US: u64 = 1_000_000;
 const MAX_PIPELINE_LENGTH: usize = 4;
 const MAX_CONCURRENT_AUDITS: usize = 64;
 const THREAD_COUNT: usize = 2;
+/// At a low rate a client pauses for up to a minute, so it checks `is_stopped` this often during a pause.
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The load of a [`Recorder`].
 #[derive(Clone, Debug)]
@@ -318,7 +320,12 @@ impl Worker {
         while !shared.is_stopped.load(Ordering::Relaxed) {
             let wake_us = shared.origin.0.elapsed().as_micros() as u64 + self.draw_pause_us();
             let wake_time = shared.origin.0 + Duration::from_micros(wake_us.next_multiple_of(TICK_US));
-            tokio::time::sleep_until(wake_time.into()).await;
+            while Instant::now() < wake_time {
+                if shared.is_stopped.load(Ordering::Relaxed) {
+                    return;
+                }
+                tokio::time::sleep_until(wake_time.min(Instant::now() + STOP_POLL_INTERVAL).into()).await;
+            }
             let requests = self.generate_requests(shared.read_clock());
             for operation in shared.record_requests(self.id, &mut self.sender, &requests).await {
                 self.generator.observe_outcome(&operation);
