@@ -4,7 +4,7 @@
 //! on a fast network. Each frame names the slack of the lease that it grants, so safety never depends on a
 //! measurement, or on two servers agreeing about one.
 //!
-//! A server is **degraded**, and so unfit, while most of its links keep missing beacons although most of its peers
+//! A server is **degraded**, and so unfit, while most of its links stay slow or keep missing beacons, although most of its peers
 //! report good links of their own. A network that is bad everywhere therefore makes nobody unfit. See
 //! `journal/gray-failures.md`.
 
@@ -21,6 +21,8 @@ const LEVEL_FACTOR: u32 = 6;
 const LEVEL_COUNT: usize = 4;
 /// A link is bad in a period if an answer is overdue for longer than this.
 const MAX_OVERDUE_DURATION: Duration = Duration::from_millis(150);
+/// A link is also bad in a period if even its shortest round trip is longer than this.
+const MAX_STANDING_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// A server is idle once this many periods have ended since its last read or entry.
 const IDLE_PERIOD_COUNT: u8 = 3;
 /// The beacon interval grows by one part in this many of the slack, which is its share of the default lease.
@@ -36,8 +38,8 @@ pub(crate) fn compute_grace_slack(slack: Duration) -> Duration {
 /// The measurements of one link in the current period.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LinkSample {
-    /// The longest round trip, or `None` if the other end has not answered.
-    pub peak_round_trip: Option<Duration>,
+    /// The shortest and the longest round trip, or `None` if the other end has not answered.
+    round_trips: Option<(Duration, Duration)>,
     /// The time for which an answer was overdue.
     pub overdue_duration: Duration,
     /// The other end's [`LinkHealth::is_impaired`], or `None` if no frame has arrived.
@@ -45,8 +47,15 @@ pub(crate) struct LinkSample {
 }
 
 impl LinkSample {
+    #[inline]
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        let (shortest, longest) = self.round_trips.unwrap_or((round_trip, round_trip));
+        self.round_trips = Some((shortest.min(round_trip), longest.max(round_trip)));
+    }
+
     fn is_bad(&self) -> bool {
         self.overdue_duration > MAX_OVERDUE_DURATION
+            || self.round_trips.is_some_and(|(shortest, _)| shortest > MAX_STANDING_ROUND_TRIP)
     }
 }
 
@@ -97,7 +106,7 @@ impl LinkHealth {
         manager: LinkSample,
         settings: &ReplicationSettings,
     ) {
-        let mut peaks: Vec<Duration> = peers.iter().filter_map(|peer| peer.peak_round_trip).collect();
+        let mut peaks: Vec<Duration> = peers.iter().filter_map(|peer| Some(peer.round_trips?.1)).collect();
         peaks.sort_unstable();
         self.levels.rotate_right(1);
         self.levels[0] = peaks.get(peaks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
@@ -132,7 +141,7 @@ mod tests {
 
     fn create_sample(peak_ms: u64, overdue_ms: u64, is_peer_impaired: bool) -> LinkSample {
         LinkSample {
-            peak_round_trip: Some(Duration::from_millis(peak_ms)),
+            round_trips: Some((Duration::ZERO, Duration::from_millis(peak_ms))),
             overdue_duration: Duration::from_millis(overdue_ms),
             is_peer_impaired: Some(is_peer_impaired),
         }

@@ -20,6 +20,8 @@ use crate::messages::{Envelope, FrameHeader};
 
 /// A peer that has stayed admitted this long is no longer considered to be flapping.
 const FLAP_RESET_PERIOD: Duration = Duration::from_secs(15);
+/// An eviction this soon after the readmission counts twice.
+const RELAPSE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_READMISSION_DELAY: Duration = Duration::from_secs(32);
 /// Output buffers above this capacity are released after use.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -89,6 +91,7 @@ pub(crate) struct Peer {
     is_backlogged: bool,
     pub disk_latency_ms: u8,
     flap_count: u32,
+    is_eviction_counted: bool,
     pub readmit_at: RunTime,
     /// One prepare whose acknowledgement is being timed.
     pub latency_sample: Option<TimedEntry>,
@@ -125,8 +128,7 @@ impl Peer {
             let echo_age = clock.now - header.echo;
             if header.echo >= clock.resumed_at {
                 self.round_trip = echo_age.saturating_sub(Duration::from_micros(header.echo_delay_us.into()));
-                self.link_sample.peak_round_trip =
-                    self.link_sample.peak_round_trip.max(Some(self.round_trip));
+                self.link_sample.record_round_trip(self.round_trip);
             }
             // The silence timeout must end before the lease does.
             let slack = link_health
@@ -185,11 +187,8 @@ impl Peer {
 
     /// Counts the `elapsed` time before `now` against the link, as far as an answer was overdue.
     pub fn check_link(&mut self, now: RunTime, elapsed: Duration, settings: &ReplicationSettings) {
-        self.link_sample.overdue_duration += if self.round_trip > MAX_SLACK {
-            elapsed
-        } else {
-            self.get_silence(now).saturating_sub(settings.beacon_interval * 3 / 2).min(elapsed)
-        };
+        let overdue_duration = self.get_silence(now).saturating_sub(settings.beacon_interval * 3 / 2);
+        self.link_sample.overdue_duration += overdue_duration.min(elapsed);
     }
 
     /// Ends a period, and returns its measurements unless the peer may be down.
@@ -239,12 +238,14 @@ impl Peer {
             || self.is_unfit
             || self.is_unreachable
             || self.late_entry.is_some()
+            || self.round_trip > settings.lease_period + MAX_SLACK
             || self.is_silent(now, settings);
         if is_suspect == self.is_suspect {
             return has_started_lapsing;
         }
         self.is_suspect = is_suspect;
         if is_suspect {
+            self.is_eviction_counted = false;
             if now - self.readmit_at > FLAP_RESET_PERIOD {
                 self.flap_count = 0;
             }
@@ -256,11 +257,11 @@ impl Peer {
         true
     }
 
-    /// Counts an eviction toward the readmission delay. Evictions in quick succession count once.
+    /// Counts an eviction toward the readmission delay, once per period of suspicion.
     pub fn record_eviction(&mut self, now: RunTime) {
-        if now >= self.readmit_at {
-            self.flap_count += 1;
-            self.readmit_at = now + Duration::from_millis(100);
+        if !std::mem::replace(&mut self.is_eviction_counted, true) {
+            let is_relapse = self.flap_count > 0 && now - self.readmit_at < RELAPSE_PERIOD;
+            self.flap_count += 1 + u32::from(is_relapse);
         }
     }
 

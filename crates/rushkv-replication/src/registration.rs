@@ -13,6 +13,7 @@ use rushkv_types::{MapDelta, PartitionId, StoreState};
 
 use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
+use crate::context::Context;
 use crate::link_health::{MAX_SLACK, compute_grace_slack};
 use crate::primary::Stream;
 use crate::replica::Role;
@@ -42,8 +43,10 @@ impl Replicator {
             _ => {}
         }
         match message.reply {
-            ManagerReply::Heartbeat { .. } if message.cluster.is_some() => {
-                self.context.manager.record_answer(message.sender, self.context.clock.run_time);
+            ManagerReply::Heartbeat { sent_at } if message.cluster.is_some() => {
+                let Context { manager, clock, .. } = &mut self.context;
+                manager.record_answer(message.sender, clock.run_time);
+                manager.link_sample.record_round_trip(clock.now - sent_at);
             }
             ManagerReply::Heartbeat { .. } | ManagerReply::Release { .. } => {}
             ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {

@@ -316,6 +316,8 @@ pub enum OutageKind {
     SlowDiskMs(u64),
     /// This percentage of the frames to and from all other machines is lost.
     LosePercent(u64),
+    /// Frames to and from all other machines take this many more milliseconds.
+    DelayMs(u64),
     /// Frames to and from the managers are lost.
     CutOffFromManagers,
     /// Frames between the target's machines are lost. All their other links work.

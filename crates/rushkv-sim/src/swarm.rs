@@ -429,6 +429,7 @@ impl FaultGenerator<'_> {
                 OutageKind::FillDisk,
                 OutageKind::SlowDiskMs(draw_magnitude(&mut self.random, 20, 2_000)),
                 OutageKind::LosePercent(self.random.draw_between(20, 90)),
+                OutageKind::DelayMs(draw_magnitude(&mut self.random, 20, 2_000)),
                 OutageKind::CutOffFromManagers,
                 OutageKind::Isolate(self.draw_direction()),
             ];

@@ -261,6 +261,10 @@ impl Injector {
                 let sides = (vec![machine], (0..self.machines.len()).collect());
                 add_link_rule(world, sides, LinkDirection::Both, LinkEffect::LosePercent(percent), Time::MAX);
             }
+            OutageKind::DelayMs(delay_ms) => {
+                let sides = (vec![machine], (0..self.machines.len()).collect());
+                add_link_rule(world, sides, LinkDirection::Both, LinkEffect::DelayMs(delay_ms), Time::MAX);
+            }
             OutageKind::CutOffFromManagers => {
                 let sides = (vec![machine], scope.cluster.get_managers().collect());
                 add_link_rule(world, sides, LinkDirection::Both, LinkEffect::Drop, Time::MAX);

@@ -1,0 +1,102 @@
+# Gray failures and congested networks
+
+**Problem.** Every detector looked for silence or for one late entry. A node that was slow or lossy passed them all, and a
+network that stalled everywhere tripped them all. Six swarm plans missed the 10 s deadline, and the real 300-server fleet had 37
+evictions per second, false failovers, and outages of 2.6 s with no fault. Figures are simulated unless marked.
+
+## Disks: one rule for probing
+
+Three places forced a log write to expose a stalled disk: an overdue load, an overdue checkpoint and an overdue piece of a copy.
+The first guess was "an overdue job makes the server unfit". It cannot work, because no timeout fits both a point read and a
+checkpoint. Only a log write has a fixed cost, so the rule became: while any job has been pending for 50 ms, an idle log writes a
+probe every 100 ms.
+
+That alone would not fix the two plans with a disk at 300 ms per operation. The slow-disk detector needed three log writes within
+one second, on the slow server *and* on its peers. The slow disk could not finish three, and the peers were idle because the slow
+primary sent them nothing. Now a period lasts until it has three samples, a slow sample starts probes, peers keep advertising
+their last value, and the verdict stands until a fast write refutes it.
+
+A probe on every idle log, unconditionally, was rejected: it would make an idle server sync and checkpoint for ever.
+
+## Links: who is the bad end?
+
+Counting lost frames was rejected. TCP turns loss into delay, so it would have worked only in the simulator. A link is *bad* in a
+second in which an answer was overdue for 150 ms. Both ends see the same bad link, so the end is identified by its other links. A server
+is *degraded* after two seconds in which three quarters of its links were bad, counting the manager's, if most peers report good
+links of their own. It is then unfit, and asks its backups to stop granting leases, since its own handover may not get through.
+
+| Wrong guess | Correction |
+|---|---|
+| A peer that has sent no complaint has good links | A backup with a silent primary and a lossy manager declared itself degraded. Only a peer that is heard testifies |
+| Under uniform loss every peer reports bad links | A server whose links had just changed had no history, and testified against the others. A peer now also needs a good link to the manager. With 60% loss everywhere, nobody is degraded |
+
+## The manager leader
+
+A server sends each message to the leader, and to all managers when the leader is late. A follower that receives 25% *more*
+messages than the leader therefore proves loss at the leader, while a slow leader never triggers it.
+
+| Change, cumulative | Failures of `lossy_manager_leader_delays_recovery` |
+|---|---|
+| Disks and links only | 3 of 500 |
+| Transfer the leadership | 9 of 1,500. The transfer itself needs several messages to get through |
+| Step down if a transfer has failed | 0 of 1,000, later 1 of 400: the lossy manager has the longest log, and won the next election |
+| Abstain for six election timeouts | 0 of 2,000 |
+
+## Timeouts that follow the network
+
+*Slack* is added to a pair's lease, grace period, silence timeout and eviction timeout, and a sixth of it to the beacon interval.
+It is the largest of these, and at most 450 ms:
+
+- Six times the server's *level*: the median over its links of the longest round trip in a second, taking the second highest of
+  four seconds. It fades in between levels of 15 and 30 ms.
+- Twice the pair's latest round trip beyond 25 ms. This keeps the lease of a primary behind a long queue, the probable cause
+  of the 2.6 s outages. Declaring that primary unfit would only have moved its hot partition, and the queue, to the next machine.
+  It does not extend the timeout for a late entry, since a backup on a slow link delays every write.
+- 150 ms if both servers are idle, which halves their beacons.
+
+The `congested` profile stalls each endpoint for Pareto-distributed periods. Its reads have a p50 and p99 of 5.5 and 55 ms, like
+the real fleet's round trips, but its far tail is heavier: per server, it has nine times the evictions. Two seeds each:
+
+    rushkv sim --scenario endurance --size small --hardware congested --servers 60 --partitions 410 --rate 60000 --duration 40
+
+| Slack | Evictions | Failovers | Role swaps |
+|---|---|---|---|
+| None | 2,574 and 2,629 | 22 and 50 | 321 and 390 |
+| 5 × level − 25 ms | 170 and 242 | 8 and 11 | 30 and 30 |
+| 7 × (level − 15 ms), the lower of both ends | 229 and 400 | 0 and 7 | 44 and 79 |
+| 6 × level, faded in, the lower of both ends | 150 and 175 | 6 and 0 | 21 and 16 |
+
+The second row was wrong on real processes (measured, 12 servers on one machine). A busy host has a level of 7 to 14 ms, which
+added 10 to 45 ms to each eviction. Worse, a server that had been frozen twice took its own pauses for round trips, tolerated a
+frozen backup for 480 ms, and so outlived that backup's 150 ms lease: reads paused for 345 ms. A round trip that spans a local
+pause is now ignored, and a peer is tolerated only as long as its own grant lasts.
+
+The price is that a real failure on a congested network takes longer: a failover waits 200 ms plus 11/9 of the slack. A longer stall
+of a machine is also waited out instead of evicted, so the longest outage without a fault did not fall in this profile
+(265 to 385 ms, against 280 ms).
+
+### Safety
+
+No measurement enters the safety argument. A frame grants a lease of `lease_period + slack_ms` from the echoed send time, and the
+granter fixes that slack when it receives the frame that it will echo. At that moment it moves the start of its grace period to
+at least 11/9 of the slack in the future, and never back, so a later, shorter grant cannot cut an earlier one short. The grace
+period is at least 11/9 of the lease period, so the sum keeps the ratio that clock rates within 10% need. The planted bug
+`grace_period_ignores_slack` removes this step.
+
+A restarted server does not know what it granted, and its disk may be old, so it assumes the maximum. It reports log positions
+after 750 ms instead of 200, which delays the recovery of a partition whose members all restarted by that much.
+
+Being unfit or refusing leases only removes members through ordinary proposals. Recovery from two restarted members is safe
+whether or not the manager is right that the third does not work, because their restarts ended its lease and its commits. A Raft
+leader may step down or abstain at any time.
+
+## What the next seeds found
+
+The swarm again draws two separated members together with a lossy or slow third server. 20,000 seeds then had two failures.
+
+| Plan | Cause | Fix |
+|---|---|---|
+| `learner_with_a_full_log_stays_fit` | The only reachable target had a full disk. Its log could not write an empty batch, which no detector watched, so no checkpoint ever ran to report the lack of space | A log without space makes the server unfit. Independently, a stalled partition gets a fourth target after another 2 s, whatever is wrong with the third |
+| `backup_with_a_lost_proposal_withholds_its_lease` | A backup proposed itself and lost the managers 10 µs later. It kept beaconing, but granted no lease. The primary accepted no write without a lease, so no entry was ever late | A backup that has not confirmed its current lease generation counts as lacking every entry |
+
+The second is once more a detector that watches only the work that the failure prevents.
