@@ -34,8 +34,13 @@ struct Benchmark {
 
 impl Benchmark {
     fn new() -> Self {
-        let mut store =
-            Store::new(StoreSettings { memory_bytes: usize::MAX / 2, ..StoreSettings::default() }, 1);
+        // No job runs, so every commit must happen on this thread.
+        let settings = StoreSettings {
+            memory_bytes: usize::MAX / 2,
+            max_inline_work: u64::MAX,
+            ..StoreSettings::default()
+        };
+        let mut store = Store::new(settings, 1);
         let mut host = TestHost::default();
         let entries = UnappliedEntries {
             replica: ReplicaId(1),
