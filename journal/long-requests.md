@@ -56,3 +56,22 @@ keeps its encoded mutations and indexes them on demand, and consecutive mutation
 from 4.4 to 2.8 ms of CPU (`examples/microbenchmark.rs`, both versions at the same time). The slowest turns, 10.8 and
 9.3 ms, hardly changed; clearing new huge pages is the largest item of the profile. Append and trim with 200 writes
 pending, which always builds the index, rose from 4.1 to 4.9 µs in the same run.
+
+## Large entries and replies
+
+A `RENAME` of a million fields is one entry of 30 MB. Each member copies it on its event loop into the replica's log, the
+shared log and the sockets, into memory that it has never touched. On a busy machine one such command held the loop for
+477 ms and caused a failover.
+
+| Option | Why not, or why |
+|---|---|
+| Smaller mutations: a range deletion for a trim, an indirection for `RENAME` | One mechanism per command. A backup would have to read the members, and the indirection conflicts with storing elements beside their header |
+| Share one buffer, and checksum it on other threads | It changes the log, the framing and the receive path, and a frame of 30 MB still delays beacons |
+| Fragments that a checkpoint stores in the engine | A replay would have to read them back while a checkpoint deletes them |
+| Fragments between which no checkpoint ends (chosen) | Replication learns one predicate. A checkpoint already saves the entries after its version |
+
+The number of fragments is fixed, because the job must know the version of the last one before it knows the size of the
+write. The alternative was to execute the request twice. A new primary's empty entry abandons an incomplete sequence, and
+so does the store when the request has gone.
+
+A large reply is now moved into its connection, and written 512 KiB per turn.

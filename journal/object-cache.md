@@ -57,8 +57,6 @@ Three binaries ran at the same time, once, in wall time, so the gains on the mix
 | Four-byte key prefixes in the slots, inline B-tree keys | 3.5, 3.4, 2.4 | 19 | 1,031 |
 | Also objects inline in the hash table | 3.0, 3.1, 2.3 | 16 | 1,048 |
 
-Not tried: prefetching the objects of a whole batch of requests before running them, which would overlap those misses.
-
 **Resident memory.** Three real servers with `--memory 128MiB` and 30% of the keys of `peak.json` accounted 56 MiB of
 cache, but one had 202 MiB resident in mimalloc and 43 MiB in RocksDB and stacks. Without transparent huge pages, with a
 purge delay of 100 ms and with one malloc arena, it was 147 and 39 MiB. One run each. The accounting is close while the
@@ -67,3 +65,41 @@ cache only grows, so the suspects are pages left partly filled by eviction, and 
 
 **The model test** caught each of four planted bugs: evicting under a load in flight (seed 4), losing the version of a
 deletion (seed 7), waiting for the wrong pending write (seed 0), and not pinning a loaded object (seed 284).
+
+## Cache misses in a real server
+
+A profile of three servers with `peak.json` put about 45% of the event loops' user time in the store and the commands.
+Almost all of it was waiting for memory:
+
+| Share of user time | Where | Change | Share afterwards |
+|---|---|---|---|
+| 12% | Applying a commit. The object had left the processor's cache in the 2 ms since its request | Notifications wait until the next client input or the end of the turn, and their commits are prefetched as one batch | 2%, and a part of the next row |
+| 10% | The prefetch itself | It loads the control bytes of all keys before it branches on any. A small table's only shard is inline | 11%, now with the commits |
+| 4.5% | Six allocations per write, each returning a cold block | Overlays and payload buffers are reused, newest first. A string is overwritten in place if it fits | 0.5% |
+| 2% | CRC16 of the key, a byte at a time | Four bytes per step | About 1.5% with its callers |
+
+The shares come from one profile before and one after, on a busy machine; the changes were timed only together. On 16 quiet
+cores at 420,000 ops/s, with two live clusters of three servers loaded alternately for 4 s:
+
+| Version | User time of the loops, µs per request | Write p99, ms |
+|---|---|---|
+| Before | 3.41, 3.56, 3.55, 3.25 | 14.9, 5.0, 5.8, 3.6 |
+| After | 2.98, 2.89, 3.01, 3.18 | 7.5, 3.7, 3.6, 3.8 |
+
+System time rose by about as much as user time fell, because a faster loop runs more and smaller turns at the same rate.
+`examples/microbenchmark.rs` shows no gain on the mix (1.5 to 2.4 µs for both): it has one partition, no exactly-once
+records and no sockets, so its commits stay in the processor's cache. It was the wrong instrument for this work.
+
+## Appends to a large inbox
+
+Two costs grew with the collection. The B-tree of segments had keys of 72 bytes, so a search compared about 20 of them
+through `memcmp` and missed the cache at each node; it is now a two-level array of 8-byte prefixes. And a trim stepped
+over every element that a pending trim deletes; the overlay now remembers the range that it found empty. Append and trim
+in the microbenchmark, µs, both changes together, old and new at the same time:
+
+| Version | Inbox of 30 | Inbox of a million |
+|---|---|---|
+| Before | 3.6, 4.3, 4.0 | 10.0, 10.7, 11.2 |
+| After | 4.0, 3.1, 3.8 | 8.1, 6.2, 6.8 |
+
+What remains is three random chunks per pair of commands, because members are ordered by hash.

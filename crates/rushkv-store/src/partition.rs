@@ -302,6 +302,10 @@ impl Partition {
         assert!(!self.is_exclusive_pending, "version {version} follows a pending exclusive write");
         self.written_version = version;
         self.pending_bytes += write.byte_count;
+        if self.pending_writes.is_empty() {
+            // The ring buffer restarts at its first slot, which is more likely to be in the processor's cache.
+            self.pending_writes.clear();
+        }
         self.pending_writes.push_back(write);
     }
 }
