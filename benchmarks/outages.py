@@ -247,10 +247,10 @@ def read_memory_mib(harness: Harness) -> float:
 def measure_overload(harness: Harness) -> Figures:
     """Finds the peak rate, then offers three times as much. The `--rate` load continues throughout."""
     base_rate, added_rate = harness.arguments.rate, 2 * harness.arguments.rate
-    while (burst_rate := run_load(harness, added_rate, 2)["achieved_ops_per_s"]) > 0.7 * added_rate:
+    while run_load(harness, added_rate, 2)["achieved_ops_per_s"] > 0.7 * added_rate:
         added_rate *= 2
     # A burst of 2 s does not pay for its checkpoints and compactions.
-    peak_rate = base_rate + run_load(harness, int(burst_rate), 8)["achieved_ops_per_s"]
+    peak_rate = base_rate + run_load(harness, added_rate, 8)["achieved_ops_per_s"]
     duration_s = harness.arguments.duration or 30
     with harness.observe_cluster() as figures:
         start_time = time.time()

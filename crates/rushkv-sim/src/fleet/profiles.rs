@@ -12,9 +12,9 @@ pub enum HardwareProfile {
     /// Servers on one 32-core machine, over loopback.
     #[default]
     Loopback,
-    /// Small virtual machines with three servers each, a round trip of 2 ms, and network stalls.
+    /// Small virtual machines with three servers each, a round trip of 2 ms, and a limit on packets.
     SmallMachines,
-    /// The same machines with saturated packet paths: a round trip takes 50 ms at p99 and 110 ms at p99.9.
+    /// A network that is congested at any load: a round trip takes 50 ms at p99 and 110 ms at p99.9.
     Congested,
 }
 
@@ -53,15 +53,15 @@ impl HardwareProfile {
         match self {
             Self::Loopback => loopback,
             Self::SmallMachines => Hardware {
-                network_latency_us: 1_100,
-                sync_latency_us: 1_000,
-                event_cost_ns: 50_000,
+                network_latency_us: 900,
+                sync_latency_us: 1_700,
+                event_cost_ns: 36_000,
                 calibration: loopback.calibration.map(|calibration| Calibration {
-                    network_tail: LatencyTail { frequency: 1, factor: 40 },
+                    network_tail: LatencyTail { frequency: 0, factor: 1 },
                     packet_costs: Some(PacketCosts {
-                        message_cost_ns: 10_000,
+                        message_cost_ns: 7_000,
                         batch_cost_ns: 20_000,
-                        stall_interval_us: 1_000_000,
+                        stall_interval_us: 300_000,
                         stall_duration_us: 5_000,
                     }),
                     ..calibration
@@ -69,10 +69,13 @@ impl HardwareProfile {
                 ..loopback
             },
             Self::Congested => Hardware {
+                network_latency_us: 1_100,
+                sync_latency_us: 1_000,
+                event_cost_ns: 50_000,
                 calibration: loopback
                     .calibration
                     .map(|calibration| Calibration { network_stall_us: 15_000, ..calibration }),
-                ..Self::SmallMachines.create_hardware()
+                ..loopback
             },
         }
     }
