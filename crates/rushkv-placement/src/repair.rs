@@ -167,8 +167,11 @@ fn add_urgent_target(model: &mut Model, index: usize, targets: &mut StoreList) {
     if working.len() >= get_min_working_count(model, index) {
         return;
     }
-    let Some(receiver) = model.choose_receiver(index, &working, true, |_, _| true) else { return };
+    let receiver = model.choose_receiver(index, &working, true, |_, _| true);
     let holders = &model.partitions[index].holders;
+    // A draining store that still has the data is the last resort.
+    let is_usable = |store: &usize| model.stores[*store].is_working() && !working.contains(store);
+    let Some(receiver) = receiver.or_else(|| holders.iter().copied().find(is_usable)) else { return };
     let absent = targets.iter().copied().filter(|store| !working.contains(store));
     if let Some(least_useful) =
         absent.max_by_key(|store| (!holders.contains(store), model.stores[*store].availability))

@@ -20,7 +20,9 @@ use crate::messages::{Envelope, FrameHeader};
 
 /// A peer that has stayed admitted this long is no longer considered to be flapping.
 const FLAP_RESET_PERIOD: Duration = Duration::from_secs(15);
-/// An eviction this soon after the readmission counts twice.
+/// The number of evictions from which the readmission is delayed.
+const DELAYED_FLAP_COUNT: u32 = 3;
+/// An eviction this soon after a readmission delays the next one, whatever the number.
 const RELAPSE_PERIOD: Duration = Duration::from_secs(1);
 const MAX_READMISSION_DELAY: Duration = Duration::from_secs(32);
 /// Output buffers above this capacity are released after use.
@@ -250,7 +252,7 @@ impl Peer {
                 self.flap_count = 0;
             }
         } else {
-            let exponent = self.flap_count.checked_sub(3);
+            let exponent = self.flap_count.checked_sub(DELAYED_FLAP_COUNT);
             let delay = exponent.map_or(Duration::ZERO, |exponent| Duration::from_secs(1 << exponent.min(8)));
             self.readmit_at = self.readmit_at.max(now + delay.min(MAX_READMISSION_DELAY));
         }
@@ -261,7 +263,7 @@ impl Peer {
     pub fn record_eviction(&mut self, now: RunTime) {
         if !std::mem::replace(&mut self.is_eviction_counted, true) {
             let is_relapse = self.flap_count > 0 && now - self.readmit_at < RELAPSE_PERIOD;
-            self.flap_count += 1 + u32::from(is_relapse);
+            self.flap_count = (self.flap_count + 1).max(if is_relapse { DELAYED_FLAP_COUNT } else { 0 });
         }
     }
 
