@@ -397,6 +397,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=100_000, help="operations per second")
     parser.add_argument("--trials", type=int, help="trials per scenario [default: 20, or fewer long ones]")
     parser.add_argument("--duration", type=int, help="seconds of a long fault [default: by scenario]")
+    parser.add_argument("--pause", type=int, default=0, help="seconds before each trial")
     parser.add_argument("--warmup", type=int, default=3, help="seconds of load before the first trial")
     parser.add_argument("--log-directory", type=Path, help="receives the nodes' logs and the trace")
     parser.add_argument("--dev-options", default="", help="more options for `rushkv dev`")
@@ -445,6 +446,7 @@ def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) ->
 def run_scenario(harness: Harness, name: str) -> str:
     scenario, trials = SCENARIOS[name], []
     for index in range(harness.arguments.trials or scenario.default_trial_count):
+        time.sleep(harness.arguments.pause)
         harness.wait_until_healthy()
         trials.append(scenario.measure_trial(harness))
         print(f"{name} {index + 1}: {format_figures(trials[-1])}", file=sys.stderr)

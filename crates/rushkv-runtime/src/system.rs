@@ -8,6 +8,9 @@ use rushkv_types::{Instant, WallTime};
 
 use crate::affinity::leave_loop_cpu;
 
+/// Covers the default limit of client connections. The table takes 8 bytes of kernel memory per descriptor.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 65_536;
+
 /// Reads `CLOCK_BOOTTIME`, which unlike `CLOCK_MONOTONIC` advances while the machine is suspended.
 #[inline]
 pub(crate) fn read_clock() -> Instant {
@@ -30,15 +33,24 @@ pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
     bytes
 }
 
-/// Raises the soft limit on open files to the hard limit, and returns the limit in effect.
+/// Raises the soft limit on open files to the hard limit, makes room for them, and returns the limit in effect.
 pub fn raise_file_limit() -> u64 {
     let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
     // SAFETY: both calls receive a pointer to a valid `rlimit`.
-    unsafe {
+    let file_limit = unsafe {
         libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
         let raised = libc::rlimit { rlim_cur: limit.rlim_max, ..limit };
         if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised.rlim_cur } else { limit.rlim_cur }
-    }
+    };
+    reserve_descriptors(file_limit.min(RESERVED_DESCRIPTOR_COUNT));
+    file_limit
+}
+
+/// Grows the kernel's descriptor table, which never shrinks. Each doubling in a process with several threads blocks
+/// every thread that opens a file or a socket for an RCU grace period, 15 to 55 ms. See `journal/role-changes.md`.
+fn reserve_descriptors(descriptor_count: u64) {
+    let minimum = descriptor_count.saturating_sub(1) as i32;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), minimum).ok();
 }
 
 /// Adds `increment` to the nice value of the calling thread. On Linux, other threads are unaffected.
