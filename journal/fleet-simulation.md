@@ -25,6 +25,42 @@ back on, `fleet` took 98 s. These changes together brought it to 66 s; they were
 An idle fleet still costs about 0.7 s per second, nearly all of it beacons. That bounds the long scenarios: lowering the rate
 below a twentieth gains little.
 
+### A second attempt, which failed
+
+Under load the fleet takes 14 to 18 s per simulated second, and the target is 10. A simulated second has 1.49 million turns:
+795,000 reads from clients, 300,000 prepares, 287,000 acknowledgements, 198,000 beacons and 341,000 log writes. Nothing in that
+list is waste, and turns with only a beacon are 8%.
+
+| Measurement | Result |
+|---|---|
+| The same rate per server on 12 servers | 5.9 µs per operation, against 16 to 20 on 300 |
+| A dependent load in a sparse working set of 4 MB, on this virtual machine | 290 ns; 32 ns if the lines are adjacent, and 5 ns if the loads are independent |
+| 300 servers on otherwise idle cores | No faster: 18 to 20 s per second |
+| The largest single line of the profile, other than the heap and the kernel's page clearing | 2.5% |
+
+So two thirds of the time are cache and TLB misses, about 45 per operation, spread over the whole product. Separate runs differ
+by more than any one change, so most rows below come from one process that switched each change on and off every 2 simulated
+milliseconds. The noise is then about 2%.
+
+| Change | Gain |
+|---|---|
+| A timing wheel instead of the binary heap (separate runs) | None; 5.9% of the profile became 4.6% |
+| Three prefetch stages for the driver's data of the next events | None |
+| Prefetching the node two events earlier, as well as at its turn | 1 to 2% |
+| Prefetching everything that a word of the node points to (separate runs) | 15% slower |
+| A LIFO cache of small blocks in front of mimalloc | None |
+| Prefetching the peer and the replica of a frame | None |
+| Prefetching the object of a single request | 3% slower |
+| The prefetch stages and the last three together | 6% |
+
+The first three are commit e4d85f8, which the next commit reverts. We had expected each prefetch to gain what the profile charged
+to its line. Presumably the misses already overlap, so removing one exposes the next. The prefetch of the node at its turn, which
+was there before, gains 5 to 8% and stays.
+
+What could reach the target is running the turns of different servers on several threads. They are independent for 17 µs, the
+shortest network latency, which is about 25 turns. That needs 59,000 barriers per simulated second, and gives up the single
+thread on which replay and the oracles rest, so it was not built.
+
 ## 3 TB
 
 | Option | Verdict |
@@ -84,6 +120,13 @@ A model that wrote none of the scripts compared them with their earlier versions
 | A backup that is promoted during its fault has a limit of 300 ms, not 10 and 60 | Weaker, and not needed: the runs that were checked had no such swap, and no limit applied to their number. The scenario now requires that number to be 0 |
 | `shifting-load` gives the balancer 12 s, not 4 and 8 | Weaker. It agrees with the 8 s for which the load must be steady before the planner sees it |
 
+Both weaker checks were later made strict again, and the product failed both (`planner.md` has the fixes):
+
+- The small `partition-copy` has 96 partitions, and drains the backup that leaves the sender the most copies, 3. It also
+  requires the 2,000 writes/s of the target; the small size had only 160.
+- `shifting-load` requires balance 10 s after a shift, the limit for uneven primary counts, and no move from 20 s on. The
+  original 4 and 8 s were not restored. No target names them, and 4 s would contradict ignoring a burst of 6 s.
+
 ## Calibration
 
 From the bare round trip and sync times of the small machines alone, the model predicted p50/p99 of 2.5/5.0 ms for reads and
@@ -92,7 +135,30 @@ milliseconds, which delay everything behind them on a connection. One message in
 reproduces p99. Two to three with up to 60 ms gave a read p99 of 47 ms. The fitted sync time of 1 ms is five times the
 measured one, and stands for three servers competing for a machine's cores.
 
-## An open miss
+### Both fleets with one profile
+
+That profile did not extend to 300 servers, whose real read p99 was 65 ms. The rate per machine is the same in both fleets, about
+33,000 messages per second, so a plain limit on packets cannot tell them apart. Two things differ. The hottest machine gets ten
+times the requests, and a machine talks to about 190 others instead of 20, so fewer of its messages can travel together. The model
+therefore has one queue per host, with a cost per message and a larger one per batch for one destination, and the 90 load machines
+of the real run. All rows are simulated with the product as it was measured (8454de4). Latencies are p50 / p99 in ms, seed 1.
+
+| Event, message, batch cost in µs | 30 servers: read | write | 300 servers: read | write |
+|---|---|---|---|---|
+| Measured | 2.9 / 15 | 9.3 / 38 | 7.3 / 65 | 25 / 160 |
+| 50, 10, 20 | 3.5 / 20 | 9.5 / 44 | 11.7 / 101 | 32 / 200 |
+| 50, 10, 9 | 3.0 / 31 | 8.6 / 45 | 9.6 / 39 | 21 / 69 |
+| 15, 7, 17 | 2.5 / 16 | 8.3 / 32 | 2.8 / 56 | 10 / 115 |
+| 15, 4, 28 | | | 5.0 / 225 | 31 / 355 |
+| 15, 3, 33 | | | Did not finish in 10 minutes | |
+| 35, 7, 20 | 2.6 / 16 | 8.2 / 33 | 7.2 / 63 | 19 / 129 |
+
+The rows also differ a little in the latencies and the stalls. We first lowered the packet costs to bring down the median of 300,
+and it stayed near 10 ms: it came from the event loops of the hot servers, which read and write once per client. The packet costs
+set the tail. The chosen costs are 36, 7 and 20 µs. The event cost is probably too high, since it gives about 230 µs per operation
+and the real servers used 104.
+
+## The read pause of `frozen-backup`
 
 At full size `frozen-backup` has one read outage of 137 to 150 ms, in a run whose longest write outage is 41 ms. Two guesses
 were wrong. No role swap promoted the frozen server: the script now counts such swaps, and found none. And ending the 200 ms

@@ -29,6 +29,11 @@ swap feasible. A cool-down would only space such moves out. We freeze each parti
 leaves a band of about five standard deviations, so steady load gives identical input, and an identical input
 is not even planned again. The cost is blindness to drifts within the band, 13% at 400 ops/s.
 
+Estimates were first published after 8 samples and frozen after 16. With 20 s from a shift to the steady phase,
+5 of 6 seeds of the small `shifting-load` then still made 1 to 5 moves, and four had a busiest server at 1.16 to
+1.20. With 6 and 12 samples none moved, and the busiest server was at 1.06 to 1.10 (simulated; the two constants
+were not tried separately). A burst of 6 s is still ignored, and the band is still five standard deviations.
+
 ## Plan everything, release what fits
 
 Choosing each copy among the servers with a free budget moves replicas between old servers while the new ones
@@ -38,6 +43,10 @@ takes 540 copies; joining one at a time, 570. The target was 615.
 The budget is in bytes with a minimum of two copies. A fixed count of two would need hundreds of planning
 rounds for 1,024 tiny partitions; with up to 64 at once, draining a server of a six-server development cluster
 with empty partitions took 0.46 s (measured, real processes).
+
+The minimum was later lowered to one copy, for both directions together. A server has one rate limit, so two
+large copies each ran at 67 MB/s, against a target of 100, and the pair took as long as in sequence. In sequence
+the measured copy runs at 134 MB/s (simulated, small `partition-copy`), and the first partition is safe in half the time.
 
 ## An urgent repair adds a target
 

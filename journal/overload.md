@@ -1,0 +1,56 @@
+# Shedding load
+
+**Problem.** After 30 s at three times the peak, latency must be normal within 2 s. In the simulated fleet the read p99 was still
+5,848 times its baseline, and 0.2% of the requests had reached the 15 s timeout. Servers had backpressure and bounded memory, but
+that only moved the queue into the clients, which held up to 262,144 calls and sent every one of them in the end.
+
+## Where to shed
+
+These options were judged by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The server refuses requests while it is saturated | A refusal costs a read, a parse and a write, which is most of a cached `GET`. The server also cannot see how long a request waited in the client or in the sockets |
+| A shorter call timeout, or a smaller `max_call_count` | An outage may last 10 s, and its calls should succeed. A write that times out after it was sent is uncertain |
+| Refuse while the oldest call is older than a limit | Also refuses during an outage. The delay then peaks at the limit times the overload factor |
+| Limit the backlog of each server in the client, once it is proven to grow | Costs the server nothing, and a refused call was certainly not applied |
+
+The limit is the number of replies in the last 250 ms, so by Little's law the delay is 250 ms at any overload factor. Adding 8
+lets it grow, as in FAST TCP. At half load, 250 ms of backlog drain in 0.5 s.
+
+The difficulty is the trigger, because three harmless situations also have late replies:
+
+| Situation | What distinguishes it |
+|---|---|
+| The backlog after an outage or a burst | It shrinks. Periods end only with a reply, so the outage itself is at most one period |
+| One held partition on a healthy server | The mean latency of the replies stays low |
+| A bulk loader with a fixed concurrency, whose calls collect at the slowest server | The client's total does not grow |
+
+Proving growth takes four periods. By then a threefold overload has queued about 3 s of work, and nearly all calls are refused until
+that has drained. An overload that ends just then takes those 3 s to recover from. Reads and writes share one limit, because with
+separate ones the slower writes would be starved.
+
+## Evictions of a hot server
+
+With shedding, 25 evictions remained, and the limit was 20. They hit the one or two servers with the hottest partitions, as
+backups of idle primaries. The timeline showed turns of 14 to 21 ms there (the scenario's processors are 20 times slower), most of
+it in frames and in writing replies.
+
+- Saturation was detected only from the execution budget of a turn, which those turns never used up. A turn that serves requests
+  and takes four times the budget now counts too.
+- Only a saturated primary was tolerant. Frames now carry the flag, and primaries give a saturated backup the longest timeout.
+- The server saw every log completion a whole turn late, and declared its disk slow. It now divides those samples by four.
+
+## Results
+
+Simulated `overload`, full size, seed 1. The three changes of the last row were not measured separately.
+
+| Version | Evictions | Read and write p99 after 2 s, relative to the baseline | Failed requests | Goodput, relative to the peak |
+|---|---|---|---|---|
+| Backpressure only | 110 | 5,848 and 2,378 | 21,927, after 15 s | 2.97 |
+| Shedding | 25 | 1.01 and 1.01 | 110,534, at once | 2.97 |
+| Tolerance of a saturated backup | 9 | 1.01 and 1.01 | | 2.97 |
+
+The goodput exceeds the peak, which is the highest rate with a read p99 under 5 ms, because only the hottest servers saturate. The
+scenario therefore got a second overload of three times that goodput. With 12 servers it saturates nearly all: less than half of the
+requests succeed, at 1.4 times the first goodput.
