@@ -27,7 +27,10 @@ from recorder import (
     get_time,
 )
 
-EPISODES = "many,restart-all,wipe-two,few,long,many,drain,few,restart-all,many,no-managers"
+EPISODES = (
+    "many,restart-all,wipe-two,few,long,many,drain,few,restart-all,many,no-managers,"
+    "swap+burst,damage-tables,many+burst,long-leases,restart-all+burst,drain+burst"
+)
 
 
 class Audit:
@@ -57,7 +60,8 @@ class Audit:
     def run_faults(self, duration_seconds: float, episodes: list[str]) -> None:
         end_time = get_time() + duration_seconds
         for kind in itertools.takewhile(lambda _: get_time() < end_time, itertools.cycle(episodes)):
-            self.injector.run_episode(kind)
+            self.recorder.is_bursting = kind.endswith("+burst")
+            self.injector.run_episode(kind.removesuffix("+burst"))
             self.cluster.verify_members()
         with ThreadPoolExecutor(1) as executor:
             backup = executor.submit(self.create_backup)
@@ -126,6 +130,7 @@ class Audit:
             "operations:",
             dict(sorted(Counter(f"{each.client} {each.outcome}" for each in operations).items())),
         )
+        print("events:", dict(sorted(self.cluster.count_events().items())))
         print("errors:", dict(Counter(each.error.split()[0] for each in operations if each.error)))
         large_count = sum(each.outcome == "ok" and each.hash_key in LARGE_HASH_KEYS for each in operations)
         print(
@@ -143,11 +148,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--seed", type=int, default=1, help="determines the faults, but not their interleaving"
     )
-    parser.add_argument("--episodes", default=EPISODES, help="kinds of episodes, repeated in this order")
+    parser.add_argument(
+        "--episodes", default=EPISODES, help="kinds of episodes, repeated; +burst adds large writes to one"
+    )
     parser.add_argument("--servers", type=int, default=5, help="number of servers")
     parser.add_argument("--managers", type=int, default=5, help="number of managers")
     parser.add_argument("--partitions", type=int, default=32, help="number of partitions, a power of two")
     parser.add_argument("--memory", default="128MiB", help="memory of each server")
+    parser.add_argument(
+        "--dev-option", action="append", default=[], help="for `rushkv dev`, such as server-option=io-uring"
+    )
     parser.add_argument("--base-port", type=int, help="first port, instead of a free one")
     return parser.parse_args()
 
@@ -159,6 +169,7 @@ def main() -> int:
     options = [
         f"--{name}={getattr(arguments, name)}" for name in ("servers", "managers", "partitions", "memory")
     ]
+    options += [f"--{option}" for option in arguments.dev_option]
     base_port = arguments.base_port or find_base_port(max(arguments.servers, arguments.managers))
     recorder = Recorder(arguments.partitions, arguments.seed)
     with Cluster(directory / "cluster", base_port, options) as cluster:

@@ -4,18 +4,20 @@ import contextlib
 import json
 import os
 import random
+import re
 import select
 import shutil
 import signal
 import subprocess
 import time
+import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from checker import MAX_OUTAGE_SECONDS, History
-from dev_cluster import run_subcommand, wait_until
+from dev_cluster import TIMEOUT_SECONDS, run_subcommand, wait_until
 from recorder import get_time
 
 DISK_FAULTS = ("wipe", "roll-back", "damage-log")
@@ -38,6 +40,7 @@ class Node:
     def __init__(self, description: dict[str, Any]) -> None:
         self.name: str = description["name"]
         self.address: str = description["address"]
+        self.metrics_address: str = description["metrics_address"]
         self.command: list[str] = description["command"]
         self.directory = Path(description["data_dir"])
         option = "--peer-listen" if description["role"] == "server" else "--listen"
@@ -45,6 +48,9 @@ class Node:
         self.peer_address = arguments[arguments.index(option) + 1]
         self.pidfd = os.pidfd_open(description["pid"])
         self.process: subprocess.Popen[bytes] | None = None
+        self.start_count = 0
+        # The latest sample of each event counter, by the start count of its process and its name.
+        self.event_counts: dict[tuple[int, str], int] = {}
 
     def has_exited(self, timeout_seconds: float = 0) -> bool:
         return bool(select.select([self.pidfd], [], [], timeout_seconds)[0])
@@ -63,6 +69,24 @@ class Node:
             self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
         os.close(self.pidfd)
         self.pidfd = os.pidfd_open(self.process.pid)
+        self.start_count += 1
+
+    def sample_events(self) -> None:
+        with urllib.request.urlopen(f"http://{self.metrics_address}/metrics", timeout=60) as response:
+            for name, count in re.findall(r'events_total{event="(\w+)"} (\d+)', response.read().decode()):
+                self.event_counts[self.start_count, name] = int(count)
+
+    def damage_tables(self) -> None:
+        """Overwrites a part of every table of a running server, which may delete them meanwhile."""
+        for path in self.directory.glob("engine/*.sst"):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as table:
+                for offset in range(1 << 10, os.fstat(table.fileno()).st_size // 2, 256 << 10):
+                    os.pwrite(table.fileno(), b"\xa5" * 64, offset)
+
+    def wait_for_marker(self, name: str) -> None:
+        assert self.has_exited(TIMEOUT_SECONDS), f"{self.name} has not exited with the marker {name}"
+        self.wait_for_exit()
+        assert (self.directory / "log" / name).exists(), f"{self.name} exited without the marker {name}"
 
     def kill_process(self) -> None:
         if not self.has_exited():
@@ -120,6 +144,16 @@ class Cluster(contextlib.ExitStack):
         result = self.run_admin("verify")
         assert result.returncode == 0, f"admin verify failed: {result.stdout}{result.stderr}"
         wait_until(self.is_healthy, "a healthy cluster")
+        for server in self.servers:
+            server.sample_events()
+
+    def count_events(self) -> Counter[str]:
+        """Returns lower bounds, because a killed server loses the events since its last sample."""
+        counts = Counter[str]()
+        for server in self.servers:
+            for (_, name), count in server.event_counts.items():
+                counts[name] += count
+        return counts
 
 
 class FaultInjector:
@@ -205,6 +239,46 @@ class FaultInjector:
             "a cancelled drain",
         )
 
+    def swap_roles(self) -> None:
+        """Starts and cancels drains. Each comparison logs an entry, which abandons a fragmented write."""
+        for node in self.random.sample(self.cluster.servers, 3):
+            if self.cluster.run_admin("drain", node.address, "--no-wait").returncode == 0:
+                self.log_fault(node, "drain", 0)
+            self.cluster.run_admin("verify")
+            assert self.cluster.run_admin("drain", node.address, "--cancel").returncode == 0
+            self.run_schedules({node: [self.draw_fault(node, ("terminate",), 0.5)]})
+            wait_until(self.cluster.is_healthy, "a healthy cluster")
+
+    def repair_damaged_tables(self) -> None:
+        """Restarts a server with damaged tables as a supervisor does, while another one fails."""
+        start, (damaged, faulty) = get_time(), self.random.sample(self.cluster.servers, 2)
+        self.log_fault(damaged, "damage-tables", 0)
+        damaged.damage_tables()
+        with ThreadPoolExecutor(2) as executor:
+            executor.submit(self.cluster.run_admin, "verify")  # Reads every table.
+            schedule = [self.draw_fault(faulty, TRANSIENT_FAULTS, 1) for _ in range(3)]
+            faults = executor.submit(self.inject_faults, faulty, schedule)
+            faults.add_done_callback(
+                lambda _: self.history.multiple_fault_intervals.append((start, get_time()))
+            )
+            for marker in ("damaged", "released"):
+                damaged.wait_for_marker(marker)
+                damaged.start_process()
+            faults.result()
+
+    def isolate_with_long_leases(self) -> None:
+        """Extends the leases with short freezes of all other servers, and then isolates one server."""
+        isolated = self.random.choice(self.cluster.servers)
+        others = [node for node in self.cluster.servers if node != isolated]
+        for _ in range(3):
+            end_time = get_time() + 2.5
+            while get_time() < end_time:
+                node = self.random.choice(others)
+                node.send_signal(signal.SIGSTOP)
+                time.sleep(0.06)
+                node.send_signal(signal.SIGCONT)
+            self.run_schedules({isolated: [(0, "block *", 1)]})
+
     def run_episode(self, kind: str) -> None:
         print(f"{get_time():.3f} episode: {kind}", flush=True)
         servers, managers = self.cluster.servers, self.cluster.managers
@@ -214,6 +288,12 @@ class FaultInjector:
             self.wipe_two_servers()
         elif kind == "drain":
             self.drain_server()
+        elif kind == "swap":
+            self.swap_roles()
+        elif kind == "damage-tables":
+            self.repair_damaged_tables()
+        elif kind == "long-leases":
+            self.isolate_with_long_leases()
         elif kind == "no-managers":  # Healthy partitions must keep serving.
             self.run_schedules({node: [(0, "kill", MAX_OUTAGE_SECONDS + 2)] for node in managers})
             self.history.multiple_fault_intervals.pop()

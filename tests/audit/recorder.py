@@ -13,7 +13,7 @@ from connection import Command, Connection, ErrorReply, compute_slot
 TOKEN_BYTES = 8
 LARGE_VALUE_REPETITIONS = 1 << 17  # 1 MiB
 LARGE_MEMBER_COUNT = 17_000  # Above the 16,384 elements that a request may visit on the event loop.
-LARGE_HASH_KEYS = ("collection-0", "collection-1", "value-0", "value-1")
+LARGE_HASH_KEYS = ("collection-0", "collection-1", "collection-renamed", "value-0", "value-1")
 # 64 MiB of constant values, which exceeds the object caches at the minimum --memory.
 CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
 RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
@@ -43,6 +43,12 @@ def build_write(hash_key: str, token: str) -> list[Command]:
     ]
     if hash_key.startswith("collection"):  # Adds 1 to the score of every member.
         commands.append(("ZUNIONSTORE", f"{prefix}sums", 2, f"{prefix}sums", f"{prefix}ones"))
+    if hash_key == "collection-renamed":  # Moves the members away and back, and trims a copy to one member.
+        commands += [
+            ("RENAME", f"{prefix}sums", f"{prefix}trimmed"),
+            ("ZUNIONSTORE", f"{prefix}sums", 1, f"{prefix}trimmed"),
+            ("ZREMRANGEBYRANK", f"{prefix}trimmed", 1, -1),
+        ]
     return [("MULTI",), *commands, ("EXEC",)]
 
 
@@ -69,6 +75,8 @@ def build_read(hash_key: str, is_log_only: bool) -> list[Command]:
     if hash_key.startswith("collection"):
         commands.append(("ZCOUNT", f"{prefix}sums", 1, 1 << 40))
         commands += [("ZRANGE", f"{prefix}sums", rank, rank, "WITHSCORES") for rank in (0, -1)]
+    if hash_key == "collection-renamed":
+        commands.append(("ZRANGE", f"{prefix}trimmed", 0, 1, "WITHSCORES"))
     return [("MULTI",), *commands, ("EXEC",)]
 
 
@@ -88,6 +96,8 @@ def parse_read(operation: Operation, reply: Any) -> None:
         operation.latest_tokens.append("corrupt value")
     if sums:
         operation.write_counts += [int(each[1]) if each else 0 for each in sums[1:]]
+        if any(len(each) > 2 for each in sums[1:]):
+            operation.latest_tokens.append("untrimmed members")
         if sums[0] != (LARGE_MEMBER_COUNT if length else 0):
             operation.latest_tokens.append(f"{sums[0]} members")
 
@@ -133,6 +143,7 @@ class Recorder:
         self.history = History()
         self.violations: list[str] = []
         self.is_stopping = threading.Event()
+        self.is_bursting = False
         self.threads: list[threading.Thread] = []
         self.token_numbers = itertools.count()
         self.once_requests: list[tuple[str, str]] = []
@@ -188,6 +199,11 @@ class Recorder:
     def send_large_request(self, client: Client) -> None:
         token = self.create_token() if client.random.random() < 0.5 else ""
         self.record_operation(client, client.random.choice(LARGE_HASH_KEYS), token)
+
+    def send_burst_requests(self, client: Client) -> None:
+        """Writes large objects without a pause, so that faults interrupt them and checkpoints fall behind."""
+        while self.is_bursting:
+            self.record_operation(client, client.random.choice(LARGE_HASH_KEYS), self.create_token())
 
     def send_expiry_request(self, client: Client) -> None:
         if not self.expiring_keys or client.random.random() < 0.1:
@@ -256,8 +272,12 @@ class Recorder:
             self.start_client(self.send_expiry_request, 0.003, kind, addresses, timeout_seconds)
             self.start_client(self.read_constant, 0.005, kind, addresses, timeout_seconds)
         self.start_client(self.scan_constants, 0.2, "proxy", [proxy])
+        for _ in range(2):
+            self.start_client(self.send_burst_requests, 0.05, "cluster", servers, 2)
+            self.start_client(self.send_burst_requests, 0.05, "proxy", [proxy])
 
     def stop_clients(self) -> None:
+        self.is_bursting = False
         self.is_stopping.set()
         for thread in self.threads:
             thread.join()
