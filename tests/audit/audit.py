@@ -19,12 +19,12 @@ from faults import Cluster, FaultInjector
 from recorder import (
     CONSTANT_KEYS,
     LARGE_HASH_KEYS,
-    LARGE_MEMBER_COUNT,
-    TOKEN_BYTES,
     Client,
     Recorder,
     build_constant_value,
+    fetch_log,
     get_time,
+    load_large_collections,
 )
 
 EPISODES = (
@@ -46,9 +46,7 @@ class Audit:
         for index in range(0, len(CONSTANT_KEYS), 64):
             commands = [("SET", key, build_constant_value(key)) for key in CONSTANT_KEYS[index : index + 64]]
             assert set(self.proxy.execute_pipeline(commands)) == {b"OK"}
-        members = [each for index in range(LARGE_MEMBER_COUNT) for each in (1, index)]
-        for hash_key in (each for each in LARGE_HASH_KEYS if each.startswith("collection")):
-            assert self.proxy.execute_command("ZADD", f"{{{hash_key}}}ones", *members) == LARGE_MEMBER_COUNT
+        load_large_collections(self.proxy)
 
     def create_backup(self) -> None:
         print(f"{get_time():.3f} phase: backup", flush=True)
@@ -73,10 +71,7 @@ class Audit:
         print(f"{get_time():.3f} phase: final reads", flush=True)
         for hash_key in {operation.hash_key for operation in self.history.operations}:
             self.recorder.record_operation(self.client, hash_key)
-            log = (self.proxy.execute_command("GET", f"{{{hash_key}}}log") or b"").decode()
-            self.history.final_logs[hash_key] = [
-                log[index : index + TOKEN_BYTES] for index in range(0, len(log), TOKEN_BYTES)
-            ]
+            self.history.final_logs[hash_key] = fetch_log(self.proxy, hash_key)
 
     def check_flush(self) -> None:
         def is_key_count_exact() -> bool:  # DBSIZE counts expired keys until the sweep has deleted them.

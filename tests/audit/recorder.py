@@ -29,6 +29,17 @@ def build_constant_value(key: str) -> bytes:
     return random.Random(key).randbytes(32 << 10)
 
 
+def load_large_collections(proxy: Connection) -> None:
+    members = [each for index in range(LARGE_MEMBER_COUNT) for each in (1, index)]
+    for hash_key in (each for each in LARGE_HASH_KEYS if each.startswith("collection")):
+        assert proxy.execute_command("ZADD", f"{{{hash_key}}}ones", *members) == LARGE_MEMBER_COUNT
+
+
+def fetch_log(proxy: Connection, hash_key: str) -> list[str]:
+    log = (proxy.execute_command("GET", f"{{{hash_key}}}log") or b"").decode()
+    return [log[index : index + TOKEN_BYTES] for index in range(0, len(log), TOKEN_BYTES)]
+
+
 def build_write(hash_key: str, token: str) -> list[Command]:
     prefix = f"{{{hash_key}}}"
     if hash_key.startswith("once"):

@@ -1,0 +1,51 @@
+"""Overloads a partition through the proxy, and checks that no write that was shed is applied."""
+
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from checker import check_log
+from connection import Connection
+from dev_cluster import find_base_port
+from faults import Cluster
+from recorder import Client, Recorder, fetch_log, load_large_collections
+
+HASH_KEY = "collection-renamed"
+REQUEST_INTERVAL_SECONDS = 0.015
+MAX_REQUEST_COUNT = 800
+MIN_SHED_COUNT = 20
+
+
+class OverloadTest(unittest.TestCase):
+    def test_shed_writes_are_not_applied(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-audit-")))
+        cluster = self.enterContext(Cluster(directory, find_base_port(3), ["--servers=3", "--partitions=1"]))
+        proxy, recorder = self.enterContext(closing(Connection(cluster.proxy))), Recorder(1, 0)
+        operations = recorder.history.operations
+        load_large_collections(proxy)
+        # Each large write needs several log syncs, so this limits their rate on any machine.
+        for server in cluster.servers:
+            server.directory.with_suffix(".faults").write_text("delay-disk 5\n")
+
+        def send_request(token: str) -> None:
+            client = Client("proxy", [cluster.proxy], 60, 0)
+            recorder.record_operation(client, HASH_KEY, token)
+            for connection in client.connections.values():
+                connection.close()
+
+        def count_shed_writes() -> int:
+            return sum(each.outcome == "refused" and "overloaded" in each.error for each in operations)
+
+        with ThreadPoolExecutor(MAX_REQUEST_COUNT) as executor:
+            writes = []
+            while len(writes) < MAX_REQUEST_COUNT and count_shed_writes() < MIN_SHED_COUNT:
+                writes.append(executor.submit(send_request, recorder.create_token()))
+                time.sleep(REQUEST_INTERVAL_SECONDS)
+            for write in writes:
+                write.result()
+        self.assertGreaterEqual(count_shed_writes(), MIN_SHED_COUNT)
+        send_request("")  # Reads all keys.
+        self.assertEqual(list(check_log(operations, fetch_log(proxy, HASH_KEY))), [])
