@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Storage, StorageError};
-use rushkv_types::{ClusterMap, Duration, Member, PartitionId, Random};
+use rushkv_types::{ClusterMap, Duration, Member, PartitionId, Random, ReplicaId};
 
 use crate::checkpoint::CheckpointState;
 use crate::clock::{Clock, RunTime, TimeoutFloor};
@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub map: ClusterMap,
     pub clock: Clock,
     pub random: Random,
+    /// No replica on the disk has a higher id.
+    pub last_replica_id: ReplicaId,
     pub peers: Peers,
     pub log: SharedLog,
     pub manager: ManagerLink,
@@ -81,6 +83,7 @@ impl Context {
             map: ClusterMap::default(),
             clock: Clock::default(),
             random,
+            last_replica_id: ReplicaId::default(),
             peers: Peers::default(),
             log,
             manager: ManagerLink::default(),
@@ -102,6 +105,14 @@ impl Context {
 
     pub fn get_run_time(&self) -> RunTime {
         self.clock.run_time
+    }
+
+    /// Returns an id above all others of this store. The tables of a snapshot then lie beyond all existing ones, and
+    /// the engine adds them to its last level without a compaction (`journal/copy-pacing.md`). Each run registers at
+    /// a new map revision, so the ids of deleted replicas are not used again either.
+    pub fn allocate_replica_id(&mut self) -> ReplicaId {
+        self.last_replica_id = ReplicaId((self.last_replica_id.0 + 1).max(self.map.revision << 24));
+        self.last_replica_id
     }
 
     pub fn count_event(&mut self, name: &'static str) {

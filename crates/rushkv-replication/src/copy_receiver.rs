@@ -138,7 +138,7 @@ impl Replica {
         follower.last_copy_attempt = offer.attempt;
         follower.copy = Some(Box::new(IncomingCopy {
             offer,
-            replica: ReplicaId(context.random.draw_u64()),
+            replica: context.allocate_replica_id(),
             chunks: Vec::new(),
             next_index: 0,
             limit_index: 0,

@@ -80,6 +80,8 @@ impl Replicator {
         let context = &mut replicator.context;
         context.checkpoint.first_intact_incarnation = recovered.first_intact_incarnation;
         context.checkpoint.cluster = recovered.cluster;
+        let ids = recovered.replicas.values().map(|state| state.id).chain(recovered.retired.iter().copied());
+        context.last_replica_id = ids.max().unwrap_or_default();
         recovered.retired.into_iter().for_each(|replica| context.checkpoint.retire_replica(replica));
         for (partition, state) in recovered.replicas {
             let replica = replicator.replicas.create_replica(partition);

@@ -1,6 +1,6 @@
 //! Role changes: bringing each replica in line with the configuration in the map.
 
-use rushkv_types::{Configuration, EntryId, Instant, Member, PartitionId, ReplicaId, Version};
+use rushkv_types::{Configuration, EntryId, Instant, Member, PartitionId, Version};
 
 use crate::context::Context;
 use crate::digest::DigestState;
@@ -23,8 +23,7 @@ impl Replicator {
             let replica = match self.replicas.get_mut(partition) {
                 Some(replica) => replica,
                 None if is_involved => {
-                    let (id, recovery_epoch) =
-                        (ReplicaId(context.random.draw_u64()), configuration.recovery_epoch);
+                    let (recovery_epoch, id) = (configuration.recovery_epoch, context.allocate_replica_id());
                     let replica = self.replicas.create_replica(partition);
                     replica.install_state(context, id, EntryId::default(), recovery_epoch);
                     replica

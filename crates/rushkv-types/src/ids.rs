@@ -16,7 +16,7 @@ pub type Epoch = u64;
 /// The position of an entry in its partition's log. The first version is 1.
 pub type Version = u64;
 
-macro_rules! define_random_id {
+macro_rules! define_id {
     ($(#[$documentation:meta])* $name:ident) => {
         $(#[$documentation])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,18 +36,18 @@ macro_rules! define_random_id {
     };
 }
 
-define_random_id! {
+define_id! {
     /// A random id made by `admin init`.
     ClusterId
 }
 
-define_random_id! {
+define_id! {
     /// A random id made when a data directory is formatted.
     StoreId
 }
 
-define_random_id! {
-    /// A random id for one copy of a partition in one store. It prefixes the copy's engine keys.
+define_id! {
+    /// Identifies one copy of a partition within one store, and prefixes its engine keys. Later copies have higher ids.
     ReplicaId
 }
 
