@@ -27,6 +27,8 @@ COPY_DIRECTORY = WORKSPACE_DIRECTORY / "target" / "planted-bugs"
 # Every planted bug breaks safety, so a missed deadline does not count as catching it.
 LIVENESS_KINDS = {"availability", "convergence"}
 SELECTOR_SOURCE = """
+extern crate self as rushkv_types;
+
 /// Returns whether `name` is the selected bug.
 pub fn is_bug_planted(name: &str) -> bool {
     static SELECTED: std::sync::LazyLock<String> =

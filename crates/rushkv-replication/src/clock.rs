@@ -43,14 +43,16 @@ pub(crate) struct Clock {
 
 impl Clock {
     /// Takes a reading. Time beyond `deadline`, or beyond the previous reading if that is later, counts
-    /// as run time only up to `tolerance`.
-    pub fn advance_to(&mut self, now: Instant, deadline: Instant, tolerance: Duration) {
+    /// as run time only up to `tolerance`. Returns whether a pause has ended.
+    pub fn advance_to(&mut self, now: Instant, deadline: Instant, tolerance: Duration) -> bool {
         let (elapsed, limit) = (now - self.now, (deadline - self.now) + tolerance);
         self.run_time = self.run_time + elapsed.min(limit);
-        if elapsed > limit + MIN_PAUSE {
+        let has_resumed = elapsed > limit + MIN_PAUSE;
+        if has_resumed {
             self.resumed_at = now;
         }
         self.now = now;
+        has_resumed
     }
 
     /// Returns `wall_time` minus the monotonic clock, in milliseconds.

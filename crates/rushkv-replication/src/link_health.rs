@@ -11,6 +11,7 @@
 use rushkv_types::Duration;
 
 use crate::ReplicationSettings;
+use crate::messages::FrameHeader;
 
 /// The upper bound of the slack. A restarted server assumes that its previous run granted this much, so lowering
 /// it needs a new wire version.
@@ -65,6 +66,7 @@ pub(crate) struct LinkHealth {
     levels: [Duration; LEVEL_COUNT],
     /// The slack that every link of this server has at least.
     pub slack: Duration,
+    measured_period_count: usize,
     score: u8,
     idle_period_count: u8,
     /// Most links or the link to the manager have recently been bad, so this server cannot tell where a fault is.
@@ -83,17 +85,29 @@ impl LinkHealth {
         self.idle_period_count = 0;
     }
 
+    /// Returns the slack that the whole network needs. A server that has just started relies on the peer's
+    /// measurement, since it would otherwise shorten the timeouts of all its pairs.
+    #[inline]
+    pub fn get_network_slack(&self, peer_slack_ms: u16) -> Duration {
+        if self.measured_period_count == LEVEL_COUNT {
+            return self.slack;
+        }
+        self.slack.max(Duration::from_millis(peer_slack_ms.into()))
+    }
+
     /// Returns the slack of a link whose latest round trip took `round_trip`. Two idle servers halve their
     /// beacons, which are all the work that they do.
     #[inline]
     pub fn compute_slack(
         &self,
         round_trip: Duration,
-        is_peer_idle: bool,
+        header: &FrameHeader,
         settings: &ReplicationSettings,
     ) -> Duration {
-        let mut slack = self.slack.max(round_trip.saturating_sub(settings.beacon_interval) * 2);
-        if is_peer_idle && self.is_idle() {
+        let mut slack = self
+            .get_network_slack(header.network_slack_ms)
+            .max(round_trip.saturating_sub(settings.beacon_interval) * 2);
+        if header.is_idle && self.is_idle() {
             slack = slack.max(settings.beacon_interval * SLACK_PER_BEACON);
         }
         slack.min(MAX_SLACK)
@@ -108,6 +122,8 @@ impl LinkHealth {
     ) {
         let mut peaks: Vec<Duration> = peers.iter().filter_map(|peer| Some(peer.round_trips?.1)).collect();
         peaks.sort_unstable();
+        self.measured_period_count =
+            (self.measured_period_count + usize::from(!peaks.is_empty())).min(LEVEL_COUNT);
         self.levels.rotate_right(1);
         self.levels[0] = peaks.get(peaks.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         let mut levels = self.levels;

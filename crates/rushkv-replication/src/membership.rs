@@ -98,8 +98,7 @@ impl Replica {
                 } else {
                     context.compute_lag_timeout(peak)
                 };
-                // A single slow link does not extend this timeout, because its backup delays every write.
-                let slack = context.health.link.slack.min(context.peers[index].get_common_slack());
+                let slack = context.peers[index].get_lag_slack(&context.health.link);
                 if now - lag.since >= timeout + slack {
                     let entry = TimedEntry { partition: self.partition, version: lag.version, time: now };
                     let peer = &mut context.peers[index];

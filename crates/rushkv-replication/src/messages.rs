@@ -20,6 +20,8 @@ pub(crate) struct FrameHeader {
     pub is_granting: bool,
     /// The time that the sender adds to that lease, and to its own timeouts.
     pub slack_ms: u16,
+    /// The slack that the sender has measured for all its links.
+    pub network_slack_ms: u16,
     /// The sender has had no read and no entry for a while.
     pub is_idle: bool,
     /// Most of the sender's links, or its link to the manager, have recently been bad.

@@ -78,6 +78,7 @@ pub(crate) struct Peer {
     answered_at: RunTime,
     /// The slack of the latest lease from the peer.
     held_slack: Duration,
+    network_slack_ms: u16,
     round_trip: Duration,
     pub link_sample: LinkSample,
 
@@ -134,11 +135,11 @@ impl Peer {
             }
             // The silence timeout must end before the lease does.
             let slack = link_health
-                .compute_slack(self.round_trip, header.is_idle, settings)
+                .compute_slack(self.round_trip, header, settings)
                 .min(lease - settings.lease_period);
             self.answered_at = self.answered_at.max(clock.run_time + slack);
             // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
-            if echo_age < settings.lease_period {
+            if echo_age < lease {
                 let offset = clock.estimate_peer_offset(header.wall_time, echo_age);
                 let previous = self.wall_offset.replace(offset);
                 changes.has_wall_clock_step = previous.is_none_or(|previous| previous.abs_diff(offset) > 100);
@@ -146,11 +147,12 @@ impl Peer {
         }
         if header.sent_at > self.peer_sent_at {
             (self.peer_sent_at, self.received_at) = (header.sent_at, clock.now);
-            self.slack = link_health.compute_slack(self.round_trip, header.is_idle, settings);
+            self.slack = link_health.compute_slack(self.round_trip, header, settings);
             self.held_slack = lease - settings.lease_period;
             changes.has_become_unfit = header.is_unfit && !self.is_unfit;
             self.is_unfit = header.is_unfit;
             self.is_isolated = header.is_isolated;
+            self.network_slack_ms = header.network_slack_ms;
             self.is_saturated = header.is_saturated;
             self.is_backlogged = header.is_backlogged;
             self.link_sample.is_peer_impaired = Some(header.is_impaired);
@@ -178,8 +180,14 @@ impl Peer {
     }
 
     /// Returns the slack that both ends consider necessary.
-    pub fn get_common_slack(&self) -> Duration {
+    fn get_common_slack(&self) -> Duration {
         self.slack.min(self.held_slack)
+    }
+
+    /// Returns the addition to the eviction timeout. A single slow link adds nothing, because its backup delays
+    /// every write.
+    pub fn get_lag_slack(&self, link_health: &LinkHealth) -> Duration {
+        link_health.get_network_slack(self.network_slack_ms).min(self.get_common_slack())
     }
 
     /// Returns the longest interval between two frames to the peer. A congested network gets fewer beacons.
@@ -292,6 +300,7 @@ impl Peer {
 pub(crate) struct LocalState {
     pub member: Member,
     pub is_unfit: bool,
+    pub network_slack: Duration,
     pub is_idle: bool,
     pub is_impaired: bool,
     pub is_backlogged: bool,
@@ -396,6 +405,10 @@ impl Peers {
             .fold(false, |has_changes, peer| has_changes | !std::mem::replace(&mut peer.is_unreachable, true))
     }
 
+    pub fn discard_wall_offsets(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.wall_offset = None);
+    }
+
     pub fn queue_beacon(&mut self, index: PeerIndex) {
         if !std::mem::replace(&mut self.peers[index].is_queued, true) {
             self.queued.push(index);
@@ -426,6 +439,7 @@ impl Peers {
                 generation: peer.granted_generation,
                 is_granting: !peer.is_refusing,
                 slack_ms: peer.slack.as_millis() as u16,
+                network_slack_ms: local.network_slack.as_millis() as u16,
                 is_idle: local.is_idle,
                 is_impaired: local.is_impaired,
                 is_unfit: local.is_unfit,

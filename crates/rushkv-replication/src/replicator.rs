@@ -103,7 +103,16 @@ impl Replicator {
     #[inline]
     pub(crate) fn read_clock(&mut self, host: &mut dyn Host) {
         let tolerance = self.context.settings.get_tick_interval();
-        self.context.clock.advance_to(host.read_clock(), self.next_tick_at, tolerance);
+        if self.context.clock.advance_to(host.read_clock(), self.next_tick_at, tolerance) {
+            self.handle_resumption(host);
+        }
+    }
+
+    /// The monotonic clock may have drifted during a pause, so the wall clock offsets from before it are stale.
+    #[cold]
+    fn handle_resumption(&mut self, host: &mut dyn Host) {
+        self.context.clock.set_local_wall_time(host.read_wall_clock());
+        self.context.peers.discard_wall_offsets();
     }
 
     /// Processes a frame from a server or a manager.
@@ -268,6 +277,7 @@ impl Replicator {
             disk_latency_ms: context.health.disk.latency_ms,
             is_saturated: context.health.saturation.is_saturated(now),
             is_backlogged: context.checkpoint.is_backlogged(&context.settings),
+            network_slack: context.health.link.slack,
             is_idle: context.health.link.is_idle(),
             is_impaired: context.health.link.is_impaired,
             is_isolated: is_cut_off || context.health.link.is_degraded,
