@@ -69,7 +69,7 @@ because the file system is mounted with `discard`.
 | All six checkpoints ran at once | Only the interval had jitter, and under load the limits of size and of replay trigger | Jitter on every limit |
 | The loops took faults of fresh huge pages, 10 ms each | About 50 turns over 5 ms per run, all in the kernel's page clearing | See below |
 | A log write needs three wake-ups of its thread | 4% of those wake-ups waited over 0.5 ms for a core. The device answered 99% of requests within 1 ms | `--io-uring` |
-| Compaction read its inputs from the device | RocksDB's table writer evicts its file from the page cache. Reads into fresh pages block the device's single host thread | Tables are written through a file in memory; disk reads fell from 2,500 to 28 MB per 50 s |
+| Compaction read its inputs from the device | RocksDB's table writer evicts its file from the page cache. Reads into fresh pages block the device's single host thread | Tables are written through a file in memory; disk reads fell from 2,500 to 28 MB per run of 45-50 s |
 | Deleting compacted tables | The discards above | They are truncated by 1 MiB every 8 ms |
 | A checkpoint built one batch of up to 256 MiB | Fresh memory for each | One replica at a time |
 
@@ -110,6 +110,13 @@ not among the nine; that core was about a third busy.
 | The log thread on the core of its loop, on a busy machine | No remote wake-up, but it takes 15% of that core: 0.60/9.9 and 3.7/22 | No |
 | Seven servers with log threads, on a busy machine | Two cores were too few for the logs and checkpoints; writes were held for 5 s | No |
 | An unshared open block in each replica's log; short integers without `memcpy` | They were 2.6% and about 2% of a loop's profile. Not measured alone | Yes |
+
+## Thirty minutes at the peak
+
+One run on a busy machine (load average 30 to 85), with pinned loops and io_uring; [the figures](../docs/performance.md#thirty-minutes)
+are in the manual. The inboxes grew the tables to 4.5 GB per server, and compaction grew with them to 1.3 cores on average.
+The loops took 522 page faults. That is the number of huge pages in the last 64 MiB of each arena, which the probe of the
+reserve skips; they are now populated too. The stall in the 28th minute was not traced.
 
 ## Not tried
 

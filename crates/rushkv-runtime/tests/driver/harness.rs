@@ -86,10 +86,10 @@ pub struct RunningNode {
 
 impl RunningNode {
     pub fn start(security: Security) -> Self {
-        Self::start_at("127.0.0.1:0", security)
+        Self::start_at("127.0.0.1:0", security, false)
     }
 
-    pub fn start_at(peer_address: &str, security: Security) -> Self {
+    pub fn start_at(peer_address: &str, security: Security, uses_io_uring: bool) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let [peer_listener, client_listener] =
             [peer_address, "127.0.0.1:0"].map(|address| bind_listener(address.parse().unwrap()).unwrap());
@@ -104,7 +104,7 @@ impl RunningNode {
             security,
             fault_file: Some(fault_file.clone()),
             loop_cpu: None,
-            uses_io_uring: true,
+            uses_io_uring,
         };
         let storage =
             SharedStorage { disk: Arc::new(FileDisk::new(directory.path())), engine: Arc::new(AbsentEngine) };

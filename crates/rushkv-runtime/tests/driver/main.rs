@@ -80,7 +80,7 @@ fn stopped_peer_is_reported_and_reached_again_after_a_restart() {
     assert_eq!(first.receive_observation(), Observation::Unreachable(name));
     first.send_frame(&address, FrameLane::Control, b"refused");
     assert_eq!(first.receive_observation(), Observation::Unreachable(address.clone()));
-    let restarted = RunningNode::start_at(&address, Security::default());
+    let restarted = RunningNode::start_at(&address, Security::default(), false);
     wait_until(|| probe_link(&first, &restarted));
 }
 
@@ -176,8 +176,17 @@ fn log_jobs_complete_in_order_while_another_lane_is_blocked() {
 }
 
 #[test]
-fn synced_writes_of_any_size_and_alignment_reach_the_file() {
-    let node = RunningNode::start(Security::default());
+fn synced_writes_reach_the_file_through_the_log_thread() {
+    check_synced_writes(false);
+}
+
+#[test]
+fn synced_writes_reach_the_file_through_io_uring() {
+    check_synced_writes(true);
+}
+
+fn check_synced_writes(uses_io_uring: bool) {
+    let node = RunningNode::start_at("127.0.0.1:0", Security::default(), uses_io_uring);
     let mut expected_contents = Vec::new();
     // The first write opens the file on the log thread, which also takes the large and the misaligned ones.
     for (index, byte_count) in [4096, 8192, 1 << 20, 4096, 100, 4096].into_iter().enumerate() {

@@ -32,8 +32,10 @@ impl HeapReserve {
         if self.populated.start != arena.start {
             self.populated = arena.start..arena.start;
         }
+        // The probe skips the end of an arena, where smaller blocks still fit.
+        let end = if arena.end - last_address <= 2 * RESERVE_BYTES { arena.end } else { last_address };
         // One call per page, because a call blocks changes of the address space by other threads.
-        while self.populated.end <= last_address {
+        while self.populated.end < end {
             let byte_count = HUGE_PAGE_BYTES.min(arena.end - self.populated.end);
             // SAFETY: populating changes no contents, and only fails if the range is no longer mapped.
             unsafe { libc::madvise(self.populated.end as *mut _, byte_count, libc::MADV_POPULATE_WRITE) };
