@@ -20,8 +20,10 @@ names its peer address instead.
 
 - Damaged bytes are never served, copied or applied, because RocksDB verifies each block. That was already so.
 - A quarantined server neither registers nor reports a log position. To the protocol it is a server that is down.
-- The manager releases a store that is in no configuration, if each partition that targets it has two verified members with
-  recent heartbeats. Every member holds all committed entries, so two other disks hold them.
+- The manager releases a store that is in no configuration, if every partition has two verified members with
+  recent heartbeats. Every member holds all committed entries, so two other disks hold them. The first rule checked only the
+  partitions that target the store. The audit showed that it could delete a last copy, because the planner replaces a target
+  before the new copy exists.
 - A delayed admission can still name the old incarnation after the release. The primary is then the only intact member, as
   after any replaced disk, and the rules for empty disks apply.
 - The answer carries a random request id, so a delayed answer to an earlier quarantine releases nothing.

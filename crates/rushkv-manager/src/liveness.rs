@@ -249,8 +249,9 @@ impl Liveness {
             || self.stores.get(&store).is_some_and(|activity| now - activity.working_at < period)
     }
 
-    /// Returns whether the data of the store at `peer_address` may be deleted: it is no member, and each partition
-    /// that targets it has two verified members that work. An unknown address may belong to another cluster.
+    /// Returns whether the data of the store at `peer_address` may be deleted: it is no member, and every partition
+    /// has two verified members that work. A store may hold a replica of a partition that no longer targets it. An
+    /// unknown address may belong to another cluster.
     pub fn permits_release(&self, map: &ClusterMap, peer_address: &str, now: Instant) -> bool {
         let is_working = |member: &Member| {
             map.is_current(*member)
@@ -265,11 +266,8 @@ impl Liveness {
             records.filter(|record| record.state != StoreState::Replaced).map(|record| record.member.store);
         let stores: Vec<StoreId> = stores.collect();
         let is_needed = |configuration: &Configuration| {
-            stores.iter().any(|&store| {
-                configuration.contains_store(store)
-                    || (configuration.targets.contains(&store)
-                        && configuration.iter_members().filter(is_working).count() < 2)
-            })
+            stores.iter().any(|&store| configuration.contains_store(store))
+                || configuration.iter_members().filter(is_working).count() < 2
         };
         !stores.is_empty() && !map.partitions.iter().any(is_needed)
     }

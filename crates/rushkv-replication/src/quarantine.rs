@@ -54,7 +54,7 @@ impl Quarantine {
     /// Creates the node for the server that `settings` describes. `seed` must differ between starts.
     pub fn new(settings: &ReplicationSettings, seed: u64) -> Self {
         tracing::warn!(
-            "the store has a damaged table; it will be emptied and rebuilt once each of its partitions has two other \
+            "the store has a damaged table; it will be emptied and rebuilt once every partition has two other \
              working members. To run with the damaged data instead, delete the file log/{DAMAGED_MARKER} and restart"
         );
         Self {

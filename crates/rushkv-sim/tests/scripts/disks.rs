@@ -5,7 +5,7 @@ use rushkv_sim::plan::{DataLoss, FaultKind, StopKind};
 use rushkv_sim::report::ViolationKind;
 use rushkv_types::storage::{WriteBatch, get_replica_prefix};
 
-use crate::harness::{POWER_LOSS, Script, run_adjusted_script, run_script};
+use crate::harness::{MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 
 /// Restarts `machine` with flipped bits until they hit a synced batch that a later batch follows.
 fn damage_log(script: &mut Script, machine: Endpoint) {
@@ -121,6 +121,30 @@ fn store_with_a_damaged_table_is_kept_until_two_other_members_work() {
             assert_eq!(script.count_probe("replication_damaged_store_released"), 0);
             script.wait_for_probe("replication_damaged_store_released");
             assert!(script.is_verified_member(absent));
+        },
+    );
+}
+
+#[test]
+fn store_with_a_damaged_table_is_kept_until_its_replacement_is_a_member() {
+    run_adjusted_script(
+        |plan| {
+            plan.topology.server_count = 4;
+            (plan.tuning.checkpoint_interval_ms, plan.tuning.replacement_timeout_ms) = (100, 1_500);
+        },
+        |script| {
+            let [primary, backup, damaged] = script.get_members();
+            let store = script.get_configuration().backups[1].store;
+            let spare = (MANAGERS.len()..).find(|machine| ![primary, backup, damaged].contains(machine));
+            script.cut_link(&[damaged], &MANAGERS, 7_000);
+            script.cut_link(&[spare.unwrap()], &[primary, backup], 9_000);
+            damage_table(script, damaged);
+            script.wait_until(|script| !script.get_configuration().targets.contains(&store));
+            // The damaged store now has the only copy that is running.
+            script.inject_fault(&[primary, backup], FaultKind::Freeze, 9_000);
+            script.run_for(8_000);
+            assert_eq!(script.count_probe("replication_damaged_store_released"), 0);
+            script.wait_for_probe("replication_damaged_store_released");
         },
     );
 }
