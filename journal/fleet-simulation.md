@@ -158,12 +158,16 @@ and it stayed near 10 ms: it came from the event loops of the hot servers, which
 set the tail. The chosen costs are 36, 7 and 20 µs. The event cost is probably too high, since it gives about 230 µs per operation
 and the real servers used 104.
 
+The run with 1,000 servers was left out of the fit, as a validation. It needed 60 s for `admin init` instead of the script's 10.
+The model predicts 18 / 40 ms for reads and 31 / 64 for writes, and the cluster measured 8.2 / 63 and 22 / 118. That is within a
+factor of 2.2, with too high a median and too short a tail. It has no eviction, and the real one had 60 per second.
+
 ## The read pause of `frozen-backup`
 
-At full size `frozen-backup` has one read outage of 137 to 150 ms, in a run whose longest write outage is 41 ms. Two guesses
+At full size `frozen-backup` had one read outage of 137 to 150 ms, in a run whose longest write outage is 41 ms. Two guesses
 were wrong. No role swap promoted the frozen server: the script now counts such swaps, and found none. And ending the 200 ms
 allowance of a new link at the first acknowledgement, so that silence is noticed before the lease lapses, changed nothing; it
 was reverted. A third guess is that clients still route to the frozen server as the former primary, since neither a swap nor an
 eviction starts a sweep of the map. With a sweep after every change of the map, the same seed had a longest read outage of
 2.0 ms. That is one run with different timing, so it is not proof. The change was not kept, because sweeps were made rare for
-the sake of the real fleet.
+the sake of the real fleet. A former primary now pushes the new routes to its clients (`role-changes.md`).

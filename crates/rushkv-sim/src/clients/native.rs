@@ -3,7 +3,7 @@
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use rushkv_check::history::{Outcome, Request};
-use rushkv_client::{CallError, CallResult, ClientCore, ClientSettings, Transport};
+use rushkv_client::{CallError, CallResult, Cause, ClientCore, ClientSettings, Transport};
 use rushkv_resp::native::Watches;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Address, Duration, Instant};
@@ -111,8 +111,14 @@ impl Session for NativeClient<usize> {
             watches: Watches::parse_watches(&watches).expect("the watches were just encoded"),
             commands: &commands,
         };
-        let refusal = self.submit_call(world, call, operation).err();
-        self.refused_calls.extend(refusal);
+        if let Err((operation, error)) = self.submit_call(world, call, operation) {
+            assert_eq!(
+                error,
+                CallError::NotApplied(Cause::Overloaded),
+                "the load exceeds the client's limits"
+            );
+            self.refused_calls.push((operation, error));
+        }
     }
 
     fn handle_stream(
