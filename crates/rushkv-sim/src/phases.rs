@@ -2,9 +2,10 @@
 
 use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
-use rushkv_types::{Duration, PartitionId, StoreState, compute_slot, get_partition};
+use rushkv_types::{Configuration, Duration, Member, PartitionId, StoreState, compute_slot, get_partition};
 
 use crate::clients::MAX_TTL;
+use crate::cluster::ClusterNode;
 use crate::driver::{MILLISECOND, SECOND, Time};
 use crate::faults::MAX_WALL_CLOCK_SKEW_MS;
 use crate::plan::Plan;
@@ -15,6 +16,8 @@ use crate::simulation::Simulation;
 const SERVICE_DEADLINE: Time = 10 * SECOND;
 /// The time within which a cluster without faults must become healthy. It covers readmission backoff.
 const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
+/// The replies to this many audit reads pass through the smallest socket buffer well within the deadline.
+const AUDIT_BATCH_SIZE: usize = 64;
 const ADMIN_RETRY_INTERVAL: Time = 100 * MILLISECOND;
 
 /// The progress of one partition's availability check: a write, and then a read.
@@ -125,6 +128,25 @@ impl Simulation {
         self.execute_admin_request(&request).map(drop)
     }
 
+    /// Takes the operator's step for a partition whose two members are a quarantined server and a restarted one.
+    fn remove_quarantined_witness(&mut self) -> Result<(), Violation> {
+        let (world, cluster) = (&self.world, &self.cluster);
+        let is_quarantined = |member: &Member| {
+            let node =
+                cluster.find_store(world, member.store).and_then(|machine| cluster.nodes[machine].as_ref());
+            matches!(node, Some(ClusterNode::Quarantine(_)))
+                && cluster.map.get_current_member(member.store).is_some()
+        };
+        let find_witness = |configuration: &Configuration| {
+            let (quarantined, others): (Vec<_>, Vec<_>) =
+                configuration.iter_members().partition(is_quarantined);
+            quarantined.first().copied().filter(|_| others.len() == 1 && !cluster.map.is_current(others[0]))
+        };
+        let Some(witness) = cluster.map.partitions.iter().find_map(find_witness) else { return Ok(()) };
+        self.world.count_probe("sim_quarantined_server_removed", 0, self.world.now);
+        self.execute_admin_request(&AdminRequest::Remove { server: witness.store.to_string() }).map(drop)
+    }
+
     /// Requires every recoverable partition to complete a write and a read within [`SERVICE_DEADLINE`].
     /// Returns whether all partitions did.
     pub fn check_service(&mut self, partition_count: u32) -> Result<bool, Violation> {
@@ -152,6 +174,7 @@ impl Simulation {
         let deadline = self.world.now + CONVERGENCE_DEADLINE;
         loop {
             self.end_forgotten_drain()?;
+            self.remove_quarantined_witness()?;
             let result = self.execute_admin_request(&AdminRequest::Status)?;
             let is_voting =
                 |machine| self.cluster.get_manager(machine).is_some_and(|manager| manager.is_voting());
@@ -189,7 +212,13 @@ impl Simulation {
 
     /// Reads every key that was ever written, so that the history check notices a lost write.
     pub fn read_all_keys(&mut self) -> Result<(), Violation> {
-        let requests = build_audit_requests(&self.clients.history).into_iter();
+        let requests = build_audit_requests(&self.clients.history);
+        requests.chunks(AUDIT_BATCH_SIZE).try_for_each(|batch| self.read_keys(batch))
+    }
+
+    /// Requires each of `requests` to complete within [`SERVICE_DEADLINE`].
+    fn read_keys(&mut self, requests: &[Request]) -> Result<(), Violation> {
+        let requests = requests.iter().cloned();
         let operations: Vec<_> =
             requests.map(|request| self.clients.submit_audit_request(&mut self.world, request)).collect();
         self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
