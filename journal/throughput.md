@@ -118,9 +118,20 @@ are in the manual. The inboxes grew the tables to 4.5 GB per server, and compact
 The loops took 522 page faults. That is the number of huge pages in the last 64 MiB of each arena, which the probe of the
 reserve skips; they are now populated too. The stall in the 28th minute was not traced.
 
+## One log or several
+
+Measured at the device, not in the product: six servers' worth of writers in a closed loop, each with a direct write and a
+sync, and 16 KiB per server and round. Three alternating runs on a busy machine, whose tails were noise.
+
+| Logs per server | Median time of a synced write, ms |
+|---|---|
+| 1 | 0.41, 0.58, 0.48 |
+| 2 | 0.59, 0.84, 0.56 |
+| 4 | 0.91, 1.46, 0.78 |
+
+A synced write costs the device about the same whatever its size, so more logs only lengthen its queue. One log stays.
+
 ## Not tried
 
-- **Several logs per server.** The device has one queue, and a batch costs the same whatever its size, so more logs
-  would mean more syncs in that queue. This is reasoning, not a measurement.
 - **A second log write queued behind the first.** It would close the rest of the log thread's gap, but recovery relies on
   a batch being written only after its predecessor has been synced successfully.
