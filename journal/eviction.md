@@ -66,3 +66,13 @@ that was measured in a burst of 2 s.
 The third failover of a partition within 4 s waits longer, to end cascades on a congested network. With a different server frozen
 every 2 s, 6 of 10 trials took 360 to 405 ms instead of 230. The delay now applies only if the primary went silent within
 1.5 s of the previous failover. The worst of 12 trials is now 251 ms.
+
+## The readmission delay and the local disk
+
+An eviction was counted toward the readmission delay again if one of its proposals came more than 100 ms after the first. One
+freeze could thus count as two, which is the probable cause of a readmission after 1.12 s. It now counts once per period of
+suspicion. A server that is evicted within 1 s of its return waits at once, so a flapping server should stall its partitions twice
+instead of three times.
+
+A primary waited twice the eviction timeout for its own disk, which left 40 ms of the 100 ms target for the handover of 170
+partitions. It now waits 1.5 times.

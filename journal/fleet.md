@@ -83,6 +83,8 @@ eviction and no failover.
 
 ## Not solved
 
+[gray-failures.md](gray-failures.md) later addressed the first and the last of these, and made the lease variable.
+
 - A primary whose round trips exceed the lease, but whose beacons still arrive, serves nothing and is not replaced. This
   caused fault-free outages of up to 2.6 s, as far as the counters show. Declaring such a server unfit would move a hot partition, and its congestion, to
   the next machine, so it needs a measurement that there was no time for.

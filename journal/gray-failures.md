@@ -30,6 +30,14 @@ links of their own. It is then unfit, and asks its backups to stop granting leas
 | A peer that has sent no complaint has good links | A backup with a silent primary and a lossy manager declared itself degraded. Only a peer that is heard testifies |
 | Under uniform loss every peer reports bad links | A server whose links had just changed had no history, and testified against the others. A peer now also needs a good link to the manager. With 60% loss everywhere, nobody is degraded |
 
+### A link that is only slow
+
+The swarm had no lasting delay, so one was added: 20 to 2,000 ms each way on one machine. 4 of 8,000 seeds failed. The slow server
+measured a high level, and its own slack then hid its overdue answers. A link is now also bad if even its *shortest* round trip in
+a second exceeds 100 ms (`recovered_primary_on_a_slow_link`). A queue at a hot machine rarely stands for two whole seconds, so it
+should still be waited out; that is not measured. A backup whose round trip exceeded the longest lease sent frames regularly, so it was not
+silent, and no write was accepted without its lease, so it was not late. It is now a suspect (`backup_beyond_the_longest_lease`).
+
 ## The manager leader
 
 A server sends each message to the leader, and to all managers when the leader is late. A follower that receives 25% *more*
@@ -71,6 +79,10 @@ added 10 to 45 ms to each eviction. Worse, a server that had been frozen twice t
 frozen backup for 480 ms, and so outlived that backup's 150 ms lease: reads paused for 345 ms. A round trip that spans a local
 pause is now ignored, and a peer is tolerated only as long as its own grant lasts.
 
+In a real rolling restart of 30 servers (measured), seven live servers were failed over 1 to 4 s after their own start. A new
+process has no level yet, and since a pair uses the lower slack of its ends, it cancelled that of its peers too. For its first
+four seconds it now adopts the peer's. Those machines were also short of CPU, and the fix was not measured alone.
+
 The price is that a real failure on a congested network takes longer: a failover waits 200 ms plus 11/9 of the slack. A longer stall
 of a machine is also waited out instead of evicted, so the longest outage without a fault did not fall in this profile
 (265 to 385 ms, against 280 ms).
@@ -92,11 +104,15 @@ leader may step down or abstain at any time.
 
 ## What the next seeds found
 
-The swarm again draws two separated members together with a lossy or slow third server. 20,000 seeds then had two failures.
+The swarm again draws two separated members together with a lossy or slow third server. The next 82,000 seeds, on several builds, found these.
 
 | Plan | Cause | Fix |
 |---|---|---|
 | `learner_with_a_full_log_stays_fit` | The only reachable target had a full disk. Its log could not write an empty batch, which no detector watched, so no checkpoint ever ran to report the lack of space | A log without space makes the server unfit. Independently, a stalled partition gets a fourth target after another 2 s, whatever is wrong with the third |
 | `backup_with_a_lost_proposal_withholds_its_lease` | A backup proposed itself and lost the managers 10 µs later. It kept beaconing, but granted no lease. The primary accepted no write without a lease, so no entry was ever late | A backup that has not confirmed its current lease generation counts as lacking every entry |
+| `draining_holder_is_the_only_second_member` | The other targets were in quarantine and full, and the only second copy was on a draining server | The planner uses a draining holder as the last urgent target |
+| `stale_wall_offsets_after_a_freeze` | **A wrong answer:** `PTTL` was 123 ms for a key that had expired. A primary whose monotonic clock ran 10% fast was frozen for 3 s. Its peers' wall clock samples are offsets from that clock, and they did not age while it was frozen, so it dated a write 300 ms ahead | A pause discards all samples. The primary needs a new lease before it serves, and the same frames bring new samples |
+| `quarantined_server_is_the_second_witness` | The documented case in which a damaged store needs an operator arose after the availability check | The simulated operator takes the documented step |
+| Seed 506557 | The 288 final reads needed 12 s to pass through a 64-byte socket buffer | They go in batches of 64, each with the 10 s deadline |
 
 The second is once more a detector that watches only the work that the failure prevents.

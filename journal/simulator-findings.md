@@ -92,6 +92,8 @@ Seeds 5,000,000 to 5,099,999 had eight failures, none of them a wrong answer or 
 After those fixes, seeds 7,000,000 to 7,099,999 had one failure: in 7061558 a primary whose disk takes 362 ms per operation
 misses the deadline. It was shrunk but not diagnosed further.
 
+[gray-failures.md](gray-failures.md) continues with the fixes of the open failures, whose plans are now regression plans.
+
 ## What the planted bugs changed
 
 The first run caught 25 of 30 through a safety check, most of them within 10 seeds.
