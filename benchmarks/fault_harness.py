@@ -19,6 +19,8 @@ Status = dict[str, Any]
 
 # A request that takes longer counts as delayed.
 DELAY_THRESHOLD_MS = 10
+# A trial continues while requests take longer, so that its backlog does not count toward the next one.
+BACKLOG_THRESHOLD_MS = 100
 
 
 class Sample(NamedTuple):
@@ -203,6 +205,10 @@ class Harness:
                 break
         return samples[::-1]
 
+    def has_no_backlog(self) -> bool:
+        samples = self.read_samples(time.time() - 0.1)
+        return all(max(sample.read_ms, sample.write_ms) < BACKLOG_THRESHOLD_MS for sample in samples)
+
     @contextmanager
     def observe_cluster(self) -> Iterator[dict[str, float]]:
         """Yields figures, to which it adds the clients' view of the block and the reconfigurations in it."""
@@ -211,6 +217,7 @@ class Harness:
         start_time = time.time()
         yield figures
         time.sleep(0.3)
+        wait_until(self.has_no_backlog, "end of the client's backlog")
         samples = self.read_samples(start_time)
         counters = self.fetch_status()["counters"]
         changes = {name: count - initial_counters[name] for name, count in counters.items()}
