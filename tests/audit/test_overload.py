@@ -3,7 +3,7 @@
 import tempfile
 import time
 import unittest
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
@@ -40,7 +40,7 @@ class OverloadTest(unittest.TestCase):
             return sum(each.outcome == "refused" and "overloaded" in each.error for each in operations)
 
         with ThreadPoolExecutor(MAX_REQUEST_COUNT) as executor:
-            writes = []
+            writes: list[Future[None]] = []
             while len(writes) < MAX_REQUEST_COUNT and count_shed_writes() < MIN_SHED_COUNT:
                 writes.append(executor.submit(send_request, recorder.create_token()))
                 time.sleep(REQUEST_INTERVAL_SECONDS)
