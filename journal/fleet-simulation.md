@@ -160,7 +160,8 @@ and the real servers used 104.
 
 The run with 1,000 servers was left out of the fit, as a validation. It needed 60 s for `admin init` instead of the script's 10.
 The model predicts 18 / 40 ms for reads and 31 / 64 for writes, and the cluster measured 8.2 / 63 and 22 / 118. That is within a
-factor of 2.2, with too high a median and too short a tail. It has no eviction, and the real one had 60 per second.
+factor of 2.2, with too high a median and too short a tail. It has no eviction, and the real one had 60 per second. Two later runs
+of 30 servers on 15 machines, with the newer product, were predicted 9 to 39% too low in every percentile.
 
 ## The read pause of `frozen-backup`
 
