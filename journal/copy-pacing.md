@@ -43,6 +43,21 @@ At first the reader and the writer were each busy half of the time, since every 
 loop. Fixing the reader gained little, so we took the fixed cost of each ingested table as the next limit. About 0.8 s of the last
 step is the smaller size. Detection takes 1 s, and the client's backlog another 1.2 s.
 
+## The rate depended on a random id
+
+On an idle machine with 24 cores, three planned copies ran at 41, 30 and 125 MB/s, and an urgent one at 47 MB/s, so that its partition
+was down for 33 s. We first blamed the latency policy, but 30 MB/s is below its floor, and an urgent copy ignores it.
+
+RocksDB ingests a table into the last level only if no table there spans its keys. A replica's id is its key prefix and was random. If
+it fell below that of another replica, the table that held the catalog and that replica spanned it. The pieces then went to level 0, and
+at 32 tables each write waited for the rate-limited compaction. A new replica now gets the highest id of its store. Cutting
+tables at replica boundaries would work too, but needs a table per replica and level.
+
+| Replica id | Bytes that the learner's compactions wrote during each of four copies (tmpfs, overloaded cores) |
+|---|---|
+| Random | 3,916, 4,736, 173 and 821 MB |
+| Highest | 7, 1, 14 and 12 MB |
+
 ## Many small copies
 
 A drain started 512 copies of about 250 KB at once. They ended before the byte rate had any effect, all servers read and ingested at
@@ -64,7 +79,7 @@ estimates that consisted of one sample. It now receives rates only once they are
 
 A new primary replays its unapplied entries, up to 20 s of them, so a replica with over 2,048 now starts a checkpoint after 5 s. We
 expected that to remove the longest requests of 16 to 18 ms, but could not show it: the next trials took 7, 19 and 84 ms,
-and later ones 26 to 30 ms.
+and later ones 26 to 30 ms. [role-changes.md](role-changes.md) has the real causes.
 
 ## Digests
 
