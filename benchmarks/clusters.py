@@ -83,13 +83,25 @@ def run_process(command: Sequence[object], cpus: str) -> Iterator[subprocess.Pop
 @contextmanager
 def start_rushkv(arguments: argparse.Namespace, options: Sequence[object]) -> Iterator[Cluster]:
     """Runs `rushkv dev` with `options` in a temporary directory."""
-    with tempfile.TemporaryDirectory() as directory:
-        description = Path(directory, "cluster.json")
-        command = [arguments.binary, "dev", "--data-dir", directory, "--base-port", arguments.base_port]
-        with run_process([*command, *options], arguments.server_cpus):
-            wait_until(description.exists, "cluster.json")
-            nodes = json.loads(description.read_text())["nodes"]
-            yield Cluster(f"127.0.0.1:{arguments.base_port}", Path(directory), nodes)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_rushkv(arguments, options, Path(directory)) as cluster,
+    ):
+        yield cluster
+
+
+@contextmanager
+def run_rushkv(
+    arguments: argparse.Namespace, options: Sequence[object], directory: Path
+) -> Iterator[Cluster]:
+    """Runs `rushkv dev` with `options` in `directory`, which may hold the data of an earlier run."""
+    description = directory / "cluster.json"
+    description.unlink(missing_ok=True)
+    command = [arguments.binary, "dev", "--data-dir", directory, "--base-port", arguments.base_port]
+    with run_process([*command, *options], arguments.server_cpus):
+        wait_until(description.exists, "cluster.json")
+        nodes = json.loads(description.read_text())["nodes"]
+        yield Cluster(f"127.0.0.1:{arguments.base_port}", directory, nodes)
 
 
 def call_valkey(port: int, *command: str) -> str:

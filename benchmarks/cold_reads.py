@@ -1,26 +1,34 @@
 #!/usr/bin/env python3
 """Measures flat access to data that is several times `--memory`, and cached reads beside it.
 
-The servers bypass the page cache unless `--page-cache` is given, so every load reads the device.
+The servers bypass the page cache unless `--page-cache` is given, so every load reads the device. All three
+share that device. With `--partitions 1`, one of them serves all requests, as if it had the device to itself.
 """
 
 import argparse
+import os
+import shutil
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from clusters import (
     REPOSITORY,
+    Cluster,
     add_cluster_arguments,
+    add_tuning_argument,
     fetch_metrics,
     format_latency,
+    list_tuning_options,
     read_memory_bytes,
     read_thread_seconds,
     run_bench,
-    start_rushkv,
+    run_rushkv,
 )
 
 SERVER_COUNT = 3
+CACHED_WORKLOAD = ["--workload", REPOSITORY / "workloads/cached-reads.json"]
 
 
 def count_engine_reads(servers: list[dict[str, Any]]) -> int:
@@ -32,53 +40,76 @@ def count_engine_reads(servers: list[dict[str, Any]]) -> int:
     return sum(int(fields[fields.index("syscr:") + 1]) for fields in counters)
 
 
-def take_peak_mebibytes(servers: list[dict[str, Any]]) -> int:
-    """Returns the highest resident size of `servers` since the previous call."""
-    peak_bytes = max(read_memory_bytes(server, "VmHWM") for server in servers)
-    for server in servers:
-        Path(f"/proc/{server['pid']}/clear_refs").write_text("5")
-    return peak_bytes >> 20
+def read_peak_mebibytes(cluster: Cluster) -> int:
+    return max(read_memory_bytes(server, "VmHWM") for server in cluster.list_servers()) >> 20
+
+
+def preload_data(arguments: argparse.Namespace, options: list[object], directory: Path) -> None:
+    with run_rushkv(arguments, options, directory) as cluster:
+        for workload in [["--workload", arguments.workload], CACHED_WORKLOAD]:
+            run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
+        print(f"preload: peak resident {read_peak_mebibytes(cluster)} MiB", flush=True)
+
+
+def measure_reads(arguments: argparse.Namespace, cluster: Cluster) -> None:
+    servers = cluster.list_servers()
+    rate = arguments.rate * min(SERVER_COUNT, arguments.partitions)
+    cold, cached = ["--workload", arguments.workload, "--preloaded"], [*CACHED_WORKLOAD, "--preloaded"]
+    run_bench(arguments, cluster, [*cold, "--rate", rate // 2, "--duration", 4, "--seed", 0])
+    alone = run_bench(arguments, cluster, [*cached, "--warmup", 1, "--duration", 2])
+    old_seconds, old_metrics = read_thread_seconds(servers), fetch_metrics(servers)
+    old_read_count = count_engine_reads(servers)
+    with ThreadPoolExecutor() as executor:
+        beside = executor.submit(run_bench, arguments, cluster, [*cached, "--duration", arguments.duration])
+        result = run_bench(arguments, cluster, [*cold, "--duration", arguments.duration, "--rate", rate])
+    seconds, metrics = read_thread_seconds(servers), fetch_metrics(servers)
+    miss_count = metrics["cache_misses_total"] - old_metrics["cache_misses_total"]
+    reads_per_miss = (count_engine_reads(servers) - old_read_count) / miss_count
+    costs = {name: (seconds[name] - old_seconds[name]) / miss_count * 1e6 for name in sorted(seconds)}
+    summary = ", ".join(f"{name} {cost:.0f}" for name, cost in costs.items() if cost >= 1)
+    stored_bytes = sum(path.stat().st_size for path in cluster.directory.glob("server-0/engine/*.sst"))
+    print(f"flat access: {format_latency(result)}")
+    print(f"cached reads alone: {format_latency(alone)}")
+    print(f"cached reads beside it: {format_latency(beside.result())}")
+    print(f"{miss_count:.0f} misses; per miss: {reads_per_miss:.2f} file reads, CPU microseconds {summary}")
+    print(f"per server: {stored_bytes >> 20} MiB of tables, peak resident {read_peak_mebibytes(cluster)} MiB")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
+    add_tuning_argument(parser)
     parser.add_argument("--memory", default="128MiB")
+    parser.add_argument("--partitions", type=int, default=60)
     parser.add_argument("--workload", default=REPOSITORY / "workloads/cold.json")
-    parser.add_argument("--rate", type=int, default=10_000, help="operations per second and server")
-    parser.add_argument("--duration", type=int, default=60)
+    parser.add_argument("--rate", type=int, default=10_000, help="operations per second and primary server")
+    parser.add_argument("--duration", type=int, default=60, help="with 0, only the template is created")
     parser.add_argument("--page-cache", action="store_true")
-    arguments = parser.parse_args()
-    options = ["--servers", SERVER_COUNT, "--partitions", 60, "--memory", arguments.memory]
-    options += [] if arguments.page_cache else ["--server-option", "direct-io"]
-    cold = ["--workload", arguments.workload]
-    cached = ["--workload", REPOSITORY / "workloads/cached-reads.json"]
-    with start_rushkv(arguments, options) as cluster, ThreadPoolExecutor() as executor:
-        servers = cluster.list_servers()
-        for workload in [cold, cached]:
-            run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
-        run_bench(arguments, cluster, [*cold, "--preloaded", "--rate", 5_000, "--duration", 3])
-        preload_peak = take_peak_mebibytes(servers)
-        alone = run_bench(arguments, cluster, [*cached, "--preloaded", "--warmup", 1, "--duration", 3])
-        old_seconds, old_metrics = read_thread_seconds(servers), fetch_metrics(servers)
-        old_read_count = count_engine_reads(servers)
-        timing = ["--preloaded", "--duration", arguments.duration]
-        beside = executor.submit(run_bench, arguments, cluster, [*cached, *timing])
-        result = run_bench(arguments, cluster, [*cold, *timing, "--rate", SERVER_COUNT * arguments.rate])
-        lines = [f"flat access: {format_latency(result)}", f"cached reads alone: {format_latency(alone)}"]
-        lines.append(f"cached reads beside it: {format_latency(beside.result())}")
-        seconds, metrics = read_thread_seconds(servers), fetch_metrics(servers)
-        miss_count = metrics["cache_misses_total"] - old_metrics["cache_misses_total"]
-        costs = {name: (seconds[name] - old_seconds[name]) / miss_count * 1e6 for name in sorted(seconds)}
-        stored_bytes = sum(path.stat().st_size for path in cluster.directory.glob("server-0/engine/*.sst"))
-        reads_per_miss = (count_engine_reads(servers) - old_read_count) / miss_count
-        peak = take_peak_mebibytes(servers)
-    print(*lines, sep="\n")
-    summary = ", ".join(f"{name} {cost:.1f}" for name, cost in costs.items() if cost >= 0.1)
-    print(f"{miss_count:.0f} misses; per miss: {reads_per_miss:.2f} file reads, CPU microseconds {summary}")
-    print(
-        f"per server: {stored_bytes >> 20} MiB of tables; peak resident {peak} MiB, preload {preload_peak} MiB"
+    parser.add_argument(
+        "--template", type=Path, help="a directory that keeps the preloaded data for later runs"
     )
+    arguments = parser.parse_args()
+    options: list[object] = [
+        "--servers",
+        SERVER_COUNT,
+        "--partitions",
+        arguments.partitions,
+        "--memory",
+        arguments.memory,
+    ]
+    options += [] if arguments.page_cache else ["--server-option", "direct-io"]
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = Path(temporary_directory, "cluster")
+        template = arguments.template or directory
+        if not template.exists():
+            preload_data(arguments, options, template)
+        if arguments.duration == 0:
+            return
+        if template != directory:
+            shutil.copytree(template, directory)
+            os.sync()
+        with run_rushkv(arguments, [*options, *list_tuning_options(arguments)], directory) as cluster:
+            measure_reads(arguments, cluster)
 
 
 if __name__ == "__main__":

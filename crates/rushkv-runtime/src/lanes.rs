@@ -51,7 +51,8 @@ static LANE_SETTINGS: [LaneSettings; 4] = [
         max_threads: 1,
         nice_increment: 5,
     },
-    LaneSettings { lane: JobLane::Read, thread_name: "read", max_threads: 8, nice_increment: 0 },
+    // A load blocks for one or two reads. Eight threads could not keep up with 10,000 per second on a busy device.
+    LaneSettings { lane: JobLane::Read, thread_name: "read", max_threads: 32, nice_increment: 0 },
     LaneSettings { lane: JobLane::Bulk, thread_name: "bulk", max_threads: 3, nice_increment: 10 },
 ];
 

@@ -18,9 +18,7 @@ use crate::scan::{self, SweepPage};
 use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntries};
 
 /// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
-const LOAD_JOBS_PER_TURN: usize = 4;
-/// Waking a thread costs about as much as a load from the page cache.
-const MIN_LOADS_PER_JOB: usize = 4;
+const LOAD_JOBS_PER_TURN: usize = 8;
 const MAX_LOADS_PER_JOB: usize = 32;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.
 const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
@@ -132,8 +130,7 @@ impl Store {
     }
 
     pub(super) fn submit_loads(&mut self, host: &mut dyn Host) {
-        let job_size =
-            self.queued_loads.len().div_ceil(LOAD_JOBS_PER_TURN).clamp(MIN_LOADS_PER_JOB, MAX_LOADS_PER_JOB);
+        let job_size = self.queued_loads.len().div_ceil(LOAD_JOBS_PER_TURN).min(MAX_LOADS_PER_JOB);
         let whole_load_elements = self.settings.whole_load_elements;
         let mut queued_loads = self.queued_loads.drain(..);
         while queued_loads.len() > 0 {
