@@ -326,9 +326,10 @@ impl Store {
     fn unblock_requests(&mut self, id: PartitionId) {
         let partition = get_partition_mut(&mut self.partitions, id);
         if !partition.blocked_tickets.is_empty() && partition.is_writable() {
-            std::mem::take(&mut partition.blocked_tickets)
-                .into_iter()
-                .for_each(|ticket| self.finish_wait(id, ticket));
+            let mut tickets = std::mem::take(&mut partition.blocked_tickets);
+            // Oldest first. Otherwise each load of a request would put it behind all waiting long requests.
+            tickets.sort_unstable();
+            tickets.into_iter().for_each(|ticket| self.finish_wait(id, ticket));
         }
     }
 

@@ -134,6 +134,28 @@ fn long_requests_and_large_commits_run_in_jobs() {
 }
 
 #[test]
+fn a_write_that_waited_for_a_load_precedes_later_blocked_writes() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("SET a 1");
+    restart_cold(&mut harness);
+    let attempt_command = |harness: &mut Harness, command, ticket| {
+        let call = harness.build_call(ticket);
+        match with_request(command, |request| harness.store.execute_request(call, request, &mut Vec::new())) {
+            Outcome::Waiting(ticket) => ticket,
+            outcome => panic!("{command} yielded {outcome:?}"),
+        }
+    };
+    let earlier_ticket = attempt_command(&mut harness, "INCR a", None);
+    let Outcome::Write(payload) = harness.store.clear_partition(harness.build_call(None)) else { panic!() };
+    harness.log.push(payload.to_vec());
+    let later_ticket = attempt_command(&mut harness, "INCR b", None);
+    assert_eq!(harness.run_turn(), [StoreEvent::Ready(earlier_ticket)]);
+    assert_eq!(attempt_command(&mut harness, "INCR a", Some(earlier_ticket)), earlier_ticket);
+    harness.commit_version(harness.get_last_version());
+    assert_eq!(harness.run_turn(), [earlier_ticket, later_ticket].map(StoreEvent::Ready));
+}
+
+#[test]
 fn a_request_that_would_load_more_than_the_cache_holds_is_refused() {
     let mut harness = Harness::new(
         StoreSettings { memory_bytes: 8 << 20, max_inline_work: 100, ..StoreSettings::default() },
