@@ -29,14 +29,14 @@ from recorder import (
 
 EPISODES = (
     "many,restart-all,wipe-two,few,long,many,drain,few,restart-all,many,no-managers,"
-    "swap+burst,damage-tables,many+burst,long-leases,restart-all+burst,drain+burst"
+    "swap+burst,damage-tables,many+burst,idle,restart-all+burst,drain+burst"
 )
 
 
 class Audit:
     def __init__(self, cluster: Cluster, recorder: Recorder, seed: int, backup_directory: Path) -> None:
         self.cluster, self.recorder, self.history = cluster, recorder, recorder.history
-        self.injector = FaultInjector(cluster, recorder.history, seed)
+        self.injector = FaultInjector(cluster, recorder, seed)
         self.proxy = Connection(cluster.proxy)
         self.client = Client("proxy", [cluster.proxy], 60, seed)
         self.backup_directory = backup_directory

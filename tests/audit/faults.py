@@ -9,6 +9,7 @@ import select
 import shutil
 import signal
 import subprocess
+import threading
 import time
 import urllib.request
 from collections import Counter
@@ -16,10 +17,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from checker import MAX_OUTAGE_SECONDS, History
+from checker import MAX_OUTAGE_SECONDS
 from dev_cluster import TIMEOUT_SECONDS, run_subcommand, wait_until
-from recorder import get_time
+from recorder import Recorder, get_time
 
+# The last key expires within 3 s, and a server is idle 3 s after its last read or entry.
+IDLE_SECONDS = 7
 DISK_FAULTS = ("wipe", "roll-back", "damage-log")
 TRANSIENT_FAULTS = (
     "kill",
@@ -159,8 +162,9 @@ class Cluster(contextlib.ExitStack):
 class FaultInjector:
     """An episode starts in a healthy cluster. A random one changes one server disk and one manager disk."""
 
-    def __init__(self, cluster: Cluster, history: History, seed: int) -> None:
-        self.cluster, self.history, self.random = cluster, history, random.Random(seed)
+    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
+        self.cluster, self.recorder, self.history = cluster, recorder, recorder.history
+        self.random = random.Random(seed)
         self.fault_counts = Counter[str]()
 
     def log_fault(self, node: Node, fault: str, seconds: float) -> None:
@@ -266,18 +270,12 @@ class FaultInjector:
                 damaged.start_process()
             faults.result()
 
-    def isolate_with_long_leases(self) -> None:
-        """Extends the leases with short freezes of all other servers, and then isolates one server."""
-        isolated = self.random.choice(self.cluster.servers)
-        others = [node for node in self.cluster.servers if node != isolated]
-        for _ in range(3):
-            end_time = get_time() + 2.5
-            while get_time() < end_time:
-                node = self.random.choice(others)
-                node.send_signal(signal.SIGSTOP)
-                time.sleep(0.06)
-                node.send_signal(signal.SIGCONT)
-            self.run_schedules({isolated: [(0, "block *", 1)]})
+    def isolate_idle_server(self) -> None:
+        """Pauses the clients until the servers have doubled their leases, and resumes them during a split."""
+        self.recorder.is_running.clear()
+        time.sleep(IDLE_SECONDS)
+        threading.Timer(0.03, self.recorder.is_running.set).start()
+        self.run_schedules({self.random.choice(self.cluster.servers): [(0, "block *", 1)]})
 
     def run_episode(self, kind: str) -> None:
         print(f"{get_time():.3f} episode: {kind}", flush=True)
@@ -292,8 +290,8 @@ class FaultInjector:
             self.swap_roles()
         elif kind == "damage-tables":
             self.repair_damaged_tables()
-        elif kind == "long-leases":
-            self.isolate_with_long_leases()
+        elif kind == "idle":
+            self.isolate_idle_server()
         elif kind == "no-managers":  # Healthy partitions must keep serving.
             self.run_schedules({node: [(0, "kill", MAX_OUTAGE_SECONDS + 2)] for node in managers})
             self.history.multiple_fault_intervals.pop()

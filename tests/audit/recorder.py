@@ -17,6 +17,7 @@ LARGE_HASH_KEYS = ("collection-0", "collection-1", "collection-renamed", "value-
 # 64 MiB of constant values, which exceeds the object caches at the minimum --memory.
 CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
 RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
+FAILOVER_SECONDS = 0.1
 CLOCK_OFFSET = time.time() - time.monotonic()
 
 
@@ -154,11 +155,14 @@ class Recorder:
         self.history = History()
         self.violations: list[str] = []
         self.is_stopping = threading.Event()
+        self.is_running = threading.Event()
+        self.is_running.set()
         self.is_bursting = False
         self.threads: list[threading.Thread] = []
         self.token_numbers = itertools.count()
         self.once_requests: list[tuple[str, str]] = []
         self.expiring_keys: list[tuple[str, float]] = []
+        self.delayed_hash_key = ""
         self.scan_count = 0
         self.start_time = get_time()
 
@@ -186,6 +190,8 @@ class Recorder:
         )
         if outcome == "ok":
             (parse_write if token else parse_read)(operation, reply)
+            if token and operation.end - start > FAILOVER_SECONDS:
+                self.delayed_hash_key = hash_key
         else:
             operation.error = str(reply)
         if token or outcome == "ok" or client.kind == "proxy":
@@ -206,6 +212,11 @@ class Recorder:
             self.once_requests.append(request := (hash_key, self.create_token()))
             while self.record_operation(client, *request).outcome != "ok" and not self.is_stopping.is_set():
                 pass
+
+    def read_delayed_write(self, client: Client) -> None:
+        """Reads the latest write that may have waited for a failover, which a deposed primary lacks."""
+        if self.delayed_hash_key:
+            self.record_operation(client, self.delayed_hash_key, is_log_only=True)
 
     def send_large_request(self, client: Client) -> None:
         token = self.create_token() if client.random.random() < 0.5 else ""
@@ -262,6 +273,7 @@ class Recorder:
 
         def run_client() -> None:
             while not self.is_stopping.wait(pause_seconds):
+                self.is_running.wait()
                 try:
                     send(client)
                 except Exception as error:  # noqa: BLE001 - An unparsable reply is a violation.
@@ -278,6 +290,7 @@ class Recorder:
             self.start_client(self.send_small_request, 0.001, "proxy", [proxy])
         for server in servers:
             self.start_client(self.send_small_request, 0.002, "fixed", [server])
+            self.start_client(self.read_delayed_write, 0.01, "fixed", [server])
         for kind, addresses, timeout_seconds in (("cluster", servers, 2), ("proxy", [proxy], 60)):
             self.start_client(self.send_large_request, 0.1, kind, addresses, timeout_seconds)
             self.start_client(self.send_expiry_request, 0.003, kind, addresses, timeout_seconds)
