@@ -14,7 +14,7 @@ use crate::disk_health::DiskHealth;
 use crate::jobs::Completion;
 use crate::link_health::LinkHealth;
 use crate::manager_link::ManagerLink;
-use crate::peers::Peers;
+use crate::peers::{PeerIndex, Peers};
 use crate::saturation::SaturationDetector;
 use crate::shared_log::SharedLog;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
@@ -65,7 +65,7 @@ pub(crate) struct Health {
     pub blocked_at: Option<RunTime>,
     /// Most peers have recently been silent at once, so the fault was probably on this server's own link.
     pub link_suspected_until: RunTime,
-    /// Until then a silent peer may still be waiting for the initial placement, and is not accused.
+    /// Until then a peer that has sent nothing may still be waiting for the initial placement, and is not accused.
     pub placement_pending_until: RunTime,
     /// Some peer needs backpressure, so writes must check the members of their partition.
     pub has_backlogged_peer: bool,
@@ -113,6 +113,11 @@ impl Context {
     pub fn allocate_replica_id(&mut self) -> ReplicaId {
         self.last_replica_id = ReplicaId((self.last_replica_id.0 + 1).max(self.map.revision << 24));
         self.last_replica_id
+    }
+
+    /// Returns whether `peer` may be silent only because the initial placement has not reached it.
+    pub fn is_awaiting_placement(&self, peer: PeerIndex) -> bool {
+        self.get_run_time() < self.health.placement_pending_until && !self.peers[peer].has_sent_frame()
     }
 
     pub fn count_event(&mut self, name: &'static str) {

@@ -221,7 +221,7 @@ impl Replica {
             return false;
         }
         let (now, grace_period) = (context.get_run_time(), context.settings.grace_period);
-        if now < context.health.placement_pending_until {
+        if context.is_awaiting_placement(follower.primary) {
             return true;
         }
         let mut delay = grace_period + context.settings.beacon_interval * 2 * succession_index as u32;

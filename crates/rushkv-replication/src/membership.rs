@@ -148,7 +148,7 @@ impl Replica {
             healthy.iter().any(|&peer| context.peers[peer].is_prompt(now, &context.settings));
         let reason = if !admitted.is_empty() {
             ChangeReason::Admission
-        } else if !is_corroborated || (!suspects.is_empty() && now < context.health.placement_pending_until) {
+        } else if !is_corroborated || suspects.iter().any(|&peer| context.is_awaiting_placement(peer)) {
             return has_learner || !healthy.is_empty();
         } else if !suspects.is_empty() {
             ChangeReason::Eviction

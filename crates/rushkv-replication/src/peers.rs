@@ -223,6 +223,11 @@ impl Peer {
         self.late_entry.take_if(is_covered).map(|_| now - self.lagging_since)
     }
 
+    /// Returns whether any frame of this incarnation has arrived.
+    pub fn has_sent_frame(&self) -> bool {
+        self.peer_sent_at > Instant::ZERO
+    }
+
     /// Returns the time since a frame last proved that both directions work.
     pub fn get_silence(&self, now: RunTime) -> Duration {
         now - self.answered_at
