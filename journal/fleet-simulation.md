@@ -92,6 +92,7 @@ later ones fail.
 | `partition-copy` | Read p99 rose 1.73 times. A tick released a burst of chunks in one turn, and pacing watches only the log | One chunk per call, clocked by the learner's replies | 1.10 times; 255 MB/s instead of 238 |
 | `shifting-load`, small | After a shift the busiest server stayed at up to 1.19 in 4 of 6 seeds. Rates that changed by about their tolerance stayed stale | A shift restarts all estimates | 1.07 to 1.15 in the 6 seeds |
 | `flapping-server` | The eviction timeout adapted to a disk that was always 50 ms slow: 15 to 23 of 40 seconds had a stall | See below | 5 of 40 |
+| `fleet-1000` | A primary that failed 20 s after `admin init` was replaced only 14 to 25 s later. For 33 s after receiving the first map, a server accused nobody | That allowance covers only peers that have sent no frame | See `docs/scenarios.md` |
 
 For the slow disk I first gave a member the minimum timeout if its last four samples were all four times those of the
 others. That left 10 to 12 stalled seconds. It was dropped for `slow_disk.rs`, in which the server declares itself unfit. The

@@ -54,3 +54,26 @@ Simulated `overload`, full size, seed 1. The three changes of the last row were 
 The goodput exceeds the peak, which is the highest rate with a read p99 under 5 ms, because only the hottest servers saturate. The
 scenario therefore got a second overload of three times that goodput. With 12 servers it saturates nearly all: less than half of the
 requests succeed, at 1.4 times the first goodput.
+
+## Real processes
+
+Measured with `benchmarks/outages.py overload` on six server cores, one trial per row. The longest request and the recovery are those
+of a second client that sends 100,000 ops/s throughout. Recovery ends when none of its requests is delayed by more than 10 ms.
+
+| Servers | Version | Peak, ops/s | Goodput | Evictions | Longest request | Recovery |
+|---|---|---|---|---|---|---|
+| 12 | Backpressure only (and without other changes since 8454de4) | 752,000 | 74% | 29 | 7.0 s | 5.2 s |
+| 12 | Shedding | 616,000 | 130% | 0 | 2.3 s | 6.2 s |
+| 12 | Shedding | 620,000 | 120% | 0 | 2.4 s | 3.8 s |
+| 3, each loop on its own core | Shedding | 806,000 | 103% | 0 | 0.6 s | 1.5 s |
+
+With 12 servers the recovery is missed, but not because of a backlog. In the trial whose trace was kept, the longest request per second
+fell from 1,145 ms to 71 ms within one second, and then stayed at 70 to 80 ms, against 30 to 55 before the load. Presumably the
+compactions that the overload left behind compete with 12 event loops for the six cores. The two versions have different peaks, which
+are noisy, so compare their goodput in absolute terms: about 560,000 before, and 740,000 to 800,000 ops/s with shedding.
+
+The second client's delay there is not the intended 250 ms. It seems to keep up most of the time, so its limit ends, and each time that
+it falls behind again the trigger needs a second. Keeping the limit for longer might help, and was not tried.
+
+The benchmark had taken its peak from a cold 2 s probe, and found about half of it: 248,000 ops/s in a run with a goodput of 470,000.
+Its 8 s probe now runs at a saturating rate.
