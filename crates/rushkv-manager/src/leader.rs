@@ -326,6 +326,7 @@ impl Leader {
             let keeps_working_primary = proposer != primary
                 && proposal.backups.contains(&primary)
                 && state.map.is_current(primary)
+                && !self.liveness.is_unfit(primary.store)
                 && self.liveness.get_silence(primary.store, now) < self.absence_timeout;
             earlier.is_none_or(|&(epoch, index)| epoch != proposal.base_epoch || index <= applied_index)
                 && (!keeps_working_primary || self.liveness.stalls.permits_failover(proposal.partition, now))

@@ -243,6 +243,11 @@ impl Liveness {
         now - heard_at.unwrap_or(Instant::ZERO).max(self.listening_since)
     }
 
+    /// Returns whether the last heartbeat of `store` showed it as unfit.
+    pub fn is_unfit(&self, store: StoreId) -> bool {
+        self.stores.get(&store).is_some_and(|activity| activity.is_unfit)
+    }
+
     /// Returns whether `store` has sent a heartbeat or has registered within `period`.
     pub fn is_recently_active(&self, store: StoreId, period: Duration, now: Instant) -> bool {
         self.get_silence(store, now) < period

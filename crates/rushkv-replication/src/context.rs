@@ -171,11 +171,12 @@ impl Context {
 
     /// Records that a late member has caught up after lagging for `lag_duration`.
     #[cold]
-    pub fn record_recovery(&mut self, lag_duration: Duration) {
+    pub fn record_recovery(&mut self, peer: PeerIndex, lag_duration: Duration) {
         tracing::debug!(?lag_duration, "a late backup has caught up");
         // No permitted timeout would have outlasted a longer stall.
         if lag_duration <= self.settings.max_eviction_timeout {
             self.count_event("replication_eviction_needless");
+            self.peers[peer].excuse_eviction();
             let timeout = self.timeout_floor.get_timeout().max(self.settings.min_eviction_timeout);
             let timeout = timeout.min(self.settings.max_eviction_timeout);
             self.timeout_floor.record_needless_eviction(timeout, self.get_run_time());

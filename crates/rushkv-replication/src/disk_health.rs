@@ -14,6 +14,8 @@ use crate::clock::RunTime;
 const MIN_SAMPLE_COUNT: u32 = 3;
 /// A slow disk takes this many times as long as those of three quarters of the peers.
 const SLOWNESS_FACTOR: u32 = 4;
+/// No working disk is always this slow, so one faster peer suffices as evidence.
+const FAULTY_LATENCY: Duration = Duration::from_millis(100);
 /// Jobs are overdue when some have been pending for this long without interruption.
 const JOB_TIMEOUT: Duration = Duration::from_millis(50);
 /// The time between the sync of a log write and the next probe record.
@@ -71,8 +73,8 @@ impl DiskHealth {
             faster_count +=
                 u32::from(u32::from(peer_latency_ms) * SLOWNESS_FACTOR <= u32::from(self.latency_ms));
         }
-        // A server that has lost its roles may have a single peer left, which can confirm the verdict.
-        let min_faster_count = if self.is_slow { 1 } else { 2 };
+        // A server that has lost its roles or a link may have a single peer left.
+        let min_faster_count = if self.is_slow || latency >= FAULTY_LATENCY { 1 } else { 2 };
         self.is_slow = latency >= self.threshold
             && faster_count >= min_faster_count
             && faster_count * 4 >= peer_count * 3;
@@ -102,6 +104,7 @@ mod tests {
         assert!(!is_slow(&[50, 60], &[1, 2]));
         assert!(!is_slow(&[50, 60, 55], &[1, 2, 40, 50]));
         assert!(!is_slow(&[50, 60, 55], &[1]));
+        assert!(is_slow(&[300, 300, 300], &[1]));
         assert!(!is_slow(&[10, 10, 10], &[1, 1]));
     }
 

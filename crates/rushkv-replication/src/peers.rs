@@ -280,6 +280,12 @@ impl Peer {
         }
     }
 
+    /// Takes back the count of an eviction that a slightly longer timeout would have avoided.
+    pub fn excuse_eviction(&mut self) {
+        self.flap_count =
+            self.flap_count.saturating_sub(std::mem::take(&mut self.is_eviction_counted).into());
+    }
+
     /// Returns whether the peer is ineffective, but still receives leases for its frames.
     pub fn is_refusal_pending(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
         self.ineffective_since.is_some() && now - self.granted_at < settings.grace_period / 2

@@ -276,7 +276,7 @@ impl Replica {
         follower.confirmed_generation = follower.confirmed_generation.max(generation);
         let peer = &mut context.peers[follower.peer];
         if let Some(lag_duration) = peer.record_progress(self.partition, known.durable_version, now) {
-            context.record_recovery(lag_duration);
+            context.record_recovery(follower.peer, lag_duration);
         }
         let matched_version = known.matched_version;
         if !matches!(follower.stream, Stream::Replicating)

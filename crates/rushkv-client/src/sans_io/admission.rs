@@ -73,11 +73,11 @@ impl AdmissionControl {
         self.period.reply_count += 1;
         self.period.total_latency_us += latency.as_micros() as u64;
         if now - self.period.started_at >= max_delay {
-            self.finish_period(now, max_delay);
+            self.finish_period(now, latency, max_delay);
         }
     }
 
-    fn finish_period(&mut self, now: Instant, max_delay: Duration) {
+    fn finish_period(&mut self, now: Instant, last_latency: Duration, max_delay: Duration) {
         let period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
         let is_late = Duration::from_micros(period.total_latency_us / period.reply_count) > max_delay;
         self.late_period_count = if is_late { self.late_period_count.saturating_add(1) } else { 0 };
@@ -93,7 +93,8 @@ impl AdmissionControl {
         let is_growing = peak.server_count >= self.initial_backlog.server_count + limit
             && peak.client_count >= self.initial_backlog.client_count + limit;
         let is_overloaded = match self.call_limit {
-            None => self.late_period_count >= MIN_LATE_PERIOD_COUNT && is_growing,
+            // The last calls of an outage make the mean late, although the server has no queue any more.
+            None => self.late_period_count >= MIN_LATE_PERIOD_COUNT && is_growing && last_latency > max_delay,
             Some(_) => is_late || period.has_refused,
         };
         self.call_limit = is_overloaded.then_some(limit);
