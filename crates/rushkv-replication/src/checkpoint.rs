@@ -314,6 +314,13 @@ impl Replicator {
         });
     }
 
+    /// Like [`Self::request_checkpoint`], but does nothing while a checkpoint is in progress.
+    pub fn ensure_checkpoint(&mut self) {
+        if matches!(self.context.checkpoint.stage, Stage::Idle) {
+            self.request_checkpoint();
+        }
+    }
+
     /// Starts a checkpoint if a change of primary would have to replay too many entries.
     pub(crate) fn limit_replay(&mut self) {
         let is_long =

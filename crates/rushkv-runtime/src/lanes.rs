@@ -51,8 +51,9 @@ static LANE_SETTINGS: [LaneSettings; 4] = [
         max_threads: 1,
         nice_increment: 5,
     },
-    // A load blocks for one or two reads. Eight threads could not keep up with 10,000 per second on a busy device.
-    LaneSettings { lane: JobLane::Read, thread_name: "read", max_threads: 32, nice_increment: 0 },
+    // A load blocks for one or two reads. Eight threads could not keep up with 10,000 per second on a busy device,
+    // and each one keeps about 0.7 MB of heap resident.
+    LaneSettings { lane: JobLane::Read, thread_name: "read", max_threads: 16, nice_increment: 0 },
     LaneSettings { lane: JobLane::Bulk, thread_name: "bulk", max_threads: 3, nice_increment: 10 },
 ];
 

@@ -373,6 +373,9 @@ impl Node for Server {
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
         self.run_scheduled_connections(host);
+        if self.store.is_mostly_unpersisted() {
+            self.replicator.ensure_checkpoint();
+        }
 
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
         let replication_deadline = self.replicator.flush_output(host);

@@ -36,6 +36,8 @@ pub(crate) struct KeyHash {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct EvictionStep {
     pub evicted_count: u64,
+    /// The size of an object that only a checkpoint can make evictable.
+    pub unpersisted_bytes: usize,
     /// The number of objects and segments that the step may have examined.
     pub cost: usize,
     /// The clock hand has passed the last object of the partition.
@@ -186,6 +188,8 @@ impl Cache {
                     self.deletion_floor = self.deletion_floor.max(object.pin.version);
                 }
                 step.evicted_count = 1;
+            } else if object.pin.version > horizon.persisted_version {
+                step.unpersisted_bytes = byte_count;
             }
         }
         if set.table.advance_hand() {

@@ -25,6 +25,8 @@ pub(super) struct EvictionState {
     /// The number of partitions that the hand has left since it last evicted something.
     idle_partition_count: usize,
     paused_until: Instant,
+    /// The size of the unpersisted objects that the hand has passed in this revolution, since the last checkpoint.
+    pub unpersisted_bytes: usize,
 }
 
 /// The progress of the sweep, which visits the partitions in turn with one job at a time.
@@ -57,6 +59,14 @@ impl Store {
         if self.workspace.garbage.free_items() { now } else { deadline }
     }
 
+    /// Returns whether eviction has found three quarters of the budget pinned by unpersisted writes. A checkpoint
+    /// should then start, so that it ends before [`Self::is_write_throttled`] holds writes.
+    #[inline]
+    pub fn is_mostly_unpersisted(&self) -> bool {
+        self.eviction.unpersisted_bytes > self.settings.get_budget_bytes() / 4 * 3
+            && self.dirty_partition_count > 0
+    }
+
     /// Returns the first promoted partition after `id`, in circular order.
     fn find_next_partition(&self, id: PartitionId) -> Option<PartitionId> {
         let mut later = self.promoted_partitions.range((Excluded(id), Unbounded));
@@ -80,6 +90,7 @@ impl Store {
                     partition.cache.run_eviction_step(partition.get_horizon(), workspace)
                 });
                 cost += step.cost;
+                self.eviction.unpersisted_bytes += step.unpersisted_bytes;
                 is_revolution_complete = step.is_revolution_complete;
                 self.statistics.eviction_count += step.evicted_count;
                 if step.evicted_count > 0 {
@@ -89,6 +100,9 @@ impl Store {
             if is_revolution_complete {
                 self.eviction.partition = self.find_next_partition(id).expect("only partitions use memory");
                 self.eviction.idle_partition_count += 1;
+                if self.eviction.partition <= id && !self.is_mostly_unpersisted() {
+                    self.eviction.unpersisted_bytes = 0;
+                }
             }
             if self.eviction.idle_partition_count > 2 * self.promoted_partitions.len() + 1 {
                 host.count_event("store_cache_pinned");

@@ -204,6 +204,7 @@ impl Store {
 
     /// Records that the engine holds the writes of a promoted partition up to `version`, so they can be evicted.
     pub fn mark_persisted(&mut self, partition_id: PartitionId, version: Version) {
+        self.eviction.unpersisted_bytes = 0;
         self.update_partition(partition_id, |partition, _| {
             assert!(
                 version <= partition.committed_version,

@@ -195,11 +195,16 @@ fn unpersisted_writes_stay_and_throttle_later_writes() {
     for index in 0..2_000 {
         harness.run_command(&format!("SET key{index} {}", "v".repeat(1_000)));
         harness.run_turn();
+        let store = &harness.store;
+        assert!(
+            store.is_mostly_unpersisted() || !store.is_write_throttled(),
+            "no checkpoint was due before write {index}"
+        );
     }
     assert!(harness.store.is_write_throttled());
     assert_eq!(harness.store.get_statistics().eviction_count, 0);
     harness.run_checkpoint();
-    assert!(!harness.store.is_write_throttled());
+    assert!(!harness.store.is_write_throttled() && !harness.store.is_mostly_unpersisted());
     for _ in 0..50 {
         harness.run_turn();
     }
