@@ -53,6 +53,10 @@ impl Server {
             self.replicator.prefetch_replica(partition);
             requests.push((partition, key, envelope.map(build_session_name)));
         }
+        // A run of one key has no misses to overlap, and probably continues.
+        if requests.len() == LOOKAHEAD_REQUESTS && requests.iter().all(|request| request.1 == requests[0].1) {
+            return input.len();
+        }
         self.store.prefetch_objects(requests.iter().flat_map(|(partition, key, session_name)| {
             let session_key = session_name.as_ref().map(|name| Key::from_hidden(name));
             std::iter::once(Key::from_user(key)).chain(session_key).map(|key| (*partition, key))
