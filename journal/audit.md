@@ -15,7 +15,7 @@ same transaction. The final log is the order of the writes, and every reply give
 neither a search nor a model of the commands. The cost is a narrow command mix.
 
 Clients use raw sockets and record each attempt: cluster clients with timeouts from 50 ms to 20 s, proxy clients, and one
-reader per server that ignores `MOVED`. Servers have 128 MiB and the cluster 64 MiB of values that are read at random.
+reader per server that ignores `MOVED`. A second one repeatedly reads the last write that waited for over 100 ms. Servers have 128 MiB and the cluster 64 MiB of values that are read at random.
 
 | Episode | Faults |
 |---|---|
@@ -24,6 +24,12 @@ reader per server that ignores `MOVED`. Servers have 128 MiB and the cluster 64 
 | `wipe-two` | Two servers are wiped, if every partition has a member elsewhere |
 | `long`, `no-managers` | One server is faulty, or all managers are dead, for 12 s |
 | `drain` | A server drains while another fails |
+| `swap` | Three servers in turn start to drain during `admin verify`, and get SIGTERM. Successors prepare their caches |
+| `damage-tables` | Every table of a running server is overwritten in places, while another server fails. The audit restarts it twice, as a supervisor does |
+| `idle` | The clients pause until the leases have doubled, and resume just after a server is isolated |
+| `+burst` | Four more clients write large objects without a pause, so that faults interrupt fragmented writes and checkpoints fall behind |
+
+The summary of a run lists the servers' event counters, which show the paths that it reached.
 
 ## Promises
 
@@ -32,9 +38,9 @@ reader per server that ignores `MOVED`. Servers have 128 MiB and the cluster 64 
 | P1 Durability | Every acknowledged token is in the final log, at the index of its reply |
 | P2 Linearizability | The indexes of reads and writes agree with real time, and each read names the token at its index |
 | P3 Order | A key's version grows with the index. A partition's write versions are unique and agree with real time |
-| P4 Atomicity | All keys of a hash key reflect the same writes, also a 1 MiB value and all 17,000 scores of a sorted set |
+| P4 Atomicity | All keys of a hash key reflect the same writes, also a 1 MiB value and all 17,000 scores of a sorted set, through `ZUNIONSTORE`, `RENAME` and `ZREMRANGEBYRANK` |
 | P5 Availability; serving without managers | Every proxy request succeeds within 10 s. Time in episodes with several faulty nodes does not count |
-| Retryable errors | No token that only got `MOVED`, `TRYAGAIN` or `CLUSTERDOWN` is in a log. An undocumented error is a violation |
+| Retryable errors | No token that only got `MOVED`, `TRYAGAIN` or `CLUSTERDOWN` is in a log. An undocumented error is a violation. `test_overload.py` checks the same for writes that the proxy's native client sheds |
 | Exactly-once | No token appears twice. Any client may repeat an `RKV.ONCE` request, also concurrently, and gets the first reply |
 | Expiry | A key expires within 50 ms of its deadline, and never returns |
 | Old, empty or damaged disks; healing | After each episode: three members everywhere and all managers voting within 90 s, `admin verify` passes, no node exits or panics |
@@ -44,7 +50,8 @@ reader per server that ignores `MOVED`. Servers have 128 MiB and the cluster 64 
 
 Tried once, outside the suite, with the documented result: a non-loopback address without credentials; plaintext or a foreign
 authority against TLS; a node with foreign credentials; a locked data directory; `admin` without the role; `remove` of a
-running server; `init` with another partition count; an altered backup file.
+running server; `init` with another partition count; an altered backup file; a data directory of the previous
+format and the reverse, both of which stop the server with both version numbers and mark no damage.
 
 Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full disk, `WATCH`, pipeline order, RESP3,
 `admin recover`, and the native client other than through the proxy.
@@ -54,6 +61,16 @@ Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full 
 `test_checker.py` alters a correct history in 17 ways, and requires exactly the expected kind of violation for each. In a
 real run that rolled back all ten nodes together, which the assumptions exclude, the checker reported 3,916 lost writes,
 3,302 linearizability violations, 1,124 order violations and one early expiry.
+
+Three bugs were planted in the product:
+
+| Bug | Result |
+|---|---|
+| A promotion skips the entries after its standby cache | 14 linearizability or durability violations and a panic, in the first `swap` |
+| A checkpoint ends between two fragments | A server exits with `a sequence of fragments is malformed`, in the first `many+burst` |
+| The grace period ignores the slack | Missed by 9 isolations after short freezes of the other servers, which hardly lengthen the leases: a resumed server echoes only the newest frame. Missed by 8 `idle` episodes, whose window is under 100 ms. One stale read in 5 such episodes once a reader followed the delayed writes |
+
+The audit cannot delay frames, so it reaches the longest leases only when the machine is overloaded.
 
 ## Results
 
@@ -83,7 +100,7 @@ the longest proxy request, without the time in which several nodes were faulty. 
 The first two runs were lost to the launcher: its shell exited while a server was frozen, and the kernel sent SIGHUP to the
 orphaned process group.
 
-## The final code
+## The first release candidate
 
 Two new seeds ran once each for 300 s, at the same time, on the commit "List the open availability failures". The data was on
 disk, and the load average was 14 to 53. A model that wrote neither the product nor the audit ran them. The 21 tests of
@@ -94,14 +111,40 @@ the checker and the limits passed before each.
 | 101 | 5, 5, 32 | 485 | 418,809 | 0.90 | 0 |
 | 102 | 5, 5, 32 | 473 | 401,306 | 1.41 | 0 |
 
+## Large writes, swaps and damaged tables
+
+Measured on several commits, with data in memory-backed files and 15 cores at a load average of 45 to 90. Seed 202 ran on
+the disk and on 8 cores that were mostly free. Seeds 201 to 203 had mainly `+burst` episodes. Every violation is a proxy
+request of more than 10 s (findings 5 and 6). No reply was wrong.
+
+| Seed | Servers, partitions, options | Duration, s | Faults | Attempts | Outage, s | Violations |
+|---|---|---|---|---|---|---|
+| 201 | 5, 32, io_uring | 60 | 49 | 126,527 | 4.28 | 0 |
+| 202 | 5, 32, io_uring | 240 | 326 | 223,646 | 7.33 | 0 |
+| 203 | 4, 4 | 240 | 208 | 74,905 | 13.96 | 8 |
+| 203, finding 5 fixed | 4, 4 | 150 | 157 | 53,730 | 6.86 | 0 |
+| 203, finding 5 fixed | 4, 4 | 240 | 133 | 76,958 | 14.58 | 17 |
+| 204, finding 5 fixed | 5, 32, io_uring and pinned loops | 240 | 215 | 200,309 | 11.96 | 1 |
+
 ## Findings
 
 1. **`admin verify` failed on a healthy cluster.** It keeps up to 512 comparisons open, and digests run at a low priority. On
    starved cores about 40 finished per second, so some took longer than two requests of 15 s. The command counted that wait
    against its 20 s retry timeout, although a primary allows 2 minutes. It now waits as long as the primary. The last five
    rows ran with the fix, but on a less loaded machine, so only its unit test shows that it works.
-2. **A damaged table file is not repaired automatically.** The server hands over and exits when it reads the block, and all
-   replies stayed correct. The operator must empty its directory, which `docs/operations.md` now says.
+2. **A damaged table file was not repaired automatically.** The server handed over and exited when it read the block, and all
+   replies stayed correct. It now rebuilds its store (`damaged-tables.md`).
 3. **Not diagnosed.** In seed 10, `bench` saw one partition complete no write for 8.6 s while no fault was active. Replicas were
    being rebuilt or verified after two wipes, the load average was about 100, and up to 80,000 requests were waiting. No
    request failed.
+4. **The repair of a damaged store could delete a last copy.** The manager checked only the partitions that targeted the
+   store, but it replaces an absent target before the new copy exists. Found by reading, and reproduced on real processes by
+   blocking that copy and then killing both members. Every partition must now have two working members.
+5. **Small writes starved beside large ones.** A request that returned from a load joined the end of its partition's queue, so
+   each load cost it a whole round of large writes. Blocked requests now wake in the order of their arrival. Beside six
+   writers of large sorted sets, without faults, the median small write fell from 1.55 s to 0.8 s (one run each).
+6. **Open: a queue of large writes can delay a partition's requests for over 10 s.** The first guess was that finding 5
+   explained all of seed 203. On overloaded cores a large write took 1 to 2 s instead of 0.12 s, and five or six waited in one
+   partition. The partition kept completing writes. It also wasted work: a write whose client has gone, or whose 4 s hold
+   timeout passes while it runs, still logs all its fragments but the last, and its retry starts again. One completed write
+   used 699 versions instead of 192. Cancelling those fragments, and exempting a running write from the timeout, were not tried.

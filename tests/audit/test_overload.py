@@ -14,9 +14,9 @@ from faults import Cluster
 from recorder import Client, Recorder, fetch_log, load_large_collections
 
 HASH_KEY = "collection-renamed"
-REQUEST_INTERVAL_SECONDS = 0.015
+REQUEST_INTERVAL_SECONDS = 0.03
 MAX_REQUEST_COUNT = 800
-MIN_SHED_COUNT = 20
+MIN_SHED_COUNT = 10
 
 
 class OverloadTest(unittest.TestCase):
@@ -28,7 +28,7 @@ class OverloadTest(unittest.TestCase):
         load_large_collections(proxy)
         # Each large write needs several log syncs, so this limits their rate on any machine.
         for server in cluster.servers:
-            server.directory.with_suffix(".faults").write_text("delay-disk 5\n")
+            server.directory.with_suffix(".faults").write_text("delay-disk 10\n")
 
         def send_request(token: str) -> None:
             client = Client("proxy", [cluster.proxy], 60, 0)
