@@ -66,7 +66,7 @@ Three bugs were planted in the product:
 
 | Bug | Result |
 |---|---|
-| A promotion skips the entries after its standby cache | 14 linearizability or durability violations and a panic, in the first `swap` |
+| A promotion skips the entries after its standby cache | At least 14 linearizability or durability violations and a panic, in the first `swap` |
 | A checkpoint ends between two fragments | A server exits with `a sequence of fragments is malformed`, in the first `many+burst` |
 | The grace period ignores the slack | Missed by 9 isolations after short freezes of the other servers, which hardly lengthen the leases: a resumed server echoes only the newest frame. Missed by 8 `idle` episodes, whose window is under 100 ms. One stale read in 5 such episodes once a reader followed the delayed writes |
 
