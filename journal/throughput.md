@@ -111,6 +111,17 @@ not among the nine; that core was about a third busy.
 | Seven servers with log threads, on a busy machine | Two cores were too few for the logs and checkpoints; writes were held for 5 s | No |
 | An unshared open block in each replica's log; short integers without `memcpy` | They were 2.6% and about 2% of a loop's profile. Not measured alone | Yes |
 
+## Other traffic
+
+With these changes, four of the nine patterns clearly beat `baseline`, and two were clearly worse.
+
+- **One hot key** saturated at 1.35 to 1.74 million reads/s against 2.0 to 2.2, because the prefetch parses each request twice.
+  It now stops for the rest of a read when 16 requests name one key: 1.60 and 1.59 million against 1.40 and 1.27, alternating on
+  a busy machine.
+- **Unpipelined clients** had a p99 of up to 105 ms. That pattern starts 1 s after the preload, whose checkpoints still run and
+  make unpinned loops share cores. Started one second later, its p99 was 1.6 to 2.0 ms for reads and 4.1 to 5.4 for writes in four
+  runs. The benchmark keeps its early start, since a real bulk load has the same effect.
+
 ## Thirty minutes at the peak
 
 One run on a busy machine (load average 30 to 85), with pinned loops and io_uring; [the figures](../docs/performance.md#thirty-minutes)
