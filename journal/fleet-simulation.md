@@ -27,7 +27,7 @@ below a twentieth gains little.
 
 ### A second attempt, which failed
 
-Under load the fleet takes 14 to 18 s per simulated second, and the target is 10. A simulated second has 1.49 million turns:
+Under load the fleet takes 14 to 20 s per simulated second, and the target is 10. A simulated second has 1.49 million turns:
 795,000 reads from clients, 300,000 prepares, 287,000 acknowledgements, 198,000 beacons and 341,000 log writes. Nothing in that
 list is waste, and turns with only a beacon are 8%.
 
@@ -92,7 +92,7 @@ later ones fail.
 | `partition-copy` | Read p99 rose 1.73 times. A tick released a burst of chunks in one turn, and pacing watches only the log | One chunk per call, clocked by the learner's replies | 1.10 times; 255 MB/s instead of 238 |
 | `shifting-load`, small | After a shift the busiest server stayed at up to 1.19 in 4 of 6 seeds. Rates that changed by about their tolerance stayed stale | A shift restarts all estimates | 1.07 to 1.15 in the 6 seeds |
 | `flapping-server` | The eviction timeout adapted to a disk that was always 50 ms slow: 15 to 23 of 40 seconds had a stall | See below | 5 of 40 |
-| `fleet-1000` | A primary that failed 20 s after `admin init` was replaced only 14 to 25 s later. For 33 s after receiving the first map, a server accused nobody | That allowance covers only peers that have sent no frame | See `docs/scenarios.md` |
+| `fleet-1000` | A primary that failed 20 s after `admin init` was replaced only 14 to 25 s later. For 33 s after receiving the first map, a server accused nobody | That allowance covers only peers that have sent no frame | 220 ms |
 
 For the slow disk I first gave a member the minimum timeout if its last four samples were all four times those of the
 others. That left 10 to 12 stalled seconds. It was dropped for `slow_disk.rs`, in which the server declares itself unfit. The
