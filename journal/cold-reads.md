@@ -41,3 +41,48 @@ members with `--memory 128MiB`, an append and a trim cost 257 to 324 µs of CPU 
 members. The guess was the read-ahead of 64 unrelated members. Without it (the commit "Load no neighbors of a named element
 when the cache is nearly full") the cost was 324 to 352 µs, so it was reverted. The next suspects are the seek in every
 level-0 table, which a whole-key filter would avoid, and compaction after small checkpoints.
+
+## The collapse at five times the memory
+
+With 600 MiB or more of tables and `--memory 128MiB`, latency grew to seconds and requests failed. There were four causes.
+The counts are from `workloads/cold.json` at 30,000 ops/s on three servers, with the data in memory and on busy cores, one
+run per row.
+
+| Version, each including the previous ones | File reads per request | Context switches | Read threads, µs |
+|---|---|---|---|
+| Start | 1.56 | 3.1 to 5.4 | 173 to 341 |
+| RocksDB allocates with mimalloc | 1.59 to 1.72 | 0.5 | 83 to 110 |
+| Pinned level-0 filters, and filters in reverse scans | 1.68 | 0.4 | 113 |
+| Elements follow their header; blocks of 16 KiB; 16 filter bits | 1.06 | 0.4 | 88 to 91 |
+
+**One malloc arena.** It had been chosen to save memory. Eight read threads slept on its lock, and the longer the queue, the
+more of them ran, so each load cost more under a backlog.
+
+**The device.** It serves about 52,000 reads per second of 4 to 12 KiB alike, and each costs 30 µs of CPU. Three servers at
+1.6 reads per request, plus their logs, exceeded that. A collection cost two reads because its header was in another key
+range. The first guess, that filters and indexes missed the block cache, was wrong, and pinning them gained nothing
+measurable. A point read followed by a scan would also have found the block cached, but a block with a hit enters the cache's
+high-priority pool and would displace the filters. So a command says that it expects a collection, and one scan loads it.
+A second copy of each header beside its elements would have spared key scans the elements, at an estimated 20% more entries
+per checkpoint. It was not built.
+
+**Too few read threads.** At a device latency of 0.3 ms, eight threads with four loads per job gave a read p99 of 53 ms, and
+32 threads with one load per job 2.7 ms (one run each). But 32 threads took about 13 MiB from each cache, so there are 16.
+
+**Writes waited for checkpoints.** With a cache of under 10 MiB, unpersisted writes filled it, and only a waiting write
+started a checkpoint. With 16 threads and an early checkpoint together, write p99 fell from 24 to 5.1 and 7.2 ms, and with
+one primary from 10.4 to 2.3 and 2.5 ms.
+
+`benchmarks/cold_reads.py --duration 20` on the device, p99 in milliseconds:
+
+| Version | Reads | Writes | Cached reads, alone and beside | Peak resident, MiB |
+|---|---|---|---|---|
+| Start, `--tuning none`, two runs | 826, 15,008 | 837, 15,008 | 0.38 and 4.0; 1.2 and 1,943 | 108, 109 |
+| Three primaries on one device | 1.9, 2.3, 75 | 5.1, 7.2, 102 | 0.37 and 0.46; 0.30 and 0.36; 4.0 and 19 | 105 to 106 |
+| One primary (`--partitions 1`) | 1.1, 1.2, 2.2 | 2.3, 2.5, 7.2 | 0.30 and 0.36; 0.32 and 0.42; 0.40 and 0.66 | 104 to 106 |
+
+The third runs, and the second of the old version, fell into a period in which cached reads alone were slower too. Three
+primaries use about 85% of the device, so any other load queues them. The rows differ in `--tuning` as well.
+
+Reads per miss rise as appends spread collections over the levels: 1.08 to 1.23 within a minute. With one partition they were
+1.5 from the start, which was not diagnosed.

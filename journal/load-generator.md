@@ -38,3 +38,11 @@ when a partition has had any request waiting.
   group at a time, and writes accumulate meanwhile.
 - The last `WAITAOF` of a run took 439 ms and appeared as an outage at exactly the end of the run. Unmeasured load now
   continues for 100 ms after the measured time.
+
+## Unpipelined clients
+
+`benchmarks/proxy_latency.py` once gave a p99 of 170 to 415 ms for direct connections at 50,000 ops/s. The generator was at
+fault: it used one thread, which makes two system calls per request and used 2.85 s of CPU in a run of 3 s. On a quiet
+machine that just suffices (p99 0.6 to 1.4 ms); beside other load it gave 47 ms. At 90,000 ops/s one thread gave 417 ms and
+six threads 4.6 ms against the same servers. The scheduling lag stayed at 4 ms, because requests waited for a free
+connection instead. `--pipeline 1` now gets one thread per 15,000 ops/s.

@@ -75,3 +75,16 @@ write. The alternative was to execute the request twice. A new primary's empty e
 so does the store when the request has gone.
 
 A large reply is now moved into its connection, and written 512 KiB per turn.
+
+The slowest `PING` in milliseconds, `benchmarks/large_collections.py --rounds 3` on 16 otherwise unused cores. A star marks a
+change of the map:
+
+| Command | Before, two runs | After, three runs |
+|---|---|---|
+| `HGETALL` | 12, 102* | 1.0, 1.0, 1.5 |
+| `RENAME` | 37, 303* | 1.1, 3.2, 1.4 |
+| `SUNIONSTORE` | 20, 263* | 0.8, 0.7, 1.3 |
+| `ZREMRANGEBYRANK` of a quarter | 175*, 622* | 1.8, 0.9, 0.9 |
+| Expiry of 200,000 keys | 1.2, 1.4 | 4.0, 1.4 (two runs) |
+
+Smaller steps of the sweep gained nothing measurable.

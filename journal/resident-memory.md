@@ -41,9 +41,10 @@ Far from the threshold freed pages are kept for 30 s, so a large budget pays for
 
 - Evicting does not release fragmented pages, so after a bulk load at 128 MiB the cache falls to about 10 MiB and needs
   seconds to recover. Moving objects out of sparse pages would fix that, and was not tried.
-- At 128 MiB and on starved cores, seven runs with a bulk load peaked at 116 to 139 MiB, three above the budget. The
-  probable cause is that a backup accepts 64 MiB more than its share of unapplied entries before it gives up its replicas.
-  A tighter bound would turn a short excess into evictions and copies, so it stays.
+- At 128 MiB a bulk load peaked at 143 to 172 MiB. Only a primary's own backlog held writes, so a backup whose checkpoint
+  waited for compaction accepted 64 MiB more. Frames now say that their sender is backlogged, and its primaries hold writes.
+  The next load peaked at 110 to 114 MiB. At a load average of 90, and with 32 read threads, two loads still reached 136 MiB
+  or more; that was not repeated with 16.
 - Faulting in each 32 MiB chunk of the arena from the monitor, ahead of the event loop (the commit "Fault in huge pages
   ahead of the event loop"; the measured variant ran only while the resident size grew). In `benchmarks/preload.py` it gave
   367, 102 and 173 turns over 5 ms, against 300, 117 and 8 without it, and cost 60 MB. Reverted.
