@@ -77,3 +77,10 @@ it falls behind again the trigger needs a second. Keeping the limit for longer m
 
 The benchmark had taken its peak from a cold 2 s probe, and found about half of it: 248,000 ops/s in a run with a goodput of 470,000.
 Its 8 s probe now runs at a saturating rate.
+
+## A closed loop was shed
+
+On 300 real servers, the preload of 16 of 81 load machines failed with `Overloaded`, although it keeps a fixed number of calls
+open. The client's total was sampled only when a call was submitted to the server in question. With many servers, the first
+sample could fall into the filling of the window, and the full window then looked like growth. The total is now sampled at
+replies too, and must grow by an eighth. This explanation was reproduced in a unit test; the fleet was not run again.

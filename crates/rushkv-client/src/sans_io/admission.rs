@@ -67,9 +67,14 @@ impl AdmissionControl {
         is_admitted
     }
 
-    /// Records the final reply to a call that was submitted `latency` ago.
+    /// Records the final reply to a call that was submitted `latency` ago. `client_count` is as in [`Backlog`].
     #[inline]
-    pub fn record_reply(&mut self, now: Instant, latency: Duration, max_delay: Duration) {
+    pub fn record_reply(&mut self, now: Instant, latency: Duration, client_count: u64, max_delay: Duration) {
+        // The last submission to this server may have seen a caller's window only partly filled.
+        let peak = &mut self.period.peak_backlog;
+        if peak.client_count > 0 {
+            peak.client_count = peak.client_count.max(client_count);
+        }
         self.period.reply_count += 1;
         self.period.total_latency_us += latency.as_micros() as u64;
         if now - self.period.started_at >= max_delay {
@@ -90,8 +95,10 @@ impl AdmissionControl {
             self.initial_backlog = peak;
         }
         let limit = period.reply_count + EXTRA_CALL_COUNT;
+        // The total of a caller with a fixed concurrency varies by the replies of one turn.
+        let min_client_growth = limit.max(self.initial_backlog.client_count / 8);
         let is_growing = peak.server_count >= self.initial_backlog.server_count + limit
-            && peak.client_count >= self.initial_backlog.client_count + limit;
+            && peak.client_count >= self.initial_backlog.client_count + min_client_growth;
         let is_overloaded = match self.call_limit {
             // The last calls of an outage make the mean late, although the server has no queue any more.
             None => self.late_period_count >= MIN_LATE_PERIOD_COUNT && is_growing && last_latency > max_delay,
@@ -142,7 +149,13 @@ mod tests {
                         continue;
                     };
                     latency = self.now - submitted_at;
-                    self.control.record_reply(self.now, latency, MAX_DELAY);
+                    let client_count = self.concurrency.unwrap_or(self.submission_times.len() as u64);
+                    self.control.record_reply(
+                        self.now,
+                        latency,
+                        client_count + self.refused_count,
+                        MAX_DELAY,
+                    );
                 }
             }
             latency
@@ -187,6 +200,20 @@ mod tests {
     fn caller_with_a_fixed_concurrency_is_served() {
         let mut model = Model { concurrency: Some(100_000), ..Model::default() };
         assert!(model.run_for(5_000, 30, 10) > MAX_DELAY);
+        assert_eq!(model.refused_count, 0);
+    }
+
+    #[test]
+    fn filling_a_fixed_window_is_no_growth() {
+        let mut model = Model { concurrency: Some(500), ..Model::default() };
+        model.run_for(1, 20, 0);
+        model.concurrency = Some(2_048);
+        model.run_for(300, 0, 0);
+        for _ in 0..50 {
+            model.run_for(1, 0, 1);
+            model.run_for(1, 10, 0);
+            model.run_for(100, 0, 0);
+        }
         assert_eq!(model.refused_count, 0);
     }
 }

@@ -260,14 +260,17 @@ impl<Token> ClientCore<Token> {
         get_partition(slot, self.partitions.len() as u32) as usize
     }
 
+    fn count_unserved_calls(&self) -> u64 {
+        self.calls.get_call_count() as u64 + self.counters.shed_count
+    }
+
     /// Returns false if the primary of `slot` is overloaded, and its backlog is at the limit.
     fn admit_call(&mut self, now: Instant, slot: Slot) -> bool {
+        let client_count = self.count_unserved_calls();
         let route = self.partitions.get(self.get_partition_index(slot)).filter(|state| state.epoch > 0);
         let Some(link) = route.map(|state| &mut self.links[state.server as usize]) else { return true };
-        let backlog = Backlog {
-            server_count: u64::from(link.sent_count) + link.queue.len() as u64,
-            client_count: self.calls.get_call_count() as u64 + self.counters.shed_count,
-        };
+        let backlog =
+            Backlog { server_count: u64::from(link.sent_count) + link.queue.len() as u64, client_count };
         link.admission.admit_call(now, backlog, self.settings.max_queue_delay)
     }
 

@@ -178,7 +178,8 @@ impl<Token> ClientCore<Token> {
         let Some(code) = get_error_code(reply).filter(|_| version == 0) else {
             self.end_attempt(index, true);
             let latency = now + self.settings.call_timeout - self.calls.get_call(index).deadline;
-            self.links[server as usize].admission.record_reply(now, latency, self.settings.max_queue_delay);
+            let (client_count, max_delay) = (self.count_unserved_calls(), self.settings.max_queue_delay);
+            self.links[server as usize].admission.record_reply(now, latency, client_count, max_delay);
             return complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
         };
         self.end_attempt(index, code != b"UNCERTAIN");
