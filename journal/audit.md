@@ -126,6 +126,16 @@ request of more than 10 s (findings 5 and 6). No reply was wrong.
 | 203, finding 5 fixed | 4, 4 | 240 | 133 | 76,958 | 14.58 | 17 |
 | 204, finding 5 fixed | 5, 32, io_uring and pinned loops | 240 | 215 | 200,309 | 11.96 | 1 |
 
+## The commit "Give a count of violations as a lower bound"
+
+Two new seeds ran once each for 300 s with the default episodes, at the same time as each other and as the 30-minute
+`rushkv chaos` run, on 8 cores and the disk. The counts of fragmented writes and standby caches are lower bounds.
+
+| Seed | Options | Faults | Attempts | Fragmented writes | Standby caches used | Outage, s | Violations |
+|---|---|---|---|---|---|---|---|
+| 301 | Default | 327 | 234,009 | 826 | 818 | 8.30 | 0 |
+| 302 | `--io-uring`, `--pin-loops` | 360 | 258,819 | 880 | 767 | 13.33 | 8 requests over 10 s (finding 7) |
+
 ## Findings
 
 1. **`admin verify` failed on a healthy cluster.** It keeps up to 512 comparisons open, and digests run at a low priority. On
@@ -148,3 +158,9 @@ request of more than 10 s (findings 5 and 6). No reply was wrong.
    partition. The partition kept completing writes. It also wasted work: a write whose client has gone, or whose 4 s hold
    timeout passes while it runs, still logs all its fragments but the last, and its retry starts again. One completed write
    used 699 versions instead of 192. Cancelling those fragments, and exempting a running write from the timeout, were not tried.
+   The timeout is also a regression against one entry per write. With log syncs delayed by 0, 20 and 100 ms, a `ZUNIONSTORE` of
+   500,000 members took 0.3 s, 3.6 s, and never completed. Before fragments it took 6.5, 1.9 and 6.6 s (one run each).
+7. **Open: a role swap in flight when the managers die stops its partition until they return.** In seed 302 the balancer was
+   swapping roles in the 75 ms in which `no-managers` killed them. Four swaps were decided only 13 s later, and clients waited
+   on two of those partitions. The primary must not serve, since the swap may have been committed. It proposes up to 350 ms
+   after the last answer of a manager, so the window could be narrowed, but not closed. The check still counts this as a violation.
