@@ -50,8 +50,7 @@ and each brought probes, map pushes, and heartbeats to all five managers.
 The repeated run made 27,269 failovers in the same time, and did not recover: 285 partitions served after 30 s, against
 764 before. Damping reduces the storm, but it is no cure for a network that cannot carry the beacons.
 
-A configurable lease would remove the cause. It was not built: a server that restarts with a shorter grace period must
-still honor the leases of its previous run, so the value has to be stored and agreed.
+Leases and beacon intervals have since been made to [follow the network](gray-failures.md). This test was not repeated.
 
 ## Hot keys run out of packets
 
@@ -81,14 +80,59 @@ The leader now sends at most 64 MB/s. After the initial placement, servers accus
 per partition and server (33 s here, 25 ms for a development cluster). The cluster then served after 24 s, with no
 eviction and no failover.
 
+## The second fleet run
+
+The first run had fixed timeouts, 100 machines of 6 cores with 3 servers each, and 64 GiB per copy. The second had
+[adaptive timeouts](gray-failures.md), prepared role swaps and load shedding, on 150 machines of 3 cores with 2 servers each.
+Build and layout changed together, so no difference can be assigned to one of them.
+
+| Read / write, ms | First run | Second run |
+|---|---|---|
+| 30 servers: p99; floor; evictions/s | 15 / 38; 12 / 21; 8 | 17 / 40; 12 / 21; 2.8 |
+| 300 servers: p50 | 7.3 / 25 | 6.7 / 21 |
+| p99; floor | 65 / 160; 49 / 80 | 69 / 145; 32 / 56 |
+| Evictions/s | 37 | 5.0 |
+| Longest outage without a fault | 2,600 | 798 |
+| Freeze | 857 / 933 | 538 / 547 |
+| Power loss of one machine | 850 / 843 | 539 / 582 |
+| Slow disk | 464 / 554 | 349 / 508 |
+| Isolation | 1,073 / 1,154 | 578 / 652 |
+| Split | 5,685 / 5,698 | 6,137 / 6,205 |
+| Manager leader killed | 682 / 680 | 381 / 437 |
+| Machine destroyed | 611 / 647 | 1,229 / 1,249 |
+| Replacement | 465 / 492 | 279 / 331 |
+| 30 servers added | 929 / 1,021 | 405 / 493 |
+| Restart in turn, a machine every 1.4 s and 1 s | 1,244 / 1,246 | 3,933 / 8,106 |
+| Power loss of all | 7,401 / 7,603 | 10,131 / 11,524 |
+| Failed requests | 0 of 391 million | 69,305 of 353 million |
+| Manager leader, peak cores | 0.87 | 0.75 |
+| Ops/s per server core, 30 and 300 servers | 8,400 and 9,600 | 11,300 and 13,700 |
+
+Wrong guesses and mistakes:
+
+- More and smaller machines were expected to relieve the tunnels. The floor improved, but our p99 did not. Sizing used the
+  CPU time seen inside the machines, about 2 of 3 cores, while their hosts counted 96%. Load machines with 2 cores had
+  already shown the effect: a scheduling lag with a p99 of 15-22 ms, against 1.5 ms with 3 cores.
+- The client shed the bulk load on 17 of 81 machines within 3 s, although it was meant never to shed a closed loop. Commit
+  171f418 addresses that, and has not run on the fleet.
+- In a rehearsal, seven running servers lost roles 1-4 s after their restart. A restarted server had no slack, and now adopts that of its
+  peers. The fleet run had this change, and still 15 such failovers.
+- `bench --history-rate 8` seemed to hang. It waited for its clients' last pauses, of up to 46 s.
+- The steps above the peak rate started 20 s apart. A load machine that missed a start went on to the next workload at once, so
+  the steps above 3.7 million ops/s overlapped. Start each step separately.
+
+## Clocks that looked like violations
+
+The rehearsal's history, merged from 8 machines, had 20 violations with `--clock-error` 0.05 and 0.08, one with 0.1, and none with 0.12.
+Raising a tolerance until a check passes proves nothing, and those clocks were not measured, so that history is inconclusive.
+The evidence points to the clocks: no two writes of one machine were out of order, and the inversions between machines fit one
+constant offset each. `clock.py` then measured offsets of up to 98 ms on fresh machines. With the clocks corrected, all later
+histories passed at 0.05.
+
 ## Not solved
 
-[gray-failures.md](gray-failures.md) later addressed the first and the last of these, and made the lease variable.
-
-- A primary whose round trips exceed the lease, but whose beacons still arrive, serves nothing and is not replaced. This
-  caused fault-free outages of up to 2.6 s, as far as the counters show. Declaring such a server unfit would move a hot partition, and its congestion, to
-  the next machine, so it needs a measurement that there was no time for.
-- A partition with two members cannot hand over at once, so a slow disk stalled its writes for 1.2 s. An unfit primary
-  now ignores the readmission delay of its learner.
+- Outages of up to 8 s in a rolling restart, and of 11.5 s after a power loss of all machines, with many failovers between running
+  servers. Both follow restarts under load on machines without spare CPU. The cause is not isolated.
+- The client sheds requests while a backlog drains after such an outage, which the first run completed late instead.
 - One machine in the first 110 needed a whole core for 4,000 packets per second. Its servers stayed without primaries, and
   were evicted and readmitted for as long as it ran. Nothing replaces such a machine automatically; we removed it.
