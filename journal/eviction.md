@@ -76,3 +76,7 @@ instead of three times.
 
 A primary waited twice the eviction timeout for its own disk, which left 40 ms of the 100 ms target for the handover of 170
 partitions. It now waits 1.5 times.
+
+Measured with 12 servers on cores 0-11 and the data on the disk, in one run of six trials each: a frozen backup delayed writes by 43
+to 59 ms, and a primary's stalled disk delayed requests by 64 to 99 ms. One readmission took 1.06 s, probably because an eviction in
+the preload had counted. An eviction whose subject catches up within the longest timeout no longer counts; that was not measured.

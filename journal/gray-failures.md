@@ -116,3 +116,13 @@ The swarm again draws two separated members together with a lossy or slow third 
 | Seed 506557 | The 288 final reads needed 12 s to pass through a 64-byte socket buffer | They go in batches of 64, each with the 10 s deadline |
 
 The second is once more a detector that watches only the work that the failure prevents.
+
+Seeds 9,000,000 to 9,099,999 ran next: 65,000 before the following fixes, with eight missed deadlines or refused reads, and 35,000
+after them, with one run that exceeded its wall time (9082278, not diagnosed). None had a wrong answer or a lost write.
+
+| Plan | Seeds | Cause | Fix |
+|---|---|---|---|
+| `slow_disk_with_a_single_peer` | 3 | A primary with a disk at 300 to 700 ms could reach one peer, and the verdict needed two | From 100 ms, one faster peer suffices |
+| `client_sheds_after_an_outage` | 3 | The last replies of an outage made the mean latency late, and the client shed a burst for an idle server | The latest reply must be late too |
+| `unfit_primary_copies_over_a_slow_link` | 1 | The manager delayed the failover of a degraded primary, because its copy advanced | Only a fit primary is protected |
+| `open/lossy_member_with_a_slow_manager_leader` | 1 | With a slow manager leader, every peer counts as impaired, so nobody testifies against the lossy member | **Open.** The plan fails with 17 of 100 seeds. Accepting a good link to another peer as testimony gave 9, and so did requiring two serving reports to end a stall. Neither was kept. A leader with a slow link should probably step down |

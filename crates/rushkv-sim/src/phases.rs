@@ -16,7 +16,8 @@ use crate::simulation::Simulation;
 const SERVICE_DEADLINE: Time = 10 * SECOND;
 /// The time within which a cluster without faults must become healthy. It covers readmission backoff.
 const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
-/// The replies to this many audit reads pass through the smallest socket buffer well within the deadline.
+/// Through a socket buffer of this size, only a batch of the audit reads can be answered within the deadline.
+const SMALL_SOCKET_BUFFER_BYTES: usize = 64;
 const AUDIT_BATCH_SIZE: usize = 64;
 const ADMIN_RETRY_INTERVAL: Time = 100 * MILLISECOND;
 
@@ -213,7 +214,10 @@ impl Simulation {
     /// Reads every key that was ever written, so that the history check notices a lost write.
     pub fn read_all_keys(&mut self) -> Result<(), Violation> {
         let requests = build_audit_requests(&self.clients.history);
-        requests.chunks(AUDIT_BATCH_SIZE).try_for_each(|batch| self.read_keys(batch))
+        let is_buffer_small = self.world.hardware.socket_buffer_bytes <= SMALL_SOCKET_BUFFER_BYTES;
+        requests
+            .chunks(if is_buffer_small { AUDIT_BATCH_SIZE } else { usize::MAX })
+            .try_for_each(|batch| self.read_keys(batch))
     }
 
     /// Requires each of `requests` to complete within [`SERVICE_DEADLINE`].

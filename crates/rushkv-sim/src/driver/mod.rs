@@ -177,7 +177,8 @@ pub struct World {
     pub probe_hits: Vec<ProbeHit>,
     /// If present, collects the latest frame of each length that each machine has received.
     pub sample_frames: Option<BTreeMap<(Endpoint, usize), Vec<u8>>>,
-    hardware: Hardware,
+    /// The capacities and latencies.
+    pub hardware: Hardware,
     queue: EventQueue<Action>,
     /// Keyed by the hash of the address, which saves a cache miss per frame.
     addresses: HashMap<u64, Endpoint, FixedState>,
