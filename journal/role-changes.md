@@ -47,6 +47,19 @@ The preparation, the incremental freeing and the two changes to tables were firs
 The turns of 9 to 35 ms no longer appeared. What remained in role swaps were turns that waited 7 to 11 ms in a run queue while other
 cores were idle, which also happens without a fault.
 
+## Result
+
+With all changes, on 24 cores, the worst of 20 trials took 15 ms for role swaps and 30 ms for a restart, and the worst of 10 drains
+19 ms. The worst of 20 periods without a fault took 22 ms. The first figures of this entry were taken on 12 cores of a busier
+machine, so the difference is not all ours: before the preparation and the incremental freeing, five trials of role swaps on 12
+idle cores took 11 to 17 ms.
+
+Failover under high load is not solved. At 595,000 ops/s the first trial took 373 ms, and at 700,000 four trials took 403 to 1,898 ms.
+Replaying in advance made no visible difference there, because the cost is the misses on three worker cores.
+
+A swap that is proposed as the last manager dies keeps its partition down until a manager returns. Requiring a fresh answer from the
+manager before each proposal would shrink the window from 350 ms to one round trip, but cannot close it. It is not built.
+
 ## Routes after a planned change
 
 In the simulated `frozen-backup` scenario, reads paused for 137 ms. A server had given a primary away and then froze. Its clients
