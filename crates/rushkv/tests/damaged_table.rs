@@ -31,23 +31,23 @@ fn execute_for_keys(cluster: &TestCluster, build_command: impl Fn(usize) -> Stri
     wait_until(TIMEOUT, attempt).unwrap()
 }
 
-/// Writes the keys, and overwrites bytes in the middle of the table that holds them. Returns the table's path.
-fn write_keys_and_damage_table(cluster: &TestCluster) -> PathBuf {
-    execute_for_keys(cluster, |index| format!("SET {{t}}:{index} {}", build_value(index)));
-    // The comparison makes every member write a checkpoint.
-    wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
+/// Returns the size and the path of the table that holds the keys.
+fn find_largest_table(cluster: &TestCluster) -> (u64, PathBuf) {
     let entries = fs::read_dir(cluster.get_node(DAMAGED_SERVER).data_dir.join("engine")).unwrap();
     let tables =
         entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension() == Some("sst".as_ref()));
-    let sizes = tables.filter_map(|path| Some((fs::metadata(&path).ok()?.len(), path)));
-    let (size_bytes, path) = sizes.max().unwrap();
-    OpenOptions::new().write(true).open(&path).unwrap().write_all_at(&[0xa5; 64], size_bytes / 2).unwrap();
-    path
+    tables.filter_map(|path| Some((fs::metadata(&path).ok()?.len(), path))).max().unwrap()
 }
 
-/// Runs comparisons, which read every table, until the damaged server has exited.
-fn wait_for_detection(cluster: &mut TestCluster) {
+/// Writes the keys, damages their table, and runs comparisons, which read it, until the damaged server has exited.
+fn damage_table_and_wait_for_exit(cluster: &mut TestCluster) {
+    execute_for_keys(cluster, |index| format!("SET {{t}}:{index} {}", build_value(index)));
+    // The comparison makes every member write a checkpoint.
+    wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
     let attempt = || {
+        // A compaction that has already read the table replaces it with an intact one.
+        let (size_bytes, path) = find_largest_table(cluster);
+        OpenOptions::new().write(true).open(path)?.write_all_at(&[0xa5; 64], size_bytes / 2)?;
         drop(cluster.run_admin(&["verify"]));
         ensure!(cluster.list_crashed_nodes() == [DAMAGED_SERVER], "{DAMAGED_SERVER} is still running");
         Ok(())
@@ -75,8 +75,7 @@ fn assert_repair(cluster: &mut TestCluster) {
 #[test]
 fn damaged_store_is_rebuilt_from_the_other_members() {
     let mut cluster = TestCluster::start(3);
-    write_keys_and_damage_table(&cluster);
-    wait_for_detection(&mut cluster);
+    damage_table_and_wait_for_exit(&mut cluster);
     cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
     assert_repair(&mut cluster);
 }
@@ -84,8 +83,8 @@ fn damaged_store_is_rebuilt_from_the_other_members() {
 #[test]
 fn damaged_store_is_kept_while_a_partition_has_one_working_member() {
     let mut cluster = TestCluster::start(3);
-    let table_path = write_keys_and_damage_table(&cluster);
-    wait_for_detection(&mut cluster);
+    damage_table_and_wait_for_exit(&mut cluster);
+    let (_, table_path) = find_largest_table(&cluster);
     cluster.kill_nodes(&["server-1"]).unwrap();
     // The manager counts a server as working for 1 s after its last heartbeat.
     std::thread::sleep(Duration::from_secs(2));
