@@ -113,6 +113,7 @@ fn build_options(settings: EngineSettings) -> Options {
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
+    options.set_max_log_file_size(4 << 20);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     options
