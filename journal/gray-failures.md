@@ -118,7 +118,7 @@ The swarm again draws two separated members together with a lossy or slow third 
 The second is once more a detector that watches only the work that the failure prevents.
 
 Seeds 9,000,000 to 9,099,999 ran next: 65,000 before the following fixes, with eight missed deadlines or refused reads, and 35,000
-after them, with one run that exceeded its wall time (9082278, not diagnosed). None had a wrong answer or a lost write.
+after them, with one run that exceeded its wall time (9082278; see [the checker](history-checker.md#a-premature-expiry)). None had a wrong answer or a lost write.
 
 | Plan | Seeds | Cause | Fix |
 |---|---|---|---|

@@ -49,3 +49,10 @@ whereas every retired key keeps its final state until the audit reads it.
 The model shares no code with the product, not even the RESP parser. Scripted histories show that each kind of defect is
 rejected, and that the same history without the defect is accepted. A test sends 100,000 concurrent generated requests
 to a real Valkey, in RESP2 and RESP3, and requires the checker to accept them.
+
+## A premature expiry
+
+Seed 9082278 had no verdict after 200 million steps, with 277 operations and none uncertain. A write just after a `PEXPIRE` fitted
+both an expired and an unexpired hash, and the search tried the expired one first. The read that refutes that choice came after an
+outage, among dozens of overlapping calls, whose orders were all explored before the search backtracked. With unexpired keys first,
+the history is linearizable and the whole run takes 0.08 s. The order of the alternatives cannot change a verdict.

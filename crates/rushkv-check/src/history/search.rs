@@ -174,7 +174,8 @@ impl<'a, 'b> Search<'a, 'b> {
             Some(_) => call.time,
             None => Interval { earliest: call.time.earliest, latest: self.calls[node.target].time.latest },
         };
-        let successors = node.state.list_successors(call, time, self.expiry_tolerance).into_iter();
+        // Unexpired keys go first. They can still expire at a later call, whereas a premature expiry is refuted late.
+        let successors = node.state.list_successors(call, time, self.expiry_tolerance).into_iter().rev();
         successors
             .filter(|(_, expected)| call.reply.is_none_or(|reply| expected.matches_reply(reply)))
             .map(|(state, _)| state)
