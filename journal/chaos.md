@@ -56,11 +56,12 @@ violation. The longest outage includes faults such as `kill-all`, during which n
 
 Only the last run had the pinned readers and the separate two-way split.
 
-## The two 30-minute runs
+## The 30-minute runs
 
-Both used `--rate 3000` on eight cores of a busy machine.
+All used `--rate 3000` on eight cores of a busy machine. The last shared them with two audits for six minutes.
 
 | Commit | Seed | Faults | Checked requests | Longest outage | Violations |
 |---|---|---|---|---|---|
 | f8c3d2a | 20270107 | 723 | 5,160,275 | 3.98 s | 0 |
 | c20e986 | 7012027 | 726 | 5,179,139 | 4.33 s | 0 |
+| 129e87c | 1801 | 727 | 5,181,936 | 4.15 s | 0 |
