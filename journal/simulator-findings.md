@@ -113,14 +113,15 @@ The first run caught 25 of 30 through a safety check, most of them within 10 see
   history check sees it only if the successor has changed the very key that is read. An oracle now flags any read by a
   primary whose successor has been appointed.
 
-## Open: two early expiries
+## Two early expiries
 
-Seeds 12,000,000 to 12,099,999 had two wrong answers and no other failure. Both shrunk plans are in `tests/open`.
+Seeds 12,000,000 to 12,099,999 had two wrong answers and no other failure. The first is fixed, and the second is open.
 
 - **12045460** needs two faults: one server's wall clock is an hour behind, and another server restarts. From the plan and the
   code, the primary has two clocks to compare and no earlier trusted time, and `update_trusted_offset` takes the earlier one. That is
   safe for deciding that a deadline has passed, but not for setting one: the `RKV.ONCE` record was due 50 minutes ago once the time
-  was corrected, and the retry ran again. Two fixes are untried: compute the retention from the later clock, or let the manager's
-  clock break the tie. Only the second also covers TTLs.
+  was corrected, and the retry ran again. The retention now adds the distance to the later clock. The plan failed 15 of 121
+  latency seeds before, and none of 2,000 after. TTLs cannot be lengthened in that way; letting the manager's clock break the tie
+  would cover them, and is untried.
 - **12043425** has clock rates of 0.9 and 1.1 and no wall-clock fault. A key with a TTL of 683 ms was gone after about 425 ms. The
   suspect is the trusted time, which is extrapolated on the monotonic clock between samples.

@@ -23,6 +23,8 @@ pub struct Environment {
     /// The current time, at least `partition_time`. If the request yields mutations, their log entry must
     /// advance partition time to it.
     pub now: WallTime,
+    /// How far `now` may be behind, in milliseconds.
+    pub max_wall_lag_ms: u64,
     /// The partition time of the view.
     pub partition_time: WallTime,
     /// The version that the request gets if it yields mutations.

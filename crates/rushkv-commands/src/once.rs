@@ -125,7 +125,9 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
     if resp3_reply != resp2_reply {
         value.extend_from_slice(&resp3_reply);
     }
-    context.put_string(key, &value, Some(now.saturating_add(ONCE_RETENTION_MS)));
+    // The record must survive a correction of the time.
+    let retention_ms = ONCE_RETENTION_MS.saturating_add(context.environment.max_wall_lag_ms);
+    context.put_string(key, &value, Some(now.saturating_add(retention_ms)));
     write_stored_reply(context, &value)
 }
 

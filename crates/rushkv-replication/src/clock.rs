@@ -39,6 +39,8 @@ pub(crate) struct Clock {
     local_wall_offset: i64,
     /// The same for the wall clock that the peers corroborate.
     trusted_wall_offset: Option<i64>,
+    /// How far the trusted time may be behind, in milliseconds, because as many clocks are later as agree with it.
+    pub max_wall_lag_ms: u64,
 }
 
 impl Clock {
@@ -87,6 +89,7 @@ impl Clock {
         let is_upper_nearer = |previous: i64| upper.abs_diff(previous) < lower.abs_diff(previous);
         let prefers_upper = self.trusted_wall_offset.is_some_and(is_upper_nearer);
         self.trusted_wall_offset = Some(if prefers_upper { upper } else { lower });
+        self.max_wall_lag_ms = if prefers_upper { 0 } else { upper.abs_diff(lower) };
     }
 
     pub fn get_local_wall_time(&self) -> WallTime {

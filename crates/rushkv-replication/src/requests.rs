@@ -37,6 +37,12 @@ impl Replicator {
         self.context.clock.get_trusted_wall_time(now)
     }
 
+    /// Returns how far [`Self::get_wall_time`] may be behind, in milliseconds, while the clocks have no majority.
+    #[inline]
+    pub fn get_max_wall_lag_ms(&self) -> u64 {
+        self.context.clock.max_wall_lag_ms
+    }
+
     /// Starts loading the state that a request for `partition` needs into the processor's cache.
     #[inline]
     pub fn prefetch_replica(&self, partition: PartitionId) {

@@ -78,8 +78,14 @@ impl Benchmark {
         let body = RequestBody::Command(resolve_command(&arguments).expect("the command is valid"));
         let request = Request { body, envelope: None, protocol: Protocol::Resp2 };
         let next_version = Some(self.version + 1);
-        let call =
-            Call { partition: 0, next_version, wall_time: WALL_TIME, ticket: None, sees_pending: false };
+        let call = Call {
+            partition: 0,
+            next_version,
+            wall_time: WALL_TIME,
+            max_wall_lag_ms: 0,
+            ticket: None,
+            sees_pending: false,
+        };
         match self.store.execute_request(call, &request, &mut self.reply) {
             Outcome::Write(payload) => {
                 self.version += 1;

@@ -91,6 +91,7 @@ impl Partition {
     fn run_request(&mut self, body: RequestBody<'_>, envelope: Option<Envelope>) -> Vec<u8> {
         let request = Request { body, envelope, protocol: self.protocol };
         let environment = Environment {
+            max_wall_lag_ms: 0,
             now: self.now,
             partition_time: self.partition_time,
             next_version: self.version + 1,

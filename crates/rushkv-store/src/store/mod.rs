@@ -116,8 +116,13 @@ impl Store {
             let partition_time = partition.cache.state.time;
             let now =
                 call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
-            let environment =
-                Environment { now, partition_time, next_version: call.next_version.unwrap_or(0), seed };
+            let environment = Environment {
+                now,
+                max_wall_lag_ms: call.max_wall_lag_ms,
+                partition_time,
+                next_version: call.next_version.unwrap_or(0),
+                seed,
+            };
             let doubling_count =
                 waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
             let page_elements = self.settings.page_elements << doubling_count;

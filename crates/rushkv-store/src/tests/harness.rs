@@ -79,7 +79,14 @@ impl Harness {
 
     pub fn build_call(&self, ticket: Option<Ticket>) -> Call {
         let next_version = Some(self.get_last_version() + 1);
-        Call { partition: PARTITION, next_version, wall_time: self.wall_time, ticket, sees_pending: false }
+        Call {
+            partition: PARTITION,
+            next_version,
+            wall_time: self.wall_time,
+            max_wall_lag_ms: 0,
+            ticket,
+            sees_pending: false,
+        }
     }
 
     pub fn build_payload_source(&self) -> PayloadSource {
