@@ -125,3 +125,10 @@ Seeds 12,000,000 to 12,099,999 had two wrong answers and no other failure. The f
   would cover them, and is untried.
 - **12043425** has clock rates of 0.9 and 1.1 and no wall-clock fault. A key with a TTL of 683 ms was gone after about 425 ms. The
   suspect is the trusted time, which is extrapolated on the monotonic clock between samples.
+
+## A recovery that lost more than it had to
+
+An end-to-end test failed once with 54 of 200 keys. `admin recover --accept-data-loss` ran 0.3 s after the only server with data had
+started. That server reports its logs only after the longest lease of its previous run, which had grown from 0.2 to 0.75 s, so the
+manager appointed empty stores. The swarm cannot see this, since it accepts any loss in that phase. The command now refuses to run,
+also as a preview, until the leader has known every running server for 2 s.

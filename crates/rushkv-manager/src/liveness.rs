@@ -28,6 +28,8 @@ const MAX_FAULT_COUNT: u32 = 8;
 #[derive(Clone, Default)]
 struct StoreActivity {
     incarnation: u64,
+    /// When this leader received the first heartbeat of the incarnation.
+    first_heard_at: Instant,
     /// The sender's clock at the latest heartbeat, and at the latest report.
     heartbeat_sent_at: Instant,
     report_sent_at: Instant,
@@ -61,6 +63,8 @@ pub struct StoreView {
     pub is_up: bool,
     /// How long the store has not been both up and fit.
     pub absence: Duration,
+    /// How long this leader has known the current incarnation.
+    pub uptime: Duration,
     /// The store reports a disk problem or a shutdown, or receives nothing.
     pub is_unfit: bool,
     pub report: Arc<StoreReport>,
@@ -139,6 +143,7 @@ impl Liveness {
         let activity = self.get_activity(sender.store);
         if activity.incarnation != sender.incarnation {
             activity.incarnation = sender.incarnation;
+            activity.first_heard_at = now;
             (activity.heartbeat_sent_at, activity.report_sent_at) = (Instant::ZERO, Instant::ZERO);
             activity.report = Arc::default();
             activity.stable_at = activity.stable_at.max(now + stability_period);
@@ -298,7 +303,15 @@ impl Liveness {
             let (report, positions) = (activity.report.clone(), activity.positions.clone());
             (
                 store,
-                StoreView { availability, is_up, absence, is_unfit: activity.is_unfit, report, positions },
+                StoreView {
+                    availability,
+                    is_up,
+                    absence,
+                    uptime: now - activity.first_heard_at,
+                    is_unfit: activity.is_unfit,
+                    report,
+                    positions,
+                },
             )
         });
         views.collect()

@@ -20,6 +20,8 @@ const MAX_PENDING_REQUEST_COUNT: usize = 16;
 
 /// A verified member must have been absent for this long before a recovery may override it.
 const MIN_ABSENCE_BEFORE_DATA_LOSS: Duration = Duration::from_secs(3);
+/// A server reports its logs only once the leases of its previous run have ended. Until then it looks empty.
+const MIN_UPTIME_BEFORE_DATA_LOSS: Duration = Duration::from_secs(2);
 
 struct PendingRequest {
     reply_address: Address,
@@ -264,6 +266,13 @@ fn decide_recovery(
     }
     if partitions.is_empty() {
         partitions = view.iter_partitions().filter(is_stuck).collect();
+    }
+    let starting_store =
+        view.stores.iter().find(|(_, store)| store.is_up && store.uptime < MIN_UPTIME_BEFORE_DATA_LOSS);
+    if let Some((store, _)) = starting_store.filter(|_| !partitions.is_empty()) {
+        return Err(format!(
+            "store {store} may not have reported its logs yet; retry in {MIN_UPTIME_BEFORE_DATA_LOSS:?}"
+        ));
     }
     let recoveries = plan_data_loss(view, &partitions);
     if recoveries.len() < partitions.len() {
