@@ -48,3 +48,7 @@ is the last row of the operator's table, and the swarm now damages registered st
 
 `crates/rushkv/tests/damaged_table.rs` overwrites 64 bytes of a real table. It checks the rebuilt store, and that nothing is
 deleted while another server is down.
+
+That test failed in about 1 of 16 runs, through a race of its own. A compaction had read the table before the test damaged it,
+and then replaced it with an intact one, so the server rightly kept running. The test now damages the largest table again before
+each comparison (b05ecd7).

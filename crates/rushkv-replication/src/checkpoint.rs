@@ -132,15 +132,18 @@ impl Checkpoint {
         engine: &dyn Engine,
         apply_payloads: ApplyPayloads,
     ) -> StorageResult<Vec<SnapshotId>> {
-        let (mut updates, mut payloads, mut has_catalog) = (self.updates.iter(), Vec::new(), false);
-        engine.write_parts(&mut |batch| {
-            if !std::mem::replace(&mut has_catalog, true) {
-                self.append_catalog(batch);
+        engine.write_parts(&mut |append_part| {
+            let (mut batch, mut payloads) = (WriteBatch::default(), Vec::new());
+            self.append_catalog(&mut batch);
+            append_part(&batch)?;
+            for update in &self.updates {
+                batch.clear();
+                payloads.clear();
+                payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
+                apply_payloads(engine, update.replica, &payloads, &mut batch)?;
+                append_part(&batch)?;
             }
-            let Some(update) = updates.next() else { return Ok(false) };
-            payloads.clear();
-            payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
-            apply_payloads(engine, update.replica, &payloads, batch).map(|()| true)
+            Ok(())
         })?;
         Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
     }

@@ -1,6 +1,6 @@
 //! The engine of a node that stores only a log.
 
-use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
+use rushkv_types::storage::{Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult};
 
 /// An engine whose every read and write fails. Managers use it, so they start no RocksDB instance.
 pub struct AbsentEngine;
@@ -18,7 +18,7 @@ impl Engine for AbsentEngine {
         report_absence()
     }
 
-    fn write_batch(&self, _: &WriteBatch) -> StorageResult<()> {
+    fn write_parts(&self, _: PartSource<'_>) -> StorageResult<()> {
         report_absence()
     }
 

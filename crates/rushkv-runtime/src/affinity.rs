@@ -21,6 +21,16 @@ pub fn set_allowed_cpus(cpus: &[usize]) -> anyhow::Result<()> {
     sched_setaffinity(None, &set).with_context(|| format!("cannot run on the cores {cpus:?}"))
 }
 
+/// Converts `cpus` to the type that io_uring takes.
+pub(crate) fn build_libc_set(cpus: &[usize]) -> libc::cpu_set_t {
+    // SAFETY: zero is the empty set, and `CPU_SET` checks its index.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        cpus.iter().for_each(|&cpu| libc::CPU_SET(cpu, &mut set));
+        set
+    }
+}
+
 /// A core that no thread of this process uses, except the event loop.
 #[derive(Clone, Copy, Debug)]
 pub struct LoopCpu(usize);

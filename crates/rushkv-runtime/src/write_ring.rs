@@ -10,6 +10,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use rushkv_types::driver::{JobOutput, SyncedWrite};
 
+use crate::affinity::{build_libc_set, list_allowed_cpus};
 use crate::disk::{DIRECT_ALIGNMENT, FileDisk};
 use crate::faults::DiskFaults;
 use crate::listener::Source;
@@ -34,13 +35,8 @@ impl WriteRing {
         let ring = ring.map_err(|error| io::Error::other(format!("io_uring is unavailable: {error}")))?;
         registry.register(&mut SourceFd(&ring.as_raw_fd()), Source::Mailbox.into(), Interest::READABLE)?;
         // The kernel's worker threads would otherwise ignore the cores to which this process is restricted.
-        // SAFETY: zero is a valid set, and the call receives its size.
-        let cpus = unsafe {
-            let mut cpus: libc::cpu_set_t = std::mem::zeroed();
-            libc::sched_getaffinity(0, size_of::<libc::cpu_set_t>(), &mut cpus);
-            cpus
-        };
-        ring.submitter().register_iowq_aff(&cpus)?;
+        let cpus = list_allowed_cpus().map_err(io::Error::other)?;
+        ring.submitter().register_iowq_aff(&build_libc_set(&cpus))?;
         let buffer = vec![0; MAX_WRITE_BYTES + DIRECT_ALIGNMENT].leak();
         let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
         Ok(Self { ring, disk, faults, buffer: &mut buffer[start..][..MAX_WRITE_BYTES], in_flight: None })

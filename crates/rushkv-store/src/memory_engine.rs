@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
+use rushkv_types::storage::{Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
 
 type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -25,6 +25,21 @@ impl MemoryEngine {
     /// Creates an empty engine.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Applies the joined parts of a write.
+    pub fn apply_batch(&self, batch: &WriteBatch) {
+        let mut state = self.lock_state();
+        let entries = Arc::make_mut(&mut state.entries);
+        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
+            entries.extract_if(range.clone(), |_, _| true).for_each(drop);
+        }
+        for (key, value) in batch.iter_operations() {
+            match value {
+                Some(value) => entries.insert(key.to_vec(), value.to_vec()),
+                None => entries.remove(key),
+            };
+        }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -68,19 +83,8 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
-    fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
-        let mut state = self.lock_state();
-        let entries = Arc::make_mut(&mut state.entries);
-        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
-            entries.extract_if(range.clone(), |_, _| true).for_each(drop);
-        }
-        for (key, value) in batch.iter_operations() {
-            match value {
-                Some(value) => entries.insert(key.to_vec(), value.to_vec()),
-                None => entries.remove(key),
-            };
-        }
-        Ok(())
+    fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
+        WriteBatch::join_parts(parts).map(|batch| self.apply_batch(&batch))
     }
 
     fn open_snapshot(&self) -> SnapshotId {

@@ -68,8 +68,11 @@ pub struct Scan<'a> {
     pub snapshot: Option<SnapshotId>,
 }
 
-/// Appends the next operations of a write to a batch, and returns whether more follow.
-pub type AppendPart<'a> = &'a mut dyn FnMut(&mut WriteBatch) -> StorageResult<bool>;
+/// Adds one part to an engine write. Its keys follow those of the earlier parts.
+pub type AppendPart<'a> = &'a mut dyn FnMut(&WriteBatch) -> StorageResult<()>;
+
+/// Calls its argument with each part of an engine write.
+pub type PartSource<'a> = &'a mut dyn FnMut(AppendPart<'_>) -> StorageResult<()>;
 
 /// An ordered key-value store.
 pub trait Engine {
@@ -77,14 +80,12 @@ pub trait Engine {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>>;
     /// Calls `visit` with each key and value in the range, until it returns false.
     fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()>;
-    /// Applies `batch` atomically. The batch is durable on success, and absent after `NoSpace`.
-    fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()>;
-    /// Like [`Self::write_batch`], for a batch that `append_part` builds in parts until it returns false. An engine
-    /// may remove the parts that it has written from the batch, so that a large write needs little memory.
-    fn write_parts(&self, append_part: AppendPart<'_>) -> StorageResult<()> {
-        let mut batch = WriteBatch::default();
-        while append_part(&mut batch)? {}
-        self.write_batch(&batch)
+    /// Applies all `parts` as one atomic write, which is durable on success and absent after `NoSpace`. Parts keep
+    /// the memory of a large write small. While `parts` runs, reads see the state before the write.
+    fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()>;
+    /// Calls [`Self::write_parts`] with one part. No engine overrides it.
+    fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
+        self.write_parts(&mut |append_part| append_part(batch))
     }
     /// Opens a snapshot of the latest state.
     fn open_snapshot(&self) -> SnapshotId;
@@ -151,6 +152,18 @@ impl WriteBatch {
             operations: Vec::with_capacity(byte_count / 64),
             ..Self::default()
         }
+    }
+
+    /// Returns one batch with the operations of all `parts`.
+    pub fn join_parts(parts: PartSource<'_>) -> StorageResult<Self> {
+        let mut batch = Self::default();
+        parts(&mut |part| {
+            batch.deleted_ranges.extend_from_slice(&part.deleted_ranges);
+            batch.bytes.reserve(part.bytes.len());
+            part.iter_operations().for_each(|(key, value)| batch.push_operation(&[key], value));
+            Ok(())
+        })?;
+        Ok(batch)
     }
 
     /// Deletes the keys that exist in `range` before the batch.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rushkv_log::LogCompletion;
 use rushkv_types::driver::{ConnectionId, FrameLane, Host, Job, JobLane};
 use rushkv_types::storage::{
-    Disk, Engine, Scan, SnapshotId, Storage, StorageError, StorageResult, WriteBatch,
+    Disk, Engine, PartSource, Scan, SnapshotId, Storage, StorageError, StorageResult,
 };
 use rushkv_types::{Instant, Random, WallTime};
 
@@ -132,7 +132,7 @@ impl Engine for UnusedEngine {
     fn scan_range(&self, _: Scan<'_>, _: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()> {
         unreachable!()
     }
-    fn write_batch(&self, _: &WriteBatch) -> StorageResult<()> {
+    fn write_parts(&self, _: PartSource<'_>) -> StorageResult<()> {
         unreachable!()
     }
     fn open_snapshot(&self) -> SnapshotId {

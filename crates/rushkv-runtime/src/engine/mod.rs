@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
-use rushkv_types::storage::{AppendPart, Engine, Scan, SnapshotId, StorageError, StorageResult, WriteBatch};
+use rushkv_types::storage::{Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{DB, ErrorKind, LogLevel, Options, Range, Snapshot};
 
 /// The settings of a [`RocksEngine`].
@@ -18,8 +18,8 @@ use rust_rocksdb::{DB, ErrorKind, LogLevel, Options, Range, Snapshot};
 pub struct EngineSettings {
     /// The size of the block cache, which also holds the indexes and the filters.
     pub block_cache_bytes: usize,
-    /// Bypass the page cache, so that the memory budget covers all cached data. It is off by default, because
-    /// spare memory makes loads several times faster. Turn it on when the machine is shared, or to measure
+    /// Keep tables out of the page cache, so that the memory budget covers all cached data. It is off by default,
+    /// because spare memory makes loads several times faster. Turn it on when the machine is shared, or to measure
     /// reads from the device. See `journal/cold-reads.md`.
     pub uses_direct_io: bool,
 }
@@ -67,20 +67,8 @@ impl Engine for RocksEngine {
         self.scan_tables(scan, visit)
     }
 
-    fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
-        self.ingest_table(|table| table.append_batch(batch))
-    }
-
-    fn write_parts(&self, append_part: AppendPart<'_>) -> StorageResult<()> {
-        self.ingest_table(|table| {
-            let (mut batch, mut has_more) = (WriteBatch::default(), true);
-            while has_more {
-                batch.clear();
-                has_more = append_part(&mut batch)?;
-                table.append_batch(&batch)?;
-            }
-            Ok(())
-        })
+    fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
+        self.ingest_table(|table| parts(&mut |part| table.append_batch(part)))
     }
 
     fn open_snapshot(&self) -> SnapshotId {

@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use rushkv_store::MemoryEngine;
 use rushkv_types::Random;
 use rushkv_types::storage::{
-    Disk, Engine, Scan, SnapshotId, Storage, StorageError, StorageResult, WriteBatch,
+    Disk, Engine, PartSource, Scan, SnapshotId, Storage, StorageError, StorageResult, WriteBatch,
 };
 
 use super::filesystem::Filesystem;
@@ -247,7 +247,8 @@ impl Engine for Device {
         if is_damaged { self.report_damage() } else { Ok(()) }
     }
 
-    fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
+    fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
+        let batch = &WriteBatch::join_parts(parts)?;
         self.begin_modification()?;
         if self.is_full.get() {
             return self.inject_error(StorageError::NoSpace);
@@ -263,7 +264,7 @@ impl Engine for Device {
         let result = self.check_sync();
         // A batch whose sync failed may be present or absent. The parity of its size selects the case.
         if result.is_ok() || batch.get_byte_count().is_multiple_of(2) {
-            self.engine.write_batch(batch)?;
+            self.engine.apply_batch(batch);
         }
         result
     }

@@ -79,7 +79,7 @@ struct TuningOptions {
     /// Submit log writes through io_uring. Mount a journaling file system with `lazytime`.
     #[arg(long)]
     io_uring: bool,
-    /// Read and write tables without the page cache.
+    /// Read and compact tables without the page cache, and evict each new table from it.
     #[arg(long)]
     direct_io: bool,
 }
