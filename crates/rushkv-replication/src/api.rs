@@ -139,6 +139,8 @@ pub struct ReplicaStatus {
     pub applied_version: Version,
     /// The latest recovery with data loss that the replica's history includes.
     pub recovery_epoch: Epoch,
+    /// The latest epoch for which the replica has confirmed that a proposal was withdrawn, or 0.
+    pub withdrawn_epoch: Epoch,
     /// The reads that this process has answered from the replica.
     pub read_count: u64,
 }

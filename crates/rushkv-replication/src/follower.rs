@@ -86,9 +86,11 @@ impl Role {
 
 impl Replica {
     pub fn handle_follower_message(&mut self, context: &mut Context, peer: PeerIndex, message: Message<'_>) {
-        // A backup that has proposed itself acknowledges nothing until the epoch changes.
-        if self.role.expect_follower().primary != peer || self.proposal.is_some() {
+        if self.role.expect_follower().primary != peer {
             return;
+        }
+        if self.proposal.is_some() {
+            return self.handle_message_as_proposer(context, &message);
         }
         match message {
             Message::Prepare { previous, commit_version, epoch, payload } => {
@@ -102,6 +104,7 @@ impl Replica {
             Message::SnapshotOffer(offer) => self.handle_snapshot_offer(context, offer),
             Message::SnapshotChunk(chunk) => self.handle_snapshot_chunk(context, &chunk),
             Message::SuccessionHint(hint) => self.prepare_promotion(context, hint),
+            Message::Withdrawal { epoch } => self.confirm_withdrawal(context, epoch),
             Message::DigestRequest { version } => self.handle_digest_request(context, version),
             _ => {}
         }

@@ -19,7 +19,8 @@
 //!
 //! Every change is a compare-and-swap at the manager (`membership`). A restarted server is a different
 //! [`rushkv_types::Member`], so nothing that its previous run acknowledged or promised applies to it. It
-//! returns as a learner, from the primary's in-memory log or from a snapshot (`copy_sender`).
+//! returns as a learner, from the primary's in-memory log or from a snapshot (`copy_sender`). A change of
+//! primary that the managers leave unfinished is withdrawn (`withdrawal`) or completed (`map_relay`) without them.
 //!
 //! # Storage
 //!
@@ -41,6 +42,7 @@ mod follower;
 mod jobs;
 mod link_health;
 mod manager_link;
+mod map_relay;
 mod membership;
 mod messages;
 mod peers;
@@ -59,6 +61,7 @@ mod start_pacing;
 mod succession;
 mod timers;
 mod validation;
+mod withdrawal;
 
 pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};
 pub use entries::EntryRange;

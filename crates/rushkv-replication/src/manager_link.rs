@@ -20,7 +20,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A proposal whose outcome is unknown.
 pub(crate) struct OpenProposal {
     pub proposal: Proposal,
-    opened_at: RunTime,
+    pub opened_at: RunTime,
     sent_at: RunTime,
 }
 

@@ -169,6 +169,8 @@ impl Replica {
     /// Returns the learners that can be proposed now, and whether any learner is responsive.
     fn select_learners(&mut self, context: &mut Context, is_blocked: bool) -> (PeerList, bool) {
         let (now, tick) = (context.get_run_time(), context.settings.get_tick_interval());
+        // A new member has no fence, so it could take over and serve too early.
+        let is_fenced = self.is_fenced(context);
         let primary = self.role.expect_primary();
         // Before reconciliation, an earlier primary may have committed anything in this primary's log.
         let required_version = self.commit_version.max(primary.first_version);
@@ -177,6 +179,7 @@ impl Replica {
             let peer = &context.peers[learner.peer];
             has_learner |= !peer.is_suspect;
             let is_eligible = !peer.is_suspect
+                && !is_fenced
                 && (is_blocked || now >= peer.readmit_at)
                 && matches!(learner.stream, Stream::Replicating)
                 && learner.acknowledged.epoch == self.epoch
@@ -253,6 +256,7 @@ impl Replica {
         let is_prompt = |&peer: &PeerIndex| context.peers[peer].is_prompt(now, &context.settings);
         let successor = successor.peer;
         if primary.is_reconciled
+            && now >= primary.next_swap_at
             && healthy.iter().all(is_prompt)
             && context.manager.is_responsive(now, &context.settings)
             && self.prepare_successor(context, successor, SWAP_PREPARATION_TIMEOUT)

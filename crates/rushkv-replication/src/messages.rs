@@ -80,6 +80,17 @@ pub(crate) enum Message<'a> {
     /// Asks a backup to prepare for its promotion.
     SuccessionHint(#[serde(with = "serde_bytes")] &'a [u8]),
     SuccessorReady,
+    /// Asks the primary to withdraw the failover that the sender proposed at `epoch`.
+    WithdrawalRequest {
+        epoch: Epoch,
+    },
+    /// The primary will serve at `epoch` again, although a proposal may replace it, once all backups have confirmed.
+    Withdrawal {
+        epoch: Epoch,
+    },
+    WithdrawalConfirmed {
+        epoch: Epoch,
+    },
 }
 
 /// A follower's progress. It also ties the partition to the lease generation of the frame.

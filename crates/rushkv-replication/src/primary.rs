@@ -53,6 +53,8 @@ pub(crate) struct Progress {
     pub active_at: RunTime,
     /// The learner may not delay commits again before this time.
     pub next_join_at: RunTime,
+    /// The epoch for which the follower has confirmed a withdrawal, or 0.
+    pub withdrawn_epoch: Epoch,
 }
 
 impl Progress {
@@ -66,6 +68,7 @@ impl Progress {
             confirmed_generation: 0,
             active_at: now,
             next_join_at: now,
+            withdrawn_epoch: 0,
         }
     }
 
@@ -96,6 +99,8 @@ pub(crate) struct Primary {
     pub is_reconciled: bool,
     /// An open proposal names another primary, which may already be serving.
     pub is_resigning: bool,
+    /// Such a proposal is being withdrawn, and some backup has not confirmed that yet.
+    pub is_withdrawing: bool,
     /// A lower bound of the end of the lease. It is reset when a follower becomes required.
     pub lease_deadline: Instant,
     pub followers: SmallVec<[Progress; 3]>,
@@ -104,6 +109,8 @@ pub(crate) struct Primary {
     pub recent_commit_version: Version,
     pub comparison: Option<Box<Comparison>>,
     pub successor: Option<Successor>,
+    /// No role swap is proposed before this time.
+    pub next_swap_at: RunTime,
     pub has_digest_mismatch: bool,
     /// The replica's `read_count` at the previous report.
     pub reported_read_count: u64,
@@ -130,6 +137,7 @@ impl Replica {
         let Role::Primary(primary) = &self.role else { return false };
         primary.is_reconciled
             && !primary.is_resigning
+            && !primary.is_withdrawing
             && (now < primary.lease_deadline || now < Self::compute_lease_deadline(primary, context))
     }
 
@@ -241,6 +249,10 @@ impl Replica {
             Message::Position(position) => self.handle_position(context, index, position),
             Message::SnapshotRequest(request) => self.handle_snapshot_request(context, request),
             Message::SuccessorReady => self.handle_successor_ready(context, peer),
+            Message::WithdrawalRequest { epoch } => self.handle_withdrawal_request(context, index, epoch),
+            Message::WithdrawalConfirmed { epoch } if epoch == self.epoch => {
+                self.role.expect_primary().followers[index].withdrawn_epoch = epoch;
+            }
             Message::DigestReply { version, digest } => {
                 self.record_digest(context, context.peers[peer].member.store, version, digest);
             }
@@ -347,17 +359,18 @@ impl Replica {
         if version <= self.commit_version || version < primary.first_version {
             return;
         }
-        let was_reconciled = std::mem::replace(&mut primary.is_reconciled, true);
-        self.set_commit_version(context, version);
-        if was_reconciled {
+        if primary.is_reconciled {
+            self.set_commit_version(context, version);
             context.notify_server(Notification::Committed { partition: self.partition, version });
-        } else {
+        } else if !self.is_fenced(context) {
+            self.set_commit_version(context, version);
             self.finish_reconciliation(context);
         }
     }
 
     fn finish_reconciliation(&mut self, context: &mut Context) {
         tracing::debug!(partition = self.partition, version = self.commit_version, "reconciled");
+        self.role.expect_primary().is_reconciled = true;
         context.notify_server(Notification::Promoted {
             partition: self.partition,
             replica: self.id,
@@ -384,14 +397,19 @@ impl Replica {
             primary.lag = None;
             return false;
         }
-        let mut has_work = !is_idle;
+        let (mut has_work, is_reconciled) = (!is_idle, primary.is_reconciled);
         for index in 0..primary.followers.len() {
             has_work |= self.drive_follower(context, index);
         }
+        if !is_reconciled {
+            // A fence may have expired.
+            self.advance_commit(context);
+        }
         self.detect_lag(context);
         if self.needs_review {
+            let is_withdrawing = self.drive_withdrawal(context);
             // The review repeats until no change is expected and the followers are up to date.
-            self.needs_review = self.review_membership(context) || (is_idle && has_work);
+            self.needs_review = self.review_membership(context) || is_withdrawing || (is_idle && has_work);
             has_work |= self.needs_review;
         }
         has_work |= self.drive_comparison(context);

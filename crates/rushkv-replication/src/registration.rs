@@ -61,7 +61,7 @@ impl Replicator {
         }
     }
 
-    fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
+    pub(crate) fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
         let context = &mut self.context;
         let has_store_changes = !delta.stores.is_empty();
         if delta.base_revision > context.map.revision {
@@ -70,6 +70,7 @@ impl Replicator {
         }
         let was_unplaced = context.map.partitions.is_empty();
         let Some(partitions) = context.map.apply_delta(delta) else { return };
+        self.map_relay.record_changes(&context.map, &partitions, has_store_changes);
         let was_registered = context.member.incarnation != 0;
         if was_registered && was_unplaced {
             context.health.placement_pending_until =

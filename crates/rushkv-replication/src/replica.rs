@@ -14,6 +14,7 @@ use crate::messages::{Envelope, Message};
 use crate::peers::PeerIndex;
 use crate::primary::Primary;
 use crate::shared_log::{LogRecord, SyncMark};
+use crate::withdrawal::Fence;
 
 #[derive(Default)]
 #[expect(clippy::large_enum_variant, reason = "a box would add a cache miss to every request")]
@@ -47,6 +48,9 @@ pub(crate) struct Replica {
     pub role: Role,
     pub failover_backoff: FailoverBackoff,
     pub proposal: Option<Box<OpenProposal>>,
+    /// The latest epoch for which this replica has confirmed a withdrawal, or 0.
+    pub withdrawn_epoch: Epoch,
+    pub fences: Vec<Fence>,
     pub digest: DigestState,
     pub size_bytes: u64,
     pub read_count: u64,

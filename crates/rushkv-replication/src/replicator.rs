@@ -10,6 +10,7 @@ use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
 use crate::context::Context;
 use crate::jobs::Completion;
+use crate::map_relay::MapRelay;
 use crate::messages::{Envelope, FrameHeader};
 use crate::peers::LocalState;
 use crate::replica::{Replica, Replicas, Role};
@@ -25,6 +26,7 @@ pub struct Replicator {
     pub(crate) replicas: Replicas,
     pub(crate) apply_payloads: ApplyPayloads,
     pub(crate) boot_id: u64,
+    pub(crate) map_relay: MapRelay,
     pub(crate) ticked_at: Instant,
     /// When the links were last checked for overdue answers.
     pub(crate) links_checked_at: RunTime,
@@ -68,6 +70,7 @@ impl Replicator {
             boot_id: random.draw_u64(),
             context: Context::new(settings, member, SharedLog::new(log), random),
             replicas: Replicas::default(),
+            map_relay: MapRelay::default(),
             apply_payloads,
             ticked_at: Instant::ZERO,
             links_checked_at: RunTime::default(),
@@ -123,6 +126,7 @@ impl Replicator {
             FrameKind::FromManager => {
                 take_value(&mut body).map(|message| self.handle_manager_message(host, message))
             }
+            FrameKind::MapRelay => self.handle_relay_frame(host, body),
             FrameKind::ToManager | FrameKind::Consensus => Err(FrameError::InvalidEnvelope),
         });
         if let Err(error) = result {

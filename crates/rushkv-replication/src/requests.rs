@@ -174,6 +174,7 @@ impl Replicator {
             commit_version: replica.commit_version,
             applied_version: replica.applied_version,
             recovery_epoch: replica.recovery_epoch,
+            withdrawn_epoch: replica.withdrawn_epoch,
             read_count: replica.read_count,
         })
     }

@@ -73,10 +73,16 @@ pub(crate) fn is_fully_replicated(context: &Context, configuration: &Configurati
 
 impl Replica {
     fn apply_configuration(&mut self, context: &mut Context, configuration: &Configuration) {
+        if configuration.primary_epoch != self.primary_epoch {
+            self.fence_former_primary(context);
+        }
         let has_new_epoch = configuration.epoch != self.epoch;
         if has_new_epoch {
             self.epoch = configuration.epoch;
             self.proposal = None;
+            if let Role::Primary(primary) = &mut self.role {
+                primary.is_withdrawing = false;
+            }
         }
         let member = context.member;
         let is_follower = configuration.primary.store != member.store

@@ -45,6 +45,7 @@ impl Replicator {
             self.tick_replicas();
         }
         self.send_heartbeat(host);
+        self.announce_map_revision(host);
         self.schedule_beacons();
         if let Some((error, failed_at)) = &self.context.health.failure
             && (now - *failed_at > FAILURE_EXIT_DELAY

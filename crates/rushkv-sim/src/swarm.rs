@@ -93,7 +93,12 @@ pub fn draw_plan(seed: u64) -> Plan {
         outages: Vec::new(),
     };
     let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
-    (plan.faults, plan.outages) = (generator.draw_schedule(), generator.draw_outages());
+    let (mut faults, outages) = (generator.draw_schedule(), generator.draw_outages());
+    if generator.random.draw_chance(1, 8) {
+        faults.extend(generator.draw_undecided_proposal());
+        faults.sort_by_key(|fault| fault.at_ms);
+    }
+    (plan.faults, plan.outages) = (faults, outages);
     plan
 }
 
@@ -265,6 +270,38 @@ impl FaultGenerator<'_> {
             at_ms += self.random.draw_below(max_gap_ms + 1);
         }
         faults
+    }
+
+    /// Causes the proposal of a new primary, interrupts the managers while they decide it, and keeps the outcome from
+    /// one server. Independent faults rarely lead to a proposal that commits after its withdrawal.
+    fn draw_undecided_proposal(&mut self) -> [Fault; 3] {
+        use FaultClass::{Crash, Freeze, StalledDisk};
+        let (at_ms, grace_period_ms) =
+            (self.random.draw_below(self.plan.fault_phase_ms / 2), self.plan.tuning.grace_period_ms);
+        let causes = [
+            (FaultKind::Drain, "role_swap"),
+            (FaultKind::StallDisk, "handover"),
+            (FaultKind::Freeze, "failover"),
+        ];
+        let (cause, change) = choose_value(&mut self.random, &causes);
+        let probe_prefix = format!("replication_{change}_proposed");
+        let trigger = Some(Trigger { probe_prefix, skip_count: 0, ..self.draw_trigger() });
+        let class = choose_value(&mut self.random, &[Crash, Freeze, StalledDisk, StalledDisk]);
+        let outage_ms = self.random.draw_between(grace_period_ms, 3 * grace_period_ms);
+        let delay = LinkEffect::DelayMs(draw_magnitude(&mut self.random, 5, 100));
+        let (peers, effect) = choose_value(
+            &mut self.random,
+            &[(Target::Managers, LinkEffect::Drop), (Target::Machines, delay)],
+        );
+        let link_fault = FaultKind::Link { peers, direction: LinkDirection::Inbound, effect };
+        [
+            create_fault(at_ms, Target::Primary(self.partition), cause, grace_period_ms * 3 / 2),
+            Fault {
+                trigger: trigger.clone(),
+                ..create_fault(at_ms, Target::Managers, self.draw_kind(class), outage_ms)
+            },
+            Fault { trigger, ..create_fault(at_ms, self.draw_server(), link_fault, outage_ms + 1_500) },
+        ]
     }
 
     /// Draws the clock errors and link conditions that last for the whole fault phase.

@@ -17,6 +17,8 @@ pub enum FrameKind {
     FromManager = 2,
     /// Traffic between two managers.
     Consensus = 3,
+    /// The map, between two servers that have no manager.
+    MapRelay = 4,
 }
 
 /// The reason why a frame cannot be decoded.
@@ -90,6 +92,7 @@ pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
         [WIRE_VERSION, 1, body @ ..] => Ok((FrameKind::ToManager, body)),
         [WIRE_VERSION, 2, body @ ..] => Ok((FrameKind::FromManager, body)),
         [WIRE_VERSION, 3, body @ ..] => Ok((FrameKind::Consensus, body)),
+        [WIRE_VERSION, 4, body @ ..] => Ok((FrameKind::MapRelay, body)),
         [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),
         _ => Err(FrameError::InvalidEnvelope),
     }

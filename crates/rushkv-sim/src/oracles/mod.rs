@@ -5,7 +5,7 @@
 mod durability;
 mod reference;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reference::ReferenceLog;
 use rushkv_manager::Manager;
@@ -33,6 +33,7 @@ struct Observation {
     read_count: u64,
     /// The epoch of the last entry, which on a primary is the epoch of its appointment.
     entry_epoch: Epoch,
+    configuration_epoch: Epoch,
 }
 
 /// What the oracles remember about one partition.
@@ -43,6 +44,8 @@ struct PartitionRecord {
     observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
+    /// The epochs at which a backup has confirmed the withdrawal of a proposal.
+    withdrawn_epochs: BTreeSet<Epoch>,
     recovery_sample_interval: Version,
 }
 
@@ -89,6 +92,7 @@ impl Oracles {
             recovery_epoch: 0,
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
+            withdrawn_epochs: BTreeSet::new(),
             recovery_sample_interval,
         };
         Self {
@@ -249,15 +253,25 @@ impl PartitionRecord {
     ///
     /// A client notices such a read only if the successor has changed that very key. A server cannot be appointed
     /// and serve within one turn, so its previous turn shows in which epoch it served.
+    ///
+    /// After a withdrawal, a primary may outlast that appointment, but not the first commit of a successor.
     #[inline]
     fn check_reads(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
         let InspectedReplica { cluster, partition, status, .. } = *replica;
         let observation = self.observations.entry(replica.machine).or_default();
         let epoch = std::mem::replace(&mut observation.entry_epoch, status.last_entry.epoch);
+        let configuration_epoch = std::mem::replace(&mut observation.configuration_epoch, status.epoch);
+        if status.withdrawn_epoch >= configuration_epoch {
+            self.withdrawn_epochs.insert(status.withdrawn_epoch);
+        }
         if std::mem::replace(&mut observation.read_count, status.read_count) >= status.read_count {
             return Ok(());
         }
-        let primary_epoch = cluster.map.partitions[partition as usize].primary_epoch;
+        let primary_epoch = if self.withdrawn_epochs.contains(&configuration_epoch) {
+            self.reference.get_last_entry().epoch
+        } else {
+            cluster.map.partitions[partition as usize].primary_epoch
+        };
         if epoch >= primary_epoch {
             return Ok(());
         }

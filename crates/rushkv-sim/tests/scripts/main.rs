@@ -9,6 +9,7 @@ mod clients;
 mod disks;
 mod harness;
 mod leases;
+mod manager_outages;
 mod membership;
 mod networks;
 mod reconciliation;
