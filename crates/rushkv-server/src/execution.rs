@@ -354,13 +354,17 @@ impl Server {
     #[inline]
     pub(crate) fn append_fragments(&mut self) -> bool {
         let mut byte_count = 0;
-        for partition in self.store.list_fragmenting_partitions() {
+        for (partition, ticket) in self.store.list_fragmented_writes() {
+            if !self.waiting.has_ticket(ticket) {
+                self.store.cancel_fragmented_write(partition, ticket);
+            }
             while byte_count < FRAGMENT_BYTES_PER_TURN
                 && self.replicator.get_route(partition, self.now) == Route::Serve
                 && let Some(version) = self.get_next_version(partition)
                 && let Some(fragment) = self.store.take_fragment(partition, version)
             {
                 self.replicator.append_entry(partition, &fragment);
+                self.waiting.record_progress(ticket, self.now);
                 byte_count += fragment.len();
             }
         }

@@ -86,6 +86,8 @@ pub(crate) struct Request<'a> {
 /// A copy of a request that waits.
 pub(crate) struct ParkedRequest {
     pub header: RequestHeader,
+    /// The time of the request's latest fragment, or else of its arrival.
+    pub progressed_at: Instant,
     watch_bytes: usize,
     /// The watches, followed by the frames.
     bytes: Vec<u8>,
@@ -94,7 +96,12 @@ pub(crate) struct ParkedRequest {
 impl ParkedRequest {
     pub(crate) fn new(request: &Request<'_>) -> Self {
         let bytes = [request.watches, request.frames].concat();
-        Self { header: request.header, watch_bytes: request.watches.len(), bytes }
+        Self {
+            header: request.header,
+            progressed_at: request.header.received_at,
+            watch_bytes: request.watches.len(),
+            bytes,
+        }
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {

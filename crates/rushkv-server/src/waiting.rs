@@ -102,6 +102,18 @@ impl WaitingRequests {
         !self.loading.is_empty()
     }
 
+    /// Returns whether a request waits for `ticket`.
+    pub(crate) fn has_ticket(&self, ticket: Ticket) -> bool {
+        self.loading.contains_key(&ticket)
+    }
+
+    /// Restarts the hold timeout of the request with `ticket`, for this attempt only.
+    pub(crate) fn record_progress(&mut self, ticket: Ticket, now: Instant) {
+        if let Some(request) = self.loading.get_mut(&ticket) {
+            request.progressed_at = now;
+        }
+    }
+
     pub(crate) fn get_request_count(&self) -> usize {
         self.request_count
     }
@@ -349,8 +361,7 @@ impl Server {
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };
-        let is_expired =
-            |request: &ParkedRequest| now - request.header.received_at >= self.settings.hold_timeout;
+        let is_expired = |request: &ParkedRequest| now - request.progressed_at >= self.settings.hold_timeout;
         let loads =
             self.waiting.loading.extract_if(|_, request| is_expired(request) || is_abandoned(request));
         let mut removed: Vec<_> = loads.map(|(ticket, request)| (Wait::Load(ticket), request)).collect();

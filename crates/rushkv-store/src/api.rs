@@ -47,6 +47,9 @@ pub struct StoreSettings {
     pub max_inline_work: u64,
     /// The number of log entries into which the write of a request that ran in a job is divided. At least 2.
     pub fragment_count: usize,
+    /// The size of the uncommitted fragments of a write at which the next one waits. The writes of other
+    /// partitions queue behind them in the log.
+    pub fragment_window_bytes: usize,
 }
 
 impl StoreSettings {
@@ -70,6 +73,7 @@ impl Default for StoreSettings {
             sweep_headers: 512,
             max_inline_work: 16_384,
             fragment_count: 192,
+            fragment_window_bytes: 1 << 20,
         }
     }
 }

@@ -8,6 +8,7 @@ mod catch_up;
 mod clients;
 mod disks;
 mod harness;
+mod large_writes;
 mod leases;
 mod manager_outages;
 mod membership;

@@ -11,9 +11,6 @@ use super::{Store, get_partition_mut};
 use crate::Ticket;
 use crate::fragments::encode_fragment;
 
-/// The most bytes of fragments that are uncommitted, so that other partitions' writes queue behind few.
-const MAX_UNCOMMITTED_BYTES: usize = 1 << 20;
-
 /// The progress of one partition's write.
 pub(super) struct FragmentedWrite {
     ticket: Ticket,
@@ -34,10 +31,18 @@ impl FragmentedWrite {
 }
 
 impl Store {
-    /// Returns the partitions for which [`Self::take_fragment`] must be called in every turn.
+    /// Returns the partitions for which [`Self::take_fragment`] must be called in every turn, each with the ticket
+    /// of its request.
     #[inline]
-    pub fn list_fragmenting_partitions(&self) -> Vec<PartitionId> {
-        self.fragmented_writes.keys().copied().collect()
+    pub fn list_fragmented_writes(&self) -> Vec<(PartitionId, Ticket)> {
+        self.fragmented_writes.iter().map(|(&id, write)| (id, write.ticket)).collect()
+    }
+
+    /// Discards the rest of the write of a request that will not run again.
+    pub fn cancel_fragmented_write(&mut self, id: PartitionId, ticket: Ticket) {
+        if let Some(waiter) = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket) {
+            waiter.execution = None;
+        }
     }
 
     /// Returns an entry that the caller must append at `next_version`, if one is due. Events may follow.
@@ -55,8 +60,10 @@ impl Store {
             partition.waiters.get(&ticket).and_then(|waiter| waiter.execution.as_ref()?.get_payload())
         else {
             // The request is gone. An empty entry ends the sequence, so that checkpoints can pass it.
+            let has_started = write.logged_count > 0;
             self.fragmented_writes.remove(&id);
-            return Some(Vec::new());
+            self.release_writes(id, ticket);
+            return has_started.then(Vec::new);
         };
         if write.logged_count + 1 == fragment_count {
             self.release_writes(id, ticket);
@@ -64,7 +71,7 @@ impl Store {
         }
         let uncommitted_count = (next_version - 1).saturating_sub(partition.committed_version) as usize;
         if uncommitted_count.min(write.logged_count) * (payload.len() / fragment_count)
-            >= MAX_UNCOMMITTED_BYTES
+            >= self.settings.fragment_window_bytes
         {
             return None;
         }

@@ -89,6 +89,7 @@ impl Simulation {
             sweep_headers: random.draw_between(1, 20) as usize,
             memory_limit: None,
             fragment_count: FRAGMENT_COUNT,
+            fragment_window_bytes: 1 << 20,
             max_inline_work: [0, 30, 60, 1 << 20][random.draw_below(4) as usize],
         };
         let (key_count, member_count) = (random.draw_between(1, 8), random.draw_between(3, 60));
