@@ -10,6 +10,8 @@ from pathlib import Path
 from clusters import add_cluster_arguments, fetch_metrics, start_rushkv
 from large_collections import Benchmark, Connection, build_message
 
+SETTLING_TIME_S = 6
+
 
 def find_neighbor_key(connection: Connection, slots_per_partition: int) -> str:
     """Returns a key of the same server as `{t}`, in another partition."""
@@ -33,12 +35,17 @@ def main() -> None:
         benchmark = Benchmark(cluster)
         benchmark.probe.terminate()
         benchmark.fill_collection("ZADD", "{t}source", arguments.size, build_message)
-        connection = Connection(benchmark.address)
-        key = find_neighbor_key(connection, 1024)
         for delay_ms in arguments.sync_delays_ms:
             for server in benchmark.servers:
                 Path(server["fault_file"]).write_text(f"delay-disk {delay_ms}")
-            time.sleep(0.5)
+            # A sudden change of the latency can move primaries, until all servers have measured it.
+            end_time = time.monotonic() + (SETTLING_TIME_S if delay_ms else 0.5)
+            while time.monotonic() < end_time:
+                benchmark.connect_to_primary()
+                benchmark.probe.terminate()
+                benchmark.connection.send_commands([["SET", "{t}small", 1]])
+            connection = Connection(benchmark.address)
+            key = find_neighbor_key(connection, 1024)
             revision = fetch_metrics(benchmark.servers[:1])["map_revision"]
             command = ["ZUNIONSTORE", "{t}union", 1, "{t}source"]
             reply, times = executor.submit(benchmark.connection.send_commands, [command]), [time.monotonic()]

@@ -355,13 +355,14 @@ impl Server {
     pub(crate) fn append_fragments(&mut self) -> bool {
         let mut byte_count = 0;
         for (partition, ticket) in self.store.list_fragmented_writes() {
-            if !self.waiting.has_ticket(ticket) {
+            let age = self.waiting.get_request_age(ticket, self.now);
+            if age.is_none() {
                 self.store.cancel_fragmented_write(partition, ticket);
             }
             while byte_count < FRAGMENT_BYTES_PER_TURN
                 && self.replicator.get_route(partition, self.now) == Route::Serve
                 && let Some(version) = self.get_next_version(partition)
-                && let Some(fragment) = self.store.take_fragment(partition, version)
+                && let Some(fragment) = self.store.take_fragment(partition, version, age.unwrap_or_default())
             {
                 self.replicator.append_entry(partition, &fragment);
                 self.waiting.record_progress(ticket, self.now);

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hashbrown::hash_map::Entry;
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Instant, PartitionId};
+use rushkv_types::{Duration, Instant, PartitionId};
 
 use crate::request::{Destination, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, create_hash_map};
@@ -102,9 +102,9 @@ impl WaitingRequests {
         !self.loading.is_empty()
     }
 
-    /// Returns whether a request waits for `ticket`.
-    pub(crate) fn has_ticket(&self, ticket: Ticket) -> bool {
-        self.loading.contains_key(&ticket)
+    /// Returns the time since the arrival of the request that waits for `ticket`, if there is one.
+    pub(crate) fn get_request_age(&self, ticket: Ticket, now: Instant) -> Option<Duration> {
+        self.loading.get(&ticket).map(|request| now - request.header.received_at)
     }
 
     /// Restarts the hold timeout of the request with `ticket`, for this attempt only.

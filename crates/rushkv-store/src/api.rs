@@ -47,8 +47,7 @@ pub struct StoreSettings {
     pub max_inline_work: u64,
     /// The number of log entries into which the write of a request that ran in a job is divided. At least 2.
     pub fragment_count: usize,
-    /// The size of the uncommitted fragments of a write at which the next one waits. The writes of other
-    /// partitions queue behind them in the log.
+    /// The initial limit of the uncommitted fragments of a write. Other partitions queue behind them.
     pub fragment_window_bytes: usize,
 }
 

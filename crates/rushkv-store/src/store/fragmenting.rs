@@ -5,11 +5,15 @@
 //! later writes are blocked. The request's next attempt logs the last one, so a request that is refused or dropped
 //! before that has had no effect. See `journal/long-requests.md`.
 
-use rushkv_types::{PartitionId, Version};
+use rushkv_types::{Duration, PartitionId, Version};
 
 use super::{Store, get_partition_mut};
 use crate::Ticket;
 use crate::fragments::encode_fragment;
+
+/// The window of a write doubles with each second of its request, this many times. A write on slow disks then ends
+/// before its client and the writes behind it time out.
+const MAX_WINDOW_DOUBLINGS: u64 = 3;
 
 /// The progress of one partition's write.
 pub(super) struct FragmentedWrite {
@@ -46,7 +50,12 @@ impl Store {
     }
 
     /// Returns an entry that the caller must append at `next_version`, if one is due. Events may follow.
-    pub fn take_fragment(&mut self, id: PartitionId, next_version: Version) -> Option<Vec<u8>> {
+    pub fn take_fragment(
+        &mut self,
+        id: PartitionId,
+        next_version: Version,
+        request_age: Duration,
+    ) -> Option<Vec<u8>> {
         let fragment_count = self.settings.fragment_count;
         let write = self.fragmented_writes.get_mut(&id)?;
         let (ticket, partition) = (write.ticket, get_partition_mut(&mut self.partitions, id));
@@ -70,9 +79,9 @@ impl Store {
             return None;
         }
         let uncommitted_count = (next_version - 1).saturating_sub(partition.committed_version) as usize;
-        if uncommitted_count.min(write.logged_count) * (payload.len() / fragment_count)
-            >= self.settings.fragment_window_bytes
-        {
+        let window_bytes =
+            self.settings.fragment_window_bytes << request_age.as_secs().min(MAX_WINDOW_DOUBLINGS);
+        if uncommitted_count.min(write.logged_count) * (payload.len() / fragment_count) >= window_bytes {
             return None;
         }
         write.logged_count += 1;

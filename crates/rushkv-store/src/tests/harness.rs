@@ -169,7 +169,9 @@ impl Harness {
             let output = self.run_job(0);
             self.deliver_output(output);
         }
-        while let Some(fragment) = self.store.take_fragment(PARTITION, self.get_last_version() + 1) {
+        while let Some(fragment) =
+            self.store.take_fragment(PARTITION, self.get_last_version() + 1, Duration::ZERO)
+        {
             self.log.push(fragment);
             self.commit_version(self.get_last_version());
         }

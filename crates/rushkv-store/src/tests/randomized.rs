@@ -272,7 +272,8 @@ impl Simulation {
 
     fn append_fragment(&mut self) {
         let next_version = self.harness.get_last_version() + 1;
-        if let Some(fragment) = self.harness.store.take_fragment(PARTITION, next_version) {
+        if let Some(fragment) = self.harness.store.take_fragment(PARTITION, next_version, Default::default())
+        {
             self.append_payload(fragment);
         }
     }

@@ -298,3 +298,20 @@ fn a_standby_cache_serves_without_loads_unless_a_checkpoint_has_passed_it() {
         assert_eq!(count_misses(&harness) > initial_miss_count, is_passed);
     }
 }
+
+#[test]
+fn the_fragment_window_grows_with_the_age_of_the_request() {
+    let count_fragments = |age_s| {
+        let settings = StoreSettings { max_inline_work: 0, fragment_window_bytes: 200, ..Default::default() };
+        let mut harness = Harness::new(settings, 1);
+        harness.run_turn();
+        let (call, command) = (harness.build_call(None), format!("HSET key field {}", "x".repeat(19_200)));
+        with_request(&command, |request| _ = harness.store.execute_request(call, request, &mut Vec::new()));
+        harness.finish_turn();
+        let output = harness.run_job(0);
+        harness.deliver_output(output);
+        let age = rushkv_types::Duration::from_secs(age_s);
+        (1..).map_while(|version| harness.store.take_fragment(PARTITION, version, age)).count()
+    };
+    assert_eq!([0, 1, 3, 60].map(count_fragments), [2, 4, 16, 16]);
+}
