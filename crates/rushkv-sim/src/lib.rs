@@ -11,7 +11,7 @@
 //! Throughout, oracles check commits, leases, checkpoints and configurations after every turn.
 //!
 //! [`driver`] models the hardware and knows no protocol. Only the `runner` module, which implements the
-//! command line, touches the real operating system.
+//! command line, and `turn_pool`, which runs turns on other threads, touch the real operating system.
 
 pub mod clients;
 pub mod cluster;
@@ -30,6 +30,12 @@ pub mod scenarios;
 mod simulation;
 pub mod swarm;
 pub mod trace;
+#[allow(
+    clippy::disallowed_types,
+    clippy::disallowed_methods,
+    reason = "no result depends on a turn's thread"
+)]
+mod turn_pool;
 
 use plan::Plan;
 use report::{RunReport, Violation};
@@ -37,12 +43,12 @@ pub use runner::{SimArguments, run_command};
 pub use simulation::Simulation;
 use trace::{Recorder, Recording};
 
-/// Runs `plan` on the current thread without recording.
+/// Runs `plan` without recording.
 pub fn run_plan(plan: &Plan) -> RunReport {
     run_recorded_plan(plan, Recording::Nothing, &Recorder::default())
 }
 
-/// Runs `plan` on the current thread. The recorded lines pass through `recorder` into the report.
+/// Runs `plan`. The recorded lines pass through `recorder` into the report.
 pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder) -> RunReport {
     let _guard =
         (recording == Recording::Timeline).then(|| tracing::subscriber::set_default(recorder.clone()));

@@ -4,13 +4,14 @@ use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_types::Random;
 
 use crate::clients::{Clients, OpenLoopLoad, Operator};
-use crate::cluster::Cluster;
-use crate::driver::{Endpoint, MILLISECOND, SECOND, Step, Time, World};
+use crate::cluster::{Cluster, ClusterNode};
+use crate::driver::{Endpoint, MILLISECOND, SECOND, Step, Time, Turn, World};
 use crate::faults::{Injector, Scope};
 use crate::oracles::Oracles;
 use crate::plan::{Benchmark, Plan};
 use crate::report::{Violation, ViolationKind};
 use crate::trace::{Recorder, Recording, Trace};
+use crate::turn_pool::TurnPool;
 
 /// The interval at which [`Simulation::wait_until`] evaluates its condition.
 const POLL_INTERVAL: Time = 10 * MILLISECOND;
@@ -20,6 +21,8 @@ const ADMIN_TIMEOUT: Time = SECOND;
 const STATUS_TIMEOUT: Time = 5 * SECOND;
 /// The number of consecutive turns without input and without idle time that counts as a busy loop.
 const MAX_SPIN_COUNT: u32 = 10_000;
+/// A smaller cluster has too few simultaneous turns to keep other threads busy.
+const MIN_PARALLEL_SERVER_COUNT: usize = 100;
 
 const FORBIDDEN_PROBES: [&str; 4] = [
     "manager_frame_invalid",
@@ -44,6 +47,7 @@ pub struct Simulation {
     pub(crate) is_data_loss_permitted: bool,
     operator: Operator,
     oracles: Oracles,
+    turn_pool: TurnPool,
     random: Random,
 }
 
@@ -81,6 +85,11 @@ impl Simulation {
             open_loop: None,
             is_data_loss_permitted: false,
             oracles: Oracles::new(plan, machine_count),
+            // Recorded lines need the order of one thread.
+            turn_pool: TurnPool::new(
+                plan.topology.server_count,
+                plan.topology.server_count >= MIN_PARALLEL_SERVER_COUNT && recording == Recording::Nothing,
+            ),
             world,
             cluster,
             random,
@@ -113,6 +122,7 @@ impl Simulation {
         while let Some(step) = self.world.advance_time(end_time) {
             match step {
                 Step::Turn(machine) => self.run_turn(machine)?,
+                Step::DeferredTurnEnd => self.finish_deferred_turn()?,
                 Step::Stream(endpoint, connection, event) if endpoint == self.operator.endpoint => {
                     self.operator.handle_stream(&mut self.world, connection, event)?;
                 }
@@ -157,8 +167,40 @@ impl Simulation {
     }
 
     fn run_turn(&mut self, machine: Endpoint) -> Result<(), Violation> {
-        let node = self.cluster.get_node(machine).expect("a running process has a node");
-        let stop_result = self.world.run_turn(machine, node);
+        let mut turn = self.world.begin_turn(machine);
+        if self.can_defer_turn(machine)
+            && let Some(ClusterNode::Server(server)) =
+                self.cluster.nodes[machine].take_if(|node| matches!(node, ClusterNode::Server(_)))
+        {
+            self.world.defer_turn(machine);
+            self.turn_pool.submit_turn(turn, server);
+            return Ok(());
+        }
+        turn.run_node(self.cluster.get_node(machine).expect("a running process has a node"));
+        while self
+            .world
+            .iter_deferred_machines()
+            .any(|other| self.oracles.shares_watched_partition(machine, other))
+        {
+            self.finish_deferred_turn()?;
+        }
+        self.finish_turn(turn)
+    }
+
+    fn can_defer_turn(&self, machine: Endpoint) -> bool {
+        self.cluster.get_servers().len() >= MIN_PARALLEL_SERVER_COUNT
+            && !self.oracles.inspects_other_nodes(machine)
+    }
+
+    fn finish_deferred_turn(&mut self) -> Result<(), Violation> {
+        let (turn, server) = self.turn_pool.take_turn();
+        self.cluster.nodes[turn.machine] = Some(ClusterNode::Server(server));
+        self.finish_turn(turn)
+    }
+
+    fn finish_turn(&mut self, turn: Box<Turn>) -> Result<(), Violation> {
+        let machine = turn.machine;
+        let stop_result = self.world.finish_turn(turn);
         self.oracles.check_turn(&mut self.world, &mut self.cluster, machine)?;
         if self.world.machines[machine].get_spin_count() > MAX_SPIN_COUNT {
             let name = self.world.get_name(machine);
@@ -167,6 +209,9 @@ impl Simulation {
             return Err(Violation::new(ViolationKind::BusyLoop, None, message));
         }
         let Some(result) = stop_result else { return Ok(()) };
+        while self.world.iter_deferred_machines().next().is_some() {
+            self.finish_deferred_turn()?;
+        }
         let (injector, mut scope) = self.get_injector();
         injector.handle_exit(&mut scope, machine, result)
     }

@@ -143,6 +143,23 @@ impl Trace {
         Self { hash: 0, event_count: 0, recording, recorder }
     }
 
+    /// Returns an empty trace with the same recorder, for [`Self::join_events`].
+    pub fn create_branch(&self) -> Self {
+        Self { hash: 0, event_count: 0, recording: self.recording, recorder: self.recorder.clone() }
+    }
+
+    /// Moves the events of `branch` into this trace.
+    #[inline]
+    pub fn join_events(&mut self, branch: &mut Self) {
+        self.hash_word(std::mem::take(&mut branch.hash));
+        self.event_count += std::mem::take(&mut branch.event_count);
+    }
+
+    #[inline]
+    fn hash_word(&mut self, word: u64) {
+        self.hash = (self.hash.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+
     /// Returns whether [`Trace::add_note`] keeps its text.
     pub fn has_timeline(&self) -> bool {
         self.recording == Recording::Timeline
@@ -169,7 +186,7 @@ impl Trace {
     ) {
         let header = (endpoint as u64) << 16 | u64::from(kind.as_bytes()[0]) << 8 | kind.len() as u64;
         for word in [time, header, argument] {
-            self.hash = (self.hash.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            self.hash_word(word);
         }
         if !bytes.is_empty() {
             self.hash = xxh3_64_with_seed(bytes, self.hash);

@@ -3,8 +3,9 @@
 use rushkv_sim::fleet::FleetReport;
 use rushkv_sim::plan::Plan;
 use rushkv_sim::report::ViolationKind;
-use rushkv_sim::run_plan;
 use rushkv_sim::scenarios::{FleetOptions, FleetSize, Scenario};
+use rushkv_sim::trace::{Recorder, Recording};
+use rushkv_sim::{run_plan, run_recorded_plan};
 
 fn create_small_plan(scenario: Scenario) -> Plan {
     scenario.create_plan(1, &FleetOptions { size: FleetSize::Small, ..FleetOptions::default() })
@@ -64,4 +65,20 @@ fn missed_target_is_a_violation_and_keeps_the_figures() {
     assert_eq!(violation.kind, ViolationKind::MissedTarget);
     assert!(violation.message.starts_with("write_p99_ms"), "{violation}");
     assert_eq!(report.benchmark.unwrap().figures.iter().filter(|figure| figure.is_missed()).count(), 1);
+}
+
+/// A recorded run has no worker threads. The restarts make nodes stop during deferred turns.
+#[test]
+fn worker_threads_do_not_change_a_run() {
+    let options = FleetOptions {
+        size: FleetSize::Small,
+        servers: Some(100),
+        rate: Some(8_000),
+        ..FleetOptions::default()
+    };
+    let plan = Scenario::Maintenance.create_plan(1, &options);
+    let (parallel, serial) =
+        (run_plan(&plan), run_recorded_plan(&plan, Recording::Timeline, &Recorder::default()));
+    assert!(parallel.benchmark.is_some(), "{:?}", parallel.violation);
+    assert_eq!((parallel.trace_hash, parallel.event_count), (serial.trace_hash, serial.event_count));
 }

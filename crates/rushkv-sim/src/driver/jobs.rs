@@ -60,10 +60,10 @@ impl World {
     pub(super) fn submit_job(&mut self, index: Endpoint, lane: JobLane, submit_time: Time, job: Job) {
         let process = self.machines[index].process.as_mut().expect("only a running process submits jobs");
         process.jobs.waiting[lane as usize].push_back((submit_time, job));
-        self.start_next_job(index, lane);
+        self.start_next_job(index, lane, submit_time);
     }
 
-    fn start_next_job(&mut self, index: Endpoint, lane: JobLane) {
+    fn start_next_job(&mut self, index: Endpoint, lane: JobLane, earliest_time: Time) {
         let machine = &mut self.machines[index];
         let run = machine.get_run();
         let Some(jobs) = machine.process.as_mut().map(|process| &mut process.jobs) else { return };
@@ -73,7 +73,7 @@ impl World {
         let Some((submit_time, job)) = jobs.waiting[lane as usize].pop_front() else { return };
         jobs.busy_worker_counts[lane as usize] += 1;
         jobs.next_id += 1;
-        let start_time = submit_time.max(self.now);
+        let start_time = submit_time.max(earliest_time);
         jobs.started.push(StartedJob { id: jobs.next_id, lane, start_time, is_stalled: false, job });
         let mean_latency_us = match lane {
             JobLane::Log => self.hardware.sync_latency_us,
@@ -138,7 +138,7 @@ impl World {
         output: JobOutput,
     ) -> Option<Step> {
         self.machines[index].get_process(run)?.jobs.busy_worker_counts[lane as usize] -= 1;
-        self.start_next_job(index, lane);
+        self.start_next_job(index, lane, self.now);
         self.push_input(index, Input::JobFinished(output))
     }
 

@@ -7,6 +7,7 @@ use rushkv_types::{Address, Instant, Random};
 
 use super::bandwidth::BandwidthQueue;
 use super::jobs::JobQueues;
+use super::stream::Sockets;
 use super::{Action, Device, Endpoint, Frame, MICROSECOND, SECOND, Step, Time, World};
 
 /// The receive buffers of one process. Frames that arrive while they are full are lost.
@@ -15,9 +16,9 @@ const MAX_INBOX_BYTES: usize = 16 << 20;
 /// An event that waits for the next turn.
 pub(super) enum Input {
     Frame(Endpoint, Frame),
-    PeerUnreachable(Endpoint),
+    PeerUnreachable(Endpoint, Address),
     JobFinished(JobOutput),
-    ClientConnected(ConnectionId),
+    ClientConnected(ConnectionId, Address),
     ClientReadable(ConnectionId),
     ClientWritable(ConnectionId),
     ShutdownRequested,
@@ -42,6 +43,7 @@ pub struct ClockFreeze {
 pub(super) struct Process {
     pub inbox: VecDeque<Input>,
     pub inbox_bytes: usize,
+    pub sockets: Sockets,
     pub jobs: JobQueues,
     /// The end of the latest turn.
     pub busy_until: Time,
@@ -140,6 +142,7 @@ impl World {
         machine.process = Some(Process {
             inbox: VecDeque::new(),
             inbox_bytes: 0,
+            sockets: Sockets::default(),
             jobs: JobQueues::default(),
             busy_until,
             frozen_until: 0,

@@ -10,6 +10,7 @@
 
 mod bandwidth;
 mod clock;
+mod deferral;
 mod device;
 mod filesystem;
 mod jobs;
@@ -23,8 +24,10 @@ mod stream;
 mod turn;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub use clock::{Clock, MICROSECOND, MILLISECOND, SECOND, START_WALL_TIME, Time};
+use deferral::DeferredTurns;
 pub use device::Device;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -39,6 +42,7 @@ use rushkv_types::driver::{ConnectionId, FrameLane, JobLane, JobOutput};
 use serde::{Deserialize, Serialize};
 pub use stream::StreamEvent;
 use stream::{Connection, Direction};
+pub use turn::Turn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::trace::Trace;
@@ -117,7 +121,17 @@ impl Hardware {
     }
 }
 
+/// The machine of each address. It is keyed by a hash, which saves a cache miss per frame.
+struct Addresses(HashMap<u64, Endpoint, FixedState>);
+
+impl Addresses {
+    fn resolve_address(&self, address: &str) -> Option<Endpoint> {
+        self.0.get(&xxh3_64(address.as_bytes())).copied()
+    }
+}
+
 /// A frame in transit.
+#[derive(Clone)]
 struct Frame {
     bytes: Vec<u8>,
     lane: FrameLane,
@@ -131,15 +145,17 @@ enum Action {
     RunJob { machine: Endpoint, run: usize, job_id: u64 },
     CompleteJob { machine: Endpoint, run: usize, lane: JobLane, output: JobOutput },
     ResumeDisk(Endpoint),
-    PumpStream(ConnectionId, Direction),
+    PumpStream { id: ConnectionId, direction: Direction, server: Endpoint },
     Yield(Step),
 }
 
 /// An event that the owner of the [`World`] must handle.
 #[derive(Debug)]
 pub enum Step {
-    /// The machine is ready for [`World::run_turn`].
+    /// The machine is ready for [`World::begin_turn`].
     Turn(Endpoint),
+    /// The oldest deferred turn must be passed to [`World::finish_turn`].
+    DeferredTurnEnd,
     /// Something arrived on a client's connection.
     Stream(Endpoint, ConnectionId, StreamEvent),
     /// A timer of a client expired.
@@ -180,12 +196,13 @@ pub struct World {
     /// The capacities and latencies.
     pub hardware: Hardware,
     queue: EventQueue<Action>,
-    /// Keyed by the hash of the address, which saves a cache miss per frame.
-    addresses: HashMap<u64, Endpoint, FixedState>,
+    addresses: Arc<Addresses>,
     connections: HashMap<ConnectionId, Connection, FixedState>,
     next_connection: ConnectionId,
     stream_random: Random,
-    spare_buffers: Vec<Vec<u8>>,
+    deferred_turns: DeferredTurns,
+    #[expect(clippy::vec_box, reason = "a turn moves between threads")]
+    spare_turns: Vec<Box<Turn>>,
 }
 
 impl World {
@@ -209,6 +226,7 @@ impl World {
         }
         Self {
             now: 0,
+            deferred_turns: DeferredTurns::new(machines.len()),
             machines,
             clocks: vec![Clock::default(); endpoint_count],
             network: Network::new(endpoint_count, &hardware, random.fork_stream()),
@@ -218,17 +236,17 @@ impl World {
             sample_frames: None,
             hardware,
             queue: EventQueue::default(),
-            addresses,
+            addresses: Arc::new(Addresses(addresses)),
             connections: HashMap::with_hasher(FixedState::with_seed(0)),
             next_connection: 0,
             stream_random: random.fork_stream(),
-            spare_buffers: Vec::new(),
+            spare_turns: Vec::new(),
         }
     }
 
     /// Returns the machine that has `address` as its client or peer address.
     pub fn resolve_address(&self, address: &str) -> Option<Endpoint> {
-        self.addresses.get(&xxh3_64(address.as_bytes())).copied()
+        self.addresses.resolve_address(address)
     }
 
     /// Returns the name of a machine or a client.
@@ -252,8 +270,12 @@ impl World {
 
     /// Processes events up to the next [`Step`]. Returns `None`, with the time at `limit`, if there is none.
     pub fn advance_time(&mut self, limit: Time) -> Option<Step> {
-        while let Some((time, action)) = self.queue.pop_event(limit) {
-            debug_assert!(time >= self.now, "an event was scheduled in the past");
+        loop {
+            if self.is_deferred_turn_due(limit) {
+                return Some(Step::DeferredTurnEnd);
+            }
+            let Some((time, action)) = self.queue.pop_event(limit) else { break };
+            assert!(time >= self.now, "an event was scheduled in the past");
             self.now = time;
             if !self.network.rules.is_empty() {
                 self.network.remove_ended_rules(time);
@@ -284,7 +306,10 @@ impl World {
             }
             Action::NotifyUnreachable { machine, run, peer } => {
                 self.machines[machine].get_process(run)?;
-                self.push_input(machine, Input::PeerUnreachable(peer))
+                self.push_input(
+                    machine,
+                    Input::PeerUnreachable(peer, self.machines[peer].peer_address.clone()),
+                )
             }
             Action::WakeMachine(machine) => self.handle_wake(machine),
             Action::RunJob { machine, run, job_id } => {
@@ -298,7 +323,7 @@ impl World {
                 self.resume_disk(machine);
                 None
             }
-            Action::PumpStream(connection, direction) => self.pump_stream(connection, direction),
+            Action::PumpStream { id, direction, .. } => self.pump_stream(id, direction),
             Action::Yield(step) => Some(step),
         }
     }

@@ -40,6 +40,13 @@ impl<T> EventQueue<T> {
             .push(Reverse(u128::from(time) << 64 | u128::from(self.sequence << SLOT_BITS | slot as u64)));
     }
 
+    /// Returns the earliest event.
+    #[inline]
+    pub fn peek_event(&self) -> Option<(Time, &T)> {
+        let Reverse(key) = *self.heap.peek()?;
+        Some(((key >> 64) as Time, self.slots[key as usize & ((1 << SLOT_BITS) - 1)].as_ref()?))
+    }
+
     /// Removes the earliest event, if its time is at most `limit`.
     #[inline]
     pub fn pop_event(&mut self, limit: Time) -> Option<(Time, T)> {

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use rushkv_types::driver::ConnectionId;
 
 use super::machine::Input;
@@ -39,7 +41,7 @@ struct Pipe {
     is_pump_queued: bool,
 }
 
-/// The kernel state of both ends of a connection.
+/// The two directions of a connection.
 #[derive(Default)]
 pub(super) struct Connection {
     pub client: Endpoint,
@@ -49,6 +51,14 @@ pub(super) struct Connection {
     is_client_closed: bool,
     /// A running process has accepted the connection and has not closed it.
     pub is_server_open: bool,
+}
+
+/// The open connections of a process.
+pub(super) type Sockets = HashMap<ConnectionId, Socket, FixedState>;
+
+/// The kernel state of the server's end of a connection.
+#[derive(Default)]
+pub(super) struct Socket {
     /// Segments that have arrived at the server and were not yet read.
     pub received: VecDeque<Vec<u8>>,
     /// The end of the stream follows `received`.
@@ -58,7 +68,7 @@ pub(super) struct Connection {
     is_write_blocked: bool,
 }
 
-impl Connection {
+impl Socket {
     /// Removes and joins received segments until they have at least `byte_count` bytes.
     pub fn take_received(&mut self, byte_count: usize) -> Option<Vec<u8>> {
         let mut bytes = self.received.pop_front()?;
@@ -68,6 +78,16 @@ impl Connection {
         Some(bytes)
     }
 
+    /// Returns how many of `byte_count` bytes a buffer of `buffer_bytes` accepts, and counts them as in flight.
+    pub fn reserve_output(&mut self, byte_count: usize, buffer_bytes: usize) -> usize {
+        let length = byte_count.min(buffer_bytes - self.unacknowledged_bytes);
+        self.unacknowledged_bytes += length;
+        self.is_write_blocked |= length < byte_count;
+        length
+    }
+}
+
+impl Connection {
     fn get_link(&self, direction: Direction) -> (Endpoint, Endpoint) {
         match direction {
             Direction::ToServer => (self.client, self.server),
@@ -87,7 +107,7 @@ impl World {
 
     /// Sends bytes from the client.
     pub fn write_to_server(&mut self, id: ConnectionId, bytes: &[u8]) {
-        self.send_bytes(id, Direction::ToServer, self.now, bytes);
+        self.send_bytes(id, Direction::ToServer, self.now, bytes.to_vec());
     }
 
     /// Closes the client's end. Bytes already written may still reach the server.
@@ -131,17 +151,12 @@ impl World {
         ids
     }
 
-    /// Sends as many of `bytes` as the socket buffer accepts, and returns their number.
-    pub(super) fn write_to_client(&mut self, id: ConnectionId, departure_time: Time, bytes: &[u8]) -> usize {
-        let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_server_open)
-        else {
-            return 0;
-        };
-        let length = bytes.len().min(self.hardware.socket_buffer_bytes - connection.unacknowledged_bytes);
-        connection.unacknowledged_bytes += length;
-        connection.is_write_blocked |= length < bytes.len();
-        self.send_bytes(id, Direction::ToClient, departure_time, &bytes[..length]);
-        length
+    pub(super) fn write_to_client(&mut self, id: ConnectionId, departure_time: Time, bytes: Vec<u8>) {
+        self.send_bytes(id, Direction::ToClient, departure_time, bytes);
+    }
+
+    fn get_socket(&mut self, server: Endpoint, id: ConnectionId) -> Option<&mut Socket> {
+        self.machines[server].process.as_mut()?.sockets.get_mut(&id)
     }
 
     pub(super) fn close_server_end(&mut self, id: ConnectionId, departure_time: Time) {
@@ -152,12 +167,18 @@ impl World {
         }
     }
 
-    fn send_bytes(&mut self, id: ConnectionId, direction: Direction, departure_time: Time, bytes: &[u8]) {
+    fn send_bytes(
+        &mut self,
+        id: ConnectionId,
+        direction: Direction,
+        departure_time: Time,
+        mut bytes: Vec<u8>,
+    ) {
         let is_fragmented = self.stream_random.draw_chance(self.hardware.fragmentation_percent, 100);
         let split_index = if is_fragmented { self.stream_random.draw_below(bytes.len() as u64) } else { 0 };
-        let (head, tail) = bytes.split_at(split_index as usize);
-        for fragment in [head, tail].into_iter().filter(|fragment| !fragment.is_empty()) {
-            self.send_segment(id, direction, departure_time, StreamEvent::Data(fragment.to_vec()));
+        let head = bytes.drain(..split_index as usize).collect();
+        for fragment in [head, bytes].into_iter().filter(|fragment| !fragment.is_empty()) {
+            self.send_segment(id, direction, departure_time, StreamEvent::Data(fragment));
         }
     }
 
@@ -175,7 +196,8 @@ impl World {
         let pipe = &mut connection.pipes[direction as usize];
         pipe.segments.push_back(Segment { departure_time, arrival_time, event });
         if !std::mem::replace(&mut pipe.is_pump_queued, true) {
-            self.queue.push_event(arrival_time, Action::PumpStream(id, direction));
+            self.queue
+                .push_event(arrival_time, Action::PumpStream { id, direction, server: connection.server });
         }
     }
 
@@ -190,7 +212,10 @@ impl World {
         pipe.is_pump_queued = !pipe.segments.is_empty();
         if let Some(next) = pipe.segments.front() {
             let earliest_time = self.now + if is_blocked { RETRANSMISSION_INTERVAL } else { 0 };
-            self.queue.push_event(next.arrival_time.max(earliest_time), Action::PumpStream(id, direction));
+            self.queue.push_event(
+                next.arrival_time.max(earliest_time),
+                Action::PumpStream { id, direction, server: connection.server },
+            );
         }
         let step = match direction {
             Direction::ToServer => self.receive_at_server(id, segment?.event),
@@ -207,25 +232,28 @@ impl World {
     fn receive_at_server(&mut self, id: ConnectionId, event: StreamEvent) -> Option<Step> {
         let connection = self.connections.get_mut(&id)?;
         let server = connection.server;
+        if let (StreamEvent::Opened, Some(process)) = (&event, &mut self.machines[server].process) {
+            let client = connection.client;
+            connection.is_server_open = true;
+            process.sockets.insert(id, Socket::default());
+            self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Opened);
+            let address = format!("{}:{}", self.get_name(client), 1024 + id % 60_000);
+            return self.push_input(server, Input::ClientConnected(id, address));
+        }
+        let Some(socket) = self.get_socket(server, id) else {
+            self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Closed);
+            return None;
+        };
         match event {
-            StreamEvent::Opened if self.machines[server].is_running() => {
-                connection.is_server_open = true;
-                self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Opened);
-                return self.push_input(server, Input::ClientConnected(id));
-            }
-            _ if !connection.is_server_open => {
-                self.send_segment(id, Direction::ToClient, self.now, StreamEvent::Closed);
-                return None;
-            }
             // Bytes written after a reset follow a gap, and TCP never delivers them.
-            StreamEvent::Data(_) if connection.has_received_end => return None,
+            StreamEvent::Data(_) if socket.has_received_end => return None,
             StreamEvent::Data(bytes) => {
-                connection.received.push_back(bytes);
-                if connection.received.len() > 1 {
+                socket.received.push_back(bytes);
+                if socket.received.len() > 1 {
                     return None;
                 }
             }
-            StreamEvent::Opened | StreamEvent::Closed => connection.has_received_end = true,
+            StreamEvent::Opened | StreamEvent::Closed => socket.has_received_end = true,
         }
         self.push_input(server, Input::ClientReadable(id))
     }
@@ -237,9 +265,11 @@ impl World {
             StreamEvent::Opened => {}
             StreamEvent::Closed => connection.is_client_closed = true,
             StreamEvent::Data(bytes) => {
-                connection.unacknowledged_bytes -= bytes.len();
-                if std::mem::take(&mut connection.is_write_blocked) && connection.is_server_open {
-                    self.queue_input(server, Input::ClientWritable(id));
+                if let Some(socket) = self.get_socket(server, id) {
+                    socket.unacknowledged_bytes -= bytes.len();
+                    if std::mem::take(&mut socket.is_write_blocked) {
+                        self.queue_input(server, Input::ClientWritable(id));
+                    }
                 }
                 self.trace.record_event(self.now, client, "reply", id, bytes);
             }

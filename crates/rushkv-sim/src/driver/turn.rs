@@ -1,64 +1,130 @@
 //! Runs one turn of a node, and implements [`Host`] for it.
+//!
+//! A [`Turn`] owns everything that the node can observe, and only records effects. It therefore runs without the
+//! [`World`], on any thread.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
 use rushkv_types::{Instant, WallTime, prefetch_value};
 
-use super::machine::{Input, Process};
-use super::{Action, Endpoint, Frame, MILLISECOND, Time, World};
+use super::machine::Input;
+use super::stream::Sockets;
+use super::{Action, Addresses, Clock, ClockFreeze, Endpoint, Frame, Hardware, MILLISECOND, Time, World};
+use crate::trace::Trace;
 
 /// The most inputs that one turn delivers.
 const MAX_TURN_INPUT_COUNT: u64 = 64;
 /// The time for which a turn on calibrated hardware reads from clients, as in the runtime.
 const CLIENT_TIME_PER_TURN: Time = MILLISECOND;
-const MAX_SPARE_BUFFER_COUNT: usize = 1024;
+const MAX_SPARE_BUFFER_COUNT: usize = 32;
 /// The CPU cost of copying and parsing.
 const BYTES_PER_NANOSECOND: u64 = 2;
 
-struct TurnHost<'a> {
-    world: &'a mut World,
-    index: Endpoint,
+enum Effect {
+    SendFrame { destination: Endpoint, accounted_bytes: usize, frame: Frame },
+    SubmitJob(JobLane, Job),
+    WriteClient(ConnectionId, Vec<u8>),
+    CloseClient(ConnectionId),
+    CountProbe(&'static str),
+    SampleFrame(Vec<u8>),
+}
+
+/// The inputs, the progress and the effects of one turn. It is reused for later turns of any machine.
+#[repr(C, align(64))]
+pub struct Turn {
+    /// The machine whose node runs.
+    pub machine: Endpoint,
     /// The time that the turn has reached.
     cursor: Time,
+    /// The inbox and the sockets belong to the process between its turns.
+    inbox: VecDeque<Input>,
+    inbox_bytes: usize,
+    input_count: u64,
+    sockets: Sockets,
+    clock: Clock,
+    start_time: Time,
+    /// The number of accounted bytes for each byte of a bulk frame.
+    bulk_scale: u64,
+    deadline: Instant,
+    effects: Vec<(Time, Effect)>,
     has_client_data: bool,
     was_frozen: bool,
+    trace: Trace,
+    clock_freeze: Option<ClockFreeze>,
     stop_result: Option<Result<(), String>>,
+    spare_buffers: Vec<Vec<u8>>,
+    is_sampling_frames: bool,
+    addresses: Arc<Addresses>,
+    hardware: Hardware,
 }
 
 impl World {
-    /// Delivers the waiting inputs of a machine to `node` and finishes the turn. Returns the argument of
-    /// `stop_node`, if the node called it; the caller must then end the process.
-    pub fn run_turn(&mut self, index: Endpoint, node: &mut dyn Node) -> Option<Result<(), String>> {
-        // With hundreds of nodes, none is in the CPU cache when its turn starts.
-        prefetch_value(node);
-        let cursor = self.now;
-        self.trace.enter_endpoint(cursor, index);
-        let mut host = TurnHost::new(self, index);
-        let input_count = host.select_inputs();
-        let client_time =
-            if host.world.hardware.calibration.is_some() { CLIENT_TIME_PER_TURN } else { Time::MAX };
-        let mut client_deadline = Time::MAX;
-        for _ in 0..input_count {
-            let Some(input) = host.get_process().inbox.pop_front() else { break };
-            if !host.has_client_data {
-                client_deadline = host.cursor.saturating_add(client_time);
-            }
-            host.deliver_input(node, input);
-            if host.was_frozen || host.cursor >= client_deadline && host.has_client_data {
-                break;
-            }
+    /// Returns a turn with the waiting inputs of a machine. [`Self::finish_turn`] must follow before the next event,
+    /// unless the turn is passed to [`Self::defer_turn`].
+    pub fn begin_turn(&mut self, index: Endpoint) -> Box<Turn> {
+        let input_count = self.select_inputs(index);
+        self.prepare_turn(index, input_count)
+    }
+
+    fn prepare_turn(&mut self, index: Endpoint, input_count: u64) -> Box<Turn> {
+        let mut turn = self.spare_turns.pop().unwrap_or_else(|| Box::new(Turn::new(self)));
+        let machine = &mut self.machines[index];
+        let process = machine.process.as_mut().expect("only a running process takes turns");
+        std::mem::swap(&mut turn.inbox, &mut process.inbox);
+        std::mem::swap(&mut turn.sockets, &mut process.sockets);
+        (turn.machine, turn.start_time, turn.cursor) = (index, self.now, self.now);
+        (turn.input_count, turn.inbox_bytes) = (input_count, process.inbox_bytes);
+        (turn.clock, turn.clock_freeze) = (self.clocks[index].clone(), machine.clock_freeze);
+        (turn.has_client_data, turn.was_frozen) = (false, false);
+        turn.bulk_scale = machine.device.padding.map_or(1, |padding| padding.scale);
+        turn
+    }
+
+    /// Orders the inbox and returns the number of inputs that this turn delivers.
+    ///
+    /// Sockets become readable in no particular order, so client requests may overtake older frames. A
+    /// backlog is split at a random point, so timers may run before frames that are already waiting.
+    /// Calibrated hardware instead has the runtime's usual order: all other inputs, and then the clients.
+    fn select_inputs(&mut self, index: Endpoint) -> u64 {
+        let machine = &mut self.machines[index];
+        let inbox = &mut machine.process.as_mut().expect("only a running process takes turns").inbox;
+        let waiting_count = inbox.len() as u64;
+        let is_request =
+            |input: &Input| matches!(input, Input::ClientConnected(..) | Input::ClientReadable(_));
+        if waiting_count > 1 && self.hardware.calibration.is_some() {
+            inbox.make_contiguous().sort_by_key(is_request);
+            return waiting_count;
         }
-        host.charge_cpu(0);
-        // After a freeze, the runtime reads sockets that have filled in the meantime before it finishes the
-        // turn. The next call continues this turn in the same way.
-        let deadline = if host.was_frozen { Instant::ZERO } else { node.finish_turn(&mut host) };
-        let end_time = host.cursor;
-        let process = host.get_process();
-        process.spin_count =
-            if input_count == 0 && process.busy_until == cursor { process.spin_count + 1 } else { 0 };
-        (process.busy_until, process.deadline) = (end_time, deadline);
-        let stop_result = host.stop_result;
-        self.trace.record_event(end_time, index, "deadline", deadline.0, &[]);
+        if waiting_count <= 2 {
+            return waiting_count;
+        }
+        let (input_count, are_clients_first) =
+            (machine.random.draw_between(1, MAX_TURN_INPUT_COUNT), machine.random.draw_chance(1, 2));
+        if are_clients_first {
+            inbox.make_contiguous().sort_by_key(|input| !is_request(input));
+        }
+        input_count
+    }
+
+    /// Applies the effects of a turn that has run. Returns the argument of `stop_node`, if the node called it; the
+    /// caller must then end the process.
+    pub fn finish_turn(&mut self, mut turn: Box<Turn>) -> Option<Result<(), String>> {
+        let (index, machine) = (turn.machine, &mut self.machines[turn.machine]);
+        self.deferred_turns.remove_turn(index);
+        let process = machine.process.as_mut().expect("a process outlives its turn");
+        std::mem::swap(&mut turn.inbox, &mut process.inbox);
+        std::mem::swap(&mut turn.sockets, &mut process.sockets);
+        let is_spinning = turn.input_count == 0 && process.busy_until == turn.start_time;
+        process.spin_count = if is_spinning { process.spin_count + 1 } else { 0 };
+        (process.busy_until, process.deadline) = (turn.cursor, turn.deadline);
+        (process.inbox_bytes, machine.clock_freeze) = (turn.inbox_bytes, turn.clock_freeze);
+        self.trace.join_events(&mut turn.trace);
+        turn.effects.drain(..).for_each(|(time, effect)| self.apply_effect(index, time, effect));
         self.schedule_wake(index);
+        let stop_result = turn.stop_result.take();
+        self.spare_turns.push(turn);
         stop_result
     }
 
@@ -69,103 +135,149 @@ impl World {
         node: &mut dyn Node,
         frame: &[u8],
     ) -> Option<Result<(), String>> {
-        let mut host = TurnHost::new(self, index);
-        host.cursor = host.cursor.max(host.get_process().busy_until);
-        node.handle_event(&mut host, Event::Frame(frame));
-        node.finish_turn(&mut host);
-        host.get_process().busy_until = host.cursor;
-        host.stop_result
+        let mut turn = self.prepare_turn(index, 1);
+        turn.cursor = turn.cursor.max(self.machines[index].get_turn_end());
+        node.handle_event(&mut *turn, Event::Frame(frame));
+        turn.deadline = node.finish_turn(&mut *turn);
+        self.finish_turn(turn)
+    }
+
+    fn apply_effect(&mut self, index: Endpoint, time: Time, effect: Effect) {
+        match effect {
+            Effect::SendFrame { destination, accounted_bytes, frame } => {
+                let run = self.machines[index].get_run();
+                let create_action = |frame| Action::DeliverFrame {
+                    source: index,
+                    destination,
+                    run,
+                    departure_time: time,
+                    frame,
+                };
+                let [Some(arrival_time), duplicate_time] =
+                    self.network.route_frame((index, destination), frame.lane, time, accounted_bytes)
+                else {
+                    return;
+                };
+                let duplicate = duplicate_time.map(|time| (time, frame.clone()));
+                self.queue.push_event(arrival_time, create_action(frame));
+                if let Some((time, frame)) = duplicate {
+                    self.queue.push_event(time, create_action(frame));
+                }
+            }
+            Effect::SubmitJob(lane, job) => self.submit_job(index, lane, time, job),
+            Effect::WriteClient(id, bytes) => self.write_to_client(id, time, bytes),
+            Effect::CloseClient(id) => self.close_server_end(id, time),
+            Effect::CountProbe(name) => self.count_probe(name, index, time),
+            Effect::SampleFrame(bytes) => {
+                self.sample_frames.get_or_insert_default().insert((index, bytes.len()), bytes);
+            }
+        }
     }
 }
 
-impl<'a> TurnHost<'a> {
-    fn new(world: &'a mut World, index: Endpoint) -> Self {
-        Self { cursor: world.now, world, index, has_client_data: false, was_frozen: false, stop_result: None }
+impl Turn {
+    fn new(world: &World) -> Self {
+        Self {
+            machine: 0,
+            cursor: 0,
+            inbox: VecDeque::new(),
+            inbox_bytes: 0,
+            input_count: 0,
+            sockets: Sockets::default(),
+            clock: Clock::default(),
+            start_time: 0,
+            bulk_scale: 1,
+            deadline: Instant::ZERO,
+            effects: Vec::new(),
+            has_client_data: false,
+            was_frozen: false,
+            trace: world.trace.create_branch(),
+            clock_freeze: None,
+            stop_result: None,
+            spare_buffers: Vec::new(),
+            is_sampling_frames: world.sample_frames.is_some(),
+            addresses: world.addresses.clone(),
+            hardware: world.hardware.clone(),
+        }
     }
 
-    fn get_process(&mut self) -> &mut Process {
-        self.world.machines[self.index].process.as_mut().expect("only a running process takes turns")
-    }
-
-    /// Orders the inbox and returns the number of inputs that this turn delivers.
-    ///
-    /// Sockets become readable in no particular order, so client requests may overtake older frames. A
-    /// backlog is split at a random point, so timers may run before frames that are already waiting.
-    /// Calibrated hardware instead has the runtime's usual order: all other inputs, and then the clients.
-    fn select_inputs(&mut self) -> u64 {
-        let waiting_count = self.get_process().inbox.len() as u64;
-        let is_request =
-            |input: &Input| matches!(input, Input::ClientConnected(_) | Input::ClientReadable(_));
-        if waiting_count > 1 && self.world.hardware.calibration.is_some() {
-            self.get_process().inbox.make_contiguous().sort_by_key(is_request);
-            return waiting_count;
+    /// Delivers the inputs to `node`, and lets it finish the turn.
+    pub fn run_node(&mut self, node: &mut dyn Node) {
+        // With hundreds of nodes, none is in the CPU cache when its turn starts.
+        prefetch_value(node);
+        self.trace.enter_endpoint(self.cursor, self.machine);
+        let client_time = if self.hardware.calibration.is_some() { CLIENT_TIME_PER_TURN } else { Time::MAX };
+        let mut client_deadline = Time::MAX;
+        for _ in 0..self.input_count {
+            let Some(input) = self.inbox.pop_front() else { break };
+            if !self.has_client_data {
+                client_deadline = self.cursor.saturating_add(client_time);
+            }
+            self.deliver_input(node, input);
+            if self.was_frozen || self.cursor >= client_deadline && self.has_client_data {
+                break;
+            }
         }
-        if waiting_count <= 2 {
-            return waiting_count;
-        }
-        let random = &mut self.world.machines[self.index].random;
-        let (input_count, are_clients_first) =
-            (random.draw_between(1, MAX_TURN_INPUT_COUNT), random.draw_chance(1, 2));
-        if are_clients_first {
-            self.get_process().inbox.make_contiguous().sort_by_key(|input| !is_request(input));
-        }
-        input_count
+        self.charge_cpu(0);
+        // After a freeze, the runtime reads sockets that have filled in the meantime before it finishes the
+        // turn. The next call continues this turn in the same way.
+        self.deadline = if self.was_frozen { Instant::ZERO } else { node.finish_turn(self) };
+        self.trace.record_event(self.cursor, self.machine, "deadline", self.deadline.0, &[]);
     }
 
     fn charge_cpu(&mut self, byte_count: usize) {
-        let (hardware, byte_count) = (&self.world.hardware, byte_count as u64);
+        let (hardware, byte_count) = (&self.hardware, byte_count as u64);
         let execution_time = byte_count * hardware.get_calibration().byte_cost_ns;
         self.cursor += hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND + execution_time;
     }
 
     /// Charges the CPU for copying a frame, and returns its accounted size.
     fn charge_copy(&mut self, lane: FrameLane, byte_count: usize) -> usize {
-        let padding = self.world.machines[self.index].device.padding.filter(|_| lane == FrameLane::Bulk);
-        let byte_count = byte_count as u64 * padding.map_or(1, |padding| padding.scale);
-        self.cursor += self.world.hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND;
+        let byte_count = byte_count as u64 * if lane == FrameLane::Bulk { self.bulk_scale } else { 1 };
+        self.cursor += self.hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND;
         byte_count as usize
     }
 
     fn record_event(&mut self, kind: &'static str, argument: u64, bytes: &[u8]) {
         self.charge_cpu(bytes.len());
-        self.world.trace.record_event(self.cursor, self.index, kind, argument, bytes);
+        self.trace.record_event(self.cursor, self.machine, kind, argument, bytes);
+    }
+
+    fn push_effect(&mut self, effect: Effect) {
+        self.effects.push((self.cursor, effect));
     }
 
     fn deliver_input(&mut self, node: &mut dyn Node, input: Input) {
         match input {
             Input::Frame(source, Frame { bytes, lane }) => {
-                self.get_process().inbox_bytes -= bytes.len();
+                self.inbox_bytes -= bytes.len();
                 match lane {
                     FrameLane::Bulk => _ = self.charge_copy(lane, bytes.len()),
                     FrameLane::Control => self.charge_cpu(bytes.len()),
                 }
-                self.world.trace.record_event(self.cursor, self.index, "frame", source as u64, &bytes);
+                self.trace.record_event(self.cursor, self.machine, "frame", source as u64, &bytes);
                 node.handle_event(self, Event::Frame(&bytes));
-                if let Some(samples) = &mut self.world.sample_frames {
-                    samples.insert((self.index, bytes.len()), bytes.clone());
-                }
-                if self.world.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
-                    self.world.spare_buffers.push(bytes);
+                if self.is_sampling_frames {
+                    self.push_effect(Effect::SampleFrame(bytes));
+                } else if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT {
+                    self.spare_buffers.push(bytes);
                 }
             }
-            Input::PeerUnreachable(peer) => {
+            Input::PeerUnreachable(peer, address) => {
                 self.record_event("unreachable", peer as u64, &[]);
-                let address = self.world.machines[peer].peer_address.clone();
                 node.handle_event(self, Event::PeerUnreachable(&address));
             }
             Input::JobFinished(output) => {
                 self.record_event("completion", 0, &[]);
                 node.handle_event(self, Event::JobFinished(output));
             }
-            Input::ClientConnected(id) => {
-                let Some(connection) = self.world.connections.get(&id) else { return };
-                let address = format!("{}:{}", self.world.get_name(connection.client), 1024 + id % 60_000);
+            Input::ClientConnected(id, address) => {
                 self.record_event("connect", id, &[]);
                 node.handle_event(self, Event::ClientConnected(id, &address));
             }
-            Input::ClientReadable(id) => self.read_connection(node, id),
+            Input::ClientReadable(id) => self.read_socket(node, id),
             Input::ClientWritable(id) => {
-                if self.world.connections.get(&id).is_some_and(|connection| connection.is_server_open) {
+                if self.sockets.contains_key(&id) {
                     self.record_event("writable", id, &[]);
                     node.handle_event(self, Event::ClientWritable(id));
                 }
@@ -177,21 +289,20 @@ impl<'a> TurnHost<'a> {
         }
     }
 
-    fn read_connection(&mut self, node: &mut dyn Node, id: ConnectionId) {
-        while let Some(connection) = self.world.connections.get_mut(&id).filter(|open| open.is_server_open) {
-            if !connection.is_paused
-                && let Some(bytes) =
-                    connection.take_received(self.world.hardware.get_calibration().client_read_bytes)
+    fn read_socket(&mut self, node: &mut dyn Node, id: ConnectionId) {
+        while let Some(socket) = self.sockets.get_mut(&id) {
+            if !socket.is_paused
+                && let Some(bytes) = socket.take_received(self.hardware.get_calibration().client_read_bytes)
             {
-                let has_more = !connection.received.is_empty();
+                let has_more = !socket.received.is_empty();
                 self.has_client_data = true;
                 self.record_event("request", id, &bytes);
                 node.handle_event(self, Event::ClientData(id, &bytes));
                 if has_more {
-                    return self.get_process().inbox.push_back(Input::ClientReadable(id));
+                    return self.inbox.push_back(Input::ClientReadable(id));
                 }
-            } else if connection.has_received_end {
-                self.world.close_server_end(id, self.cursor);
+            } else if socket.has_received_end {
+                self.close_client(id);
                 self.record_event("disconnect", id, &[]);
                 node.handle_event(self, Event::ClientClosed(id));
             } else {
@@ -204,7 +315,7 @@ impl<'a> TurnHost<'a> {
     /// reading precedes it.
     #[cold]
     fn apply_clock_freeze(&mut self) -> bool {
-        let pending = &mut self.world.machines[self.index].clock_freeze;
+        let pending = &mut self.clock_freeze;
         let Some(freeze) =
             pending.as_mut().filter(|freeze| self.has_client_data || !freeze.requires_client_data)
         else {
@@ -218,75 +329,65 @@ impl<'a> TurnHost<'a> {
         self.count_event("sim_frozen_inside_turn");
         self.was_frozen = true;
         self.cursor = self.cursor.max(freeze.end_limit.min(self.cursor + freeze.duration));
-        self.world.trace.enter_endpoint(self.cursor, self.index);
+        self.trace.enter_endpoint(self.cursor, self.machine);
         freeze.is_after_reading
     }
 }
 
-impl Host for TurnHost<'_> {
+impl Host for Turn {
     fn read_clock(&mut self) -> Instant {
         self.cursor += 20;
         let call_time = self.cursor;
-        let is_stale = self.world.machines[self.index].clock_freeze.is_some() && self.apply_clock_freeze();
-        self.world.clocks[self.index].read_monotonic(if is_stale { call_time } else { self.cursor })
+        let is_stale = self.clock_freeze.is_some() && self.apply_clock_freeze();
+        self.clock.read_monotonic(if is_stale { call_time } else { self.cursor })
     }
 
     fn read_wall_clock(&mut self) -> WallTime {
-        self.world.clocks[self.index].read_wall(self.cursor)
+        self.clock.read_wall(self.cursor)
     }
 
     fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]) {
         assert!(frame.len() <= MAX_FRAME_BYTES, "frame of {} bytes exceeds MAX_FRAME_BYTES", frame.len());
-        let destination = self.world.resolve_address(address);
-        // An edited frame can name any address.
-        if destination.is_none() && self.world.sample_frames.is_some() {
-            return;
-        }
-        let destination = destination.unwrap_or_else(|| panic!("frame sent to unknown address {address:?}"));
-        let byte_count = self.charge_copy(lane, frame.len());
-        let (source, departure_time) = (self.index, self.cursor);
-        let run = self.world.machines[source].get_run();
-        let arrival_times =
-            self.world.network.route_frame((source, destination), lane, departure_time, byte_count);
-        for arrival_time in arrival_times.into_iter().flatten() {
-            let mut bytes = self.world.spare_buffers.pop().unwrap_or_default();
-            bytes.clear();
-            bytes.extend_from_slice(frame);
-            let action = Action::DeliverFrame {
-                source,
-                destination,
-                run,
-                departure_time,
-                frame: Frame { bytes, lane },
-            };
-            self.world.queue.push_event(arrival_time, action);
-        }
+        let Some(destination) = self.addresses.resolve_address(address) else {
+            // An edited frame can name any address.
+            return assert!(self.is_sampling_frames, "frame sent to unknown address {address:?}");
+        };
+        let accounted_bytes = self.charge_copy(lane, frame.len());
+        let mut bytes = self.spare_buffers.pop().unwrap_or_default();
+        bytes.clear();
+        bytes.extend_from_slice(frame);
+        self.push_effect(Effect::SendFrame { destination, accounted_bytes, frame: Frame { bytes, lane } });
     }
 
     fn submit_job(&mut self, lane: JobLane, job: Job) {
         self.charge_cpu(0);
-        self.world.submit_job(self.index, lane, self.cursor, job);
+        self.push_effect(Effect::SubmitJob(lane, job));
     }
 
-    fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
+    fn write_client(&mut self, id: ConnectionId, bytes: &[u8]) -> usize {
         self.charge_cpu(bytes.len());
-        self.world.write_to_client(connection, self.cursor, bytes)
+        let Some(socket) = self.sockets.get_mut(&id) else { return 0 };
+        let length = socket.reserve_output(bytes.len(), self.hardware.socket_buffer_bytes);
+        self.push_effect(Effect::WriteClient(id, bytes[..length].to_vec()));
+        length
     }
 
     fn set_client_paused(&mut self, id: ConnectionId, is_paused: bool) {
-        let Some(connection) = self.world.connections.get_mut(&id) else { return };
-        if std::mem::replace(&mut connection.is_paused, is_paused) && !is_paused {
-            self.get_process().inbox.push_back(Input::ClientReadable(id));
+        let Some(socket) = self.sockets.get_mut(&id) else { return };
+        if std::mem::replace(&mut socket.is_paused, is_paused) && !is_paused {
+            self.inbox.push_back(Input::ClientReadable(id));
         }
     }
 
-    fn close_client(&mut self, connection: ConnectionId) {
-        self.world.close_server_end(connection, self.cursor);
+    fn close_client(&mut self, id: ConnectionId) {
+        if self.sockets.remove(&id).is_some() {
+            self.push_effect(Effect::CloseClient(id));
+        }
     }
 
     fn count_event(&mut self, name: &'static str) {
-        self.world.count_probe(name, self.index, self.cursor);
-        self.world.trace.add_note(self.cursor, Some(self.index), None, format_args!("probe {name}"));
+        self.push_effect(Effect::CountProbe(name));
+        self.trace.add_note(self.cursor, Some(self.machine), None, format_args!("probe {name}"));
     }
 
     fn stop_node(&mut self, result: Result<(), String>) {

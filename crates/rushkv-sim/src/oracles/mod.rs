@@ -54,6 +54,8 @@ struct WatchList {
     partitions: Vec<PartitionId>,
     /// Those of which each machine has ever been a target.
     partitions_by_machine: Vec<Vec<PartitionId>>,
+    /// Whether each machine has ever been the primary of one of them.
+    primary_flags: Vec<bool>,
 }
 
 impl WatchList {
@@ -61,7 +63,10 @@ impl WatchList {
         if !self.partitions.contains(&partition) {
             return;
         }
-        let targets = &cluster.map.partitions[partition as usize].targets;
+        let Configuration { primary, targets, .. } = &cluster.map.partitions[partition as usize];
+        if let Some(machine) = cluster.find_store(world, primary.store) {
+            self.primary_flags[machine] = true;
+        }
         for machine in targets.iter().filter_map(|&store| cluster.find_store(world, store)) {
             if !self.partitions_by_machine[machine].contains(&partition) {
                 self.partitions_by_machine[machine].push(partition);
@@ -100,10 +105,23 @@ impl Oracles {
             watch_list: plan.benchmark.as_ref().map(|_| WatchList {
                 partitions: crate::fleet::list_watched_partitions(plan),
                 partitions_by_machine: vec![Vec::new(); machine_count],
+                primary_flags: vec![false; machine_count],
             }),
             map_hashes: BTreeMap::new(),
             manager_revisions: vec![0; machine_count],
         }
+    }
+
+    /// Returns whether [`Self::check_turn`] of a server needs other nodes. Only the checks of a primary do.
+    pub fn inspects_other_nodes(&self, machine: Endpoint) -> bool {
+        self.watch_list.as_ref().is_none_or(|list| list.primary_flags[machine])
+    }
+
+    /// Returns whether the checks of `machine` may need the node of `other`.
+    pub fn shares_watched_partition(&self, machine: Endpoint, other: Endpoint) -> bool {
+        self.watch_list.as_ref().is_none_or(|WatchList { partitions_by_machine: partitions, .. }| {
+            partitions[other].iter().any(|partition| partitions[machine].contains(partition))
+        })
     }
 
     /// Checks the node of `machine` after its turn.
