@@ -157,6 +157,30 @@ def measure_manager_outage(harness: Harness) -> Figures:
     return figures
 
 
+def wait_for_log_line(node: Node, text: str) -> None:
+    """Returns within a millisecond after `node` has logged `text`. A round of swaps is shorter than a status poll."""
+    deadline = time.monotonic() + BALANCE_PERIOD_S
+    with Path(node["log_file"]).open() as log:
+        log.seek(0, os.SEEK_END)
+        while text not in log.read():
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{node['name']} did not log {text!r} within {BALANCE_PERIOD_S} s")
+            time.sleep(0.0002)
+
+
+def measure_manager_outage_in_swaps(harness: Harness) -> Figures:
+    """All managers die right after one swap, while the balancer returns the primaries of one server."""
+    with harness.pause_balancer():
+        remove_primaries(harness, harness.select_victim())
+        time.sleep(4.5)
+    with harness.observe_cluster() as figures:
+        wait_for_log_line(harness.find_node(harness.fetch_status()["manager_leader"]), "role swap from")
+        with harness.stop_nodes(harness.list_nodes("manager")):
+            time.sleep(harness.arguments.duration or 6)
+        harness.wait_until_balanced()
+    return figures
+
+
 def measure_leader_and_server_kill(harness: Harness) -> Figures:
     harness.wait_for_status(
         lambda status: all(manager["state"] in ("leader", "follower") for manager in status["managers"]),
@@ -372,6 +396,7 @@ SCENARIOS = {
     "drain": Scenario(measure_drain, 10),
     "rolling-restart": Scenario(measure_restart, 20),
     "managers-down": Scenario(measure_manager_outage, 1),
+    "managers-down-in-swaps": Scenario(measure_manager_outage_in_swaps, 10),
     "leader-and-server-kill": Scenario(measure_leader_and_server_kill, 20),
     "two-members-kill": Scenario(measure_two_member_kill, 3, has_large_partition=True),
     "copy": Scenario(measure_copy, 5, has_large_partition=True),

@@ -54,9 +54,16 @@ impl LinkSample {
         self.round_trips = Some((shortest.min(round_trip), longest.max(round_trip)));
     }
 
-    fn is_bad(&self) -> bool {
+    pub fn get_shortest_round_trip(&self) -> Option<Duration> {
+        self.round_trips.map(|(shortest, _)| shortest)
+    }
+
+    fn is_lossy(&self) -> bool {
         self.overdue_duration > MAX_OVERDUE_DURATION
-            || self.round_trips.is_some_and(|(shortest, _)| shortest > MAX_STANDING_ROUND_TRIP)
+    }
+
+    fn is_slow(&self) -> bool {
+        self.get_shortest_round_trip() > Some(MAX_STANDING_ROUND_TRIP)
     }
 }
 
@@ -134,7 +141,11 @@ impl LinkHealth {
         self.slack = (level.min(faded_level) * LEVEL_FACTOR).min(MAX_SLACK);
         self.idle_period_count = self.idle_period_count.saturating_add(1);
 
-        let bad_count = peers.iter().chain([&manager]).filter(|link| link.is_bad()).count();
+        // One short round trip to a peer shows that the delay is on the manager's side.
+        let has_fast_peer = peers.iter().any(|peer| peer.round_trips.is_some() && !peer.is_slow());
+        let is_manager_bad = manager.is_lossy() || (manager.is_slow() && !has_fast_peer);
+        let bad_peer_count = peers.iter().filter(|peer| peer.is_lossy() || peer.is_slow()).count();
+        let bad_count = bad_peer_count + usize::from(is_manager_bad);
         self.score = if !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
             (self.score + 1).min(DEGRADED_SCORE + 1)
         } else {
@@ -144,7 +155,7 @@ impl LinkHealth {
         let reports = peers.iter().filter_map(|peer| peer.is_peer_impaired);
         let (report_count, impaired_count) = (reports.clone().count(), reports.filter(|&flag| flag).count());
         let is_outlier = if report_count == 0 { self.is_degraded } else { impaired_count * 2 < report_count };
-        self.is_impaired = self.score > 0 || manager.is_bad();
+        self.is_impaired = self.score > 0 || is_manager_bad;
         self.is_degraded = self.score >= DEGRADED_SCORE && is_outlier;
     }
 }
@@ -179,6 +190,18 @@ mod tests {
         assert_eq!(health.slack, Duration::from_millis(300));
         run_periods(&mut health, 3, &[fast, fast, fast]);
         assert_eq!(health.slack, Duration::ZERO);
+    }
+
+    #[test]
+    fn slow_manager_impairs_a_server_only_if_no_peer_is_fast() {
+        let settings = ReplicationSettings::new(StoreInfo::default(), Vec::new());
+        let mut slow = LinkSample::default();
+        slow.record_round_trip(Duration::from_millis(110));
+        for (peer, is_impaired) in [(create_sample(1, 500, true), false), (slow, true)] {
+            let mut health = LinkHealth::default();
+            health.finish_period(&[peer], slow, &settings);
+            assert_eq!(health.is_impaired, is_impaired);
+        }
     }
 
     #[test]

@@ -39,6 +39,8 @@ pub(crate) struct ManagerLink {
     unanswered_since: Option<RunTime>,
     heartbeat_sent_at: Option<RunTime>,
     pub link_sample: LinkSample,
+    /// The shortest round trip of the last period that had any.
+    base_round_trip: Duration,
     needs_contact: bool,
     needs_report: bool,
     pub reported_at: RunTime,
@@ -67,10 +69,17 @@ impl ManagerLink {
         self.has_answered_within(settings.heartbeat_interval + settings.lease_period, now)
     }
 
-    /// Counts the `elapsed` time before `now` against the link, as far as a heartbeat was older than `timeout`.
+    /// Counts the `elapsed` time before `now` against the link, as far as a heartbeat was older than `timeout` plus the
+    /// usual round trip.
     pub fn check_link(&mut self, now: RunTime, elapsed: Duration, timeout: Duration) {
         let age = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
-        self.link_sample.overdue_duration += age.saturating_sub(timeout).min(elapsed);
+        self.link_sample.overdue_duration += age.saturating_sub(timeout + self.base_round_trip).min(elapsed);
+    }
+
+    /// Ends a period, and returns its measurements.
+    pub fn take_link_sample(&mut self) -> LinkSample {
+        self.base_round_trip = self.link_sample.get_shortest_round_trip().unwrap_or(self.base_round_trip);
+        std::mem::take(&mut self.link_sample)
     }
 
     /// Brings the next heartbeat forward.

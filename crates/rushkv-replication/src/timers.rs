@@ -111,7 +111,7 @@ impl Replicator {
         health.disk.finish_period(peers.linked.iter().map(|&index| peers[index].disk_latency_ms));
         let linked = peers.linked.clone().into_iter();
         let samples: Vec<_> = linked.filter_map(|index| peers[index].take_link_sample(now)).collect();
-        health.link.finish_period(&samples, std::mem::take(&mut manager.link_sample), settings);
+        health.link.finish_period(&samples, manager.take_link_sample(), settings);
         let events = [
             (health.disk.is_slow, "replication_disk_slow"),
             (health.link.is_degraded, "replication_link_degraded"),
