@@ -167,3 +167,20 @@ fn primary_resumes_only_when_every_backup_has_confirmed_the_withdrawal() {
         assert_service_resumes(script, primary, 120);
     });
 }
+
+#[test]
+fn fenced_primary_admits_no_learner() {
+    run_script(|script| {
+        let [primary, successor, learner] = script.get_members();
+        script.evict_backup(learner, 500);
+        script.cut_link(&[primary], &MANAGERS, OUTAGE_MS);
+        script.cut_link(&[primary], &[learner], OUTAGE_MS);
+        script.cut_link(&[primary], &[successor], 300);
+        script.wait_for_probe("replication_failover_proposed");
+        script.inject_fault(&MANAGERS, FaultKind::StallDisk, 190);
+        script.wait_for_probe("replication_former_primary_fenced");
+        assert_eq!(script.get_primary(), successor);
+        let delay_ms = script.wait_for_probe("replication_admission_proposed");
+        assert!(delay_ms >= 170, "the admission was proposed {delay_ms} ms into the fence");
+    });
+}
