@@ -160,7 +160,8 @@ Two new seeds ran once each for 300 s with the default episodes, at the same tim
    used 699 versions instead of 192. Cancelling those fragments, and exempting a running write from the timeout, were not tried.
    The timeout is also a regression against one entry per write. With log syncs delayed by 0, 20 and 100 ms, a `ZUNIONSTORE` of
    500,000 members took 0.3 s, 3.6 s, and never completed. Before fragments it took 6.5, 1.9 and 6.6 s (one run each).
-7. **Open: a role swap in flight when the managers die stops its partition until they return.** In seed 302 the balancer was
+7. **A role swap in flight when the managers died stopped its partition until they returned.** In seed 302 the balancer was
    swapping roles in the 75 ms in which `no-managers` killed them. Four swaps were decided only 13 s later, and clients waited
    on two of those partitions. The primary must not serve, since the swap may have been committed. It proposes up to 350 ms
-   after the last answer of a manager, so the window could be narrowed, but not closed. The check still counts this as a violation.
+   after the last answer of a manager, so we believed that the window could be narrowed, but not closed. That was
+   [wrong](role-changes.md#managers-that-fail-during-a-change).

@@ -125,4 +125,22 @@ after them, with one run that exceeded its wall time (9082278; see [the checker]
 | `slow_disk_with_a_single_peer` | 3 | A primary with a disk at 300 to 700 ms could reach one peer, and the verdict needed two | From 100 ms, one faster peer suffices |
 | `client_sheds_after_an_outage` | 3 | The last replies of an outage made the mean latency late, and the client shed a burst for an idle server | The latest reply must be late too |
 | `unfit_primary_copies_over_a_slow_link` | 1 | The manager delayed the failover of a degraded primary, because its copy advanced | Only a fit primary is protected |
-| `open/lossy_member_with_a_slow_manager_leader` | 1 | With a slow manager leader, every peer counts as impaired, so nobody testifies against the lossy member | **Open.** The plan fails with 17 of 100 seeds. Accepting a good link to another peer as testimony gave 9, and so did requiring two serving reports to end a stall. Neither was kept. A leader with a slow link should probably step down |
+| `lossy_member_with_a_slow_manager_leader` | 1 | With a slow manager leader, every peer counts as impaired, so nobody testifies against the lossy member | A slow manager no longer counts against a server that has a fast round trip to any peer; see below |
+
+### A slow manager is no evidence
+
+The manager's link counts toward impairment in order to recognize a network that is bad everywhere. A leader with a round trip of
+108 ms made that link bad on every server, by two rules at once: its shortest round trip exceeded 100 ms, and each heartbeat was
+overdue for the part of its round trip beyond one beacon interval. The lossy member therefore never became degraded. Its occasional
+frames also kept ending the manager's stall detection, so in the traced run another target came only after 9.7 s.
+
+A heartbeat is now overdue only beyond the shortest round trip of the previous second, so that rule measures loss alone. A slow
+round trip to the manager counts only if no peer has a fast one. Even a lossy peer supplies that, since its surviving frames are fast.
+
+| Option | Failures of the plan |
+|---|---|
+| None | 17 of 100; 24 of 100 on the commit before the fix |
+| Accept a good link to another peer as testimony | 9 of 100. The separated members have no such link |
+| Require two serving reports to end a stall | 9 of 100 |
+| A slow leader steps down | Not built. It was our first guess, but cannot help if all managers are distant |
+| **Separate the manager's delay from loss** | 0 of 400. Also 0 of 1,400 with delays of 25 to 150 ms each way and losses of 60 to 90% |
