@@ -194,6 +194,7 @@ impl FaultGenerator<'_> {
         let trigger_percent = choose_value(&mut self.random, &[0, 25, 70]);
         let group_percent = choose_value(&mut self.random, &[0, 0, 15, 60]);
         let burst_interval_ms = choose_value(&mut self.random, &[300, 700, 1_500]);
+        let damage_percent = choose_value(&mut self.random, &[0, 0, 0, 15]);
         let mut faults = self.draw_background_faults();
         let mut burst_start_ms = self.random.draw_below(500);
         while burst_start_ms < self.plan.fault_phase_ms {
@@ -203,6 +204,9 @@ impl FaultGenerator<'_> {
             } else {
                 faults.extend(self.draw_burst(burst_start_ms, &classes, manager_percent, trigger_percent));
             }
+            if self.random.draw_chance(damage_percent, 100) {
+                faults.push(self.draw_table_damage(burst_start_ms));
+            }
             burst_start_ms += self.random.draw_between(burst_interval_ms / 4, 2 * burst_interval_ms);
         }
         for index in 0..faults.len() {
@@ -211,6 +215,9 @@ impl FaultGenerator<'_> {
                     faults[index].at_ms.saturating_sub(draw_magnitude(&mut self.random, 10, 3_000));
                 faults.push(create_fault(image_ms, Target::Machines, FaultKind::SaveDiskImage, 0));
             }
+        }
+        if self.plan.seed % 16 == 2 {
+            faults.extend(self.draw_wall_clock_jumps());
         }
         faults.sort_by_key(|fault| fault.at_ms);
         faults
@@ -238,6 +245,26 @@ impl FaultGenerator<'_> {
             Fault { at_ms, trigger, target, kind, duration_ms: delay_ms + self.draw_duration_ms() }
         };
         (0..fault_count).map(draw_fault).collect()
+    }
+
+    /// Draws a damaged table. It is added to a burst, so it does not reduce the share of any [`FaultClass`].
+    fn draw_table_damage(&mut self, burst_start_ms: u64) -> Fault {
+        let at_ms =
+            burst_start_ms + draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.grace_period_ms);
+        let trigger = self.random.draw_chance(1, 4).then(|| self.draw_trigger());
+        let target = self.draw_target(0, trigger.is_some());
+        Fault { at_ms, trigger, target, kind: FaultKind::DamageTable, duration_ms: 0 }
+    }
+
+    /// Draws jumps that keep one wall clock or another wrong for most of the fault phase.
+    fn draw_wall_clock_jumps(&mut self) -> Vec<Fault> {
+        let (mut faults, mut at_ms) = (Vec::new(), 0);
+        while at_ms < self.plan.fault_phase_ms {
+            let (target, duration_ms) = (self.draw_target(10, false), self.draw_duration_ms());
+            faults.push(create_fault(at_ms, target, self.draw_kind(FaultClass::WallClockJump), duration_ms));
+            at_ms += duration_ms + draw_magnitude(&mut self.random, 1, 500);
+        }
+        faults
     }
 
     /// Takes out all members of a partition, or all managers, which then return at independent times. One
@@ -436,7 +463,7 @@ impl FaultGenerator<'_> {
             FaultClass::FullDisk => FaultKind::FillDisk,
             FaultClass::DiskError => choose_value(
                 &mut self.random,
-                &[FaultKind::FailSync, FaultKind::FailSync, FaultKind::FailRead, FaultKind::DamageTable],
+                &[FaultKind::FailSync, FaultKind::FailSync, FaultKind::FailRead],
             ),
             FaultClass::Split => self.draw_link_fault(&[LinkEffect::Drop]),
             FaultClass::HeldLink => self.draw_link_fault(&[LinkEffect::Hold]),
