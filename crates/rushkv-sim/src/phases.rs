@@ -2,11 +2,13 @@
 
 use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
-use rushkv_types::{Configuration, Duration, Member, PartitionId, StoreState, compute_slot, get_partition};
+use rushkv_types::{
+    Configuration, Duration, Member, PartitionId, StoreId, StoreState, compute_slot, get_partition,
+};
 
 use crate::clients::MAX_TTL;
 use crate::cluster::ClusterNode;
-use crate::driver::{MILLISECOND, SECOND, Time};
+use crate::driver::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::faults::MAX_WALL_CLOCK_SKEW_MS;
 use crate::plan::Plan;
 use crate::report::{Violation, ViolationKind};
@@ -16,9 +18,8 @@ use crate::simulation::Simulation;
 const SERVICE_DEADLINE: Time = 10 * SECOND;
 /// The time within which a cluster without faults must become healthy. It covers readmission backoff.
 const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
-/// Through a socket buffer of this size, only a batch of the audit reads can be answered within the deadline.
-const SMALL_SOCKET_BUFFER_BYTES: usize = 64;
-const AUDIT_BATCH_SIZE: usize = 64;
+/// The size of a `WRONGTYPE` error, which is the reply to most commands of the final reads.
+const AUDIT_REPLY_BYTES: u64 = 68;
 const ADMIN_RETRY_INTERVAL: Time = 100 * MILLISECOND;
 
 /// The progress of one partition's availability check: a write, and then a read.
@@ -85,8 +86,7 @@ impl Simulation {
         }
         let is_complete = self.check_service(plan.topology.partition_count)?;
         self.clients.set_load_enabled(&mut self.world, false);
-        if is_complete {
-            self.wait_for_health()?;
+        if self.check_convergence(plan.topology.partition_count, is_complete)? {
             self.read_all_keys()?;
         } else {
             self.world.count_probe("sim_partition_needs_operator", 0, self.world.now);
@@ -129,8 +129,27 @@ impl Simulation {
         self.execute_admin_request(&request).map(drop)
     }
 
-    /// Takes the operator's step for a partition whose two members are a quarantined server and a restarted one.
-    fn remove_quarantined_witness(&mut self) -> Result<(), Violation> {
+    /// Requires the cluster to become healthy if all partitions serve, which `is_complete` states. Returns whether it
+    /// is healthy.
+    ///
+    /// The operator acts in one case, and only after the cluster has had its whole deadline: a recovery needs two
+    /// logs, and the second is on a quarantined server.
+    fn check_convergence(&mut self, partition_count: u32, is_complete: bool) -> Result<bool, Violation> {
+        if !is_complete && self.find_quarantined_witness().is_none() {
+            return Ok(false);
+        }
+        let Err(violation) = self.wait_for_health() else { return Ok(true) };
+        let witness =
+            self.find_quarantined_witness().filter(|_| violation.kind == ViolationKind::Convergence);
+        let request = AdminRequest::Remove { server: witness.ok_or(violation)?.to_string() };
+        self.world.count_probe("sim_quarantined_server_removed", 0, self.world.now);
+        self.execute_admin_request(&request).map(drop)?;
+        self.check_service(partition_count)?;
+        self.wait_for_health().map(|_| true)
+    }
+
+    /// Returns a quarantined member of a partition whose only other member has restarted.
+    fn find_quarantined_witness(&self) -> Option<StoreId> {
         let (world, cluster) = (&self.world, &self.cluster);
         let is_quarantined = |member: &Member| {
             let node =
@@ -143,9 +162,7 @@ impl Simulation {
                 configuration.iter_members().partition(is_quarantined);
             quarantined.first().copied().filter(|_| others.len() == 1 && !cluster.map.is_current(others[0]))
         };
-        let Some(witness) = cluster.map.partitions.iter().find_map(find_witness) else { return Ok(()) };
-        self.world.count_probe("sim_quarantined_server_removed", 0, self.world.now);
-        self.execute_admin_request(&AdminRequest::Remove { server: witness.store.to_string() }).map(drop)
+        cluster.map.partitions.iter().find_map(find_witness).map(|member| member.store)
     }
 
     /// Requires every recoverable partition to complete a write and a read within [`SERVICE_DEADLINE`].
@@ -175,7 +192,6 @@ impl Simulation {
         let deadline = self.world.now + CONVERGENCE_DEADLINE;
         loop {
             self.end_forgotten_drain()?;
-            self.remove_quarantined_witness()?;
             let result = self.execute_admin_request(&AdminRequest::Status)?;
             let is_voting =
                 |machine| self.cluster.get_manager(machine).is_some_and(|manager| manager.is_voting());
@@ -211,18 +227,17 @@ impl Simulation {
         }
     }
 
-    /// Reads every key that was ever written, so that the history check notices a lost write.
+    /// Reads every key that was ever written, so that the history check notices a lost write. All reads together must
+    /// complete within [`SERVICE_DEADLINE`].
     pub fn read_all_keys(&mut self) -> Result<(), Violation> {
         let requests = build_audit_requests(&self.clients.history);
-        let is_buffer_small = self.world.hardware.socket_buffer_bytes <= SMALL_SOCKET_BUFFER_BYTES;
-        requests
-            .chunks(if is_buffer_small { AUDIT_BATCH_SIZE } else { usize::MAX })
-            .try_for_each(|batch| self.read_keys(batch))
-    }
-
-    /// Requires each of `requests` to complete within [`SERVICE_DEADLINE`].
-    fn read_keys(&mut self, requests: &[Request]) -> Result<(), Violation> {
-        let requests = requests.iter().cloned();
+        // A connection carries one socket buffer per round trip. The replies may take half of the deadline.
+        let command_count: usize = requests.iter().map(|request| request.get_commands().len()).sum();
+        let hardware = &mut self.world.hardware;
+        let round_trip = 2 * hardware.network_latency_us * MICROSECOND;
+        let min_buffer_bytes = command_count as u64 * AUDIT_REPLY_BYTES * round_trip / (SERVICE_DEADLINE / 2);
+        hardware.socket_buffer_bytes = hardware.socket_buffer_bytes.max(min_buffer_bytes as usize);
+        let requests = requests.into_iter();
         let operations: Vec<_> =
             requests.map(|request| self.clients.submit_audit_request(&mut self.world, request)).collect();
         self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
