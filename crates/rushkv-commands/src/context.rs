@@ -23,14 +23,22 @@ pub struct Environment {
     /// The current time, at least `partition_time`. If the request yields mutations, their log entry must
     /// advance partition time to it.
     pub now: WallTime,
-    /// How far `now` may be behind, in milliseconds.
-    pub max_wall_lag_ms: u64,
+    /// The latest time that may be the true one while clocks disagree. A value below `now` has no effect.
+    pub latest_wall_time: WallTime,
     /// The partition time of the view.
     pub partition_time: WallTime,
     /// The version that the request gets if it yields mutations.
     pub next_version: Version,
     /// The seed for commands that choose at random.
     pub seed: u64,
+}
+
+impl Environment {
+    /// Returns the time from which a TTL counts, so that a correction of `now` cannot shorten it.
+    #[inline]
+    pub(crate) fn get_ttl_origin(&self) -> WallTime {
+        self.now.max(self.latest_wall_time)
+    }
 }
 
 pub(crate) struct Context<'a> {

@@ -125,9 +125,8 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
     if resp3_reply != resp2_reply {
         value.extend_from_slice(&resp3_reply);
     }
-    // The record must survive a correction of the time.
-    let retention_ms = ONCE_RETENTION_MS.saturating_add(context.environment.max_wall_lag_ms);
-    context.put_string(key, &value, Some(now.saturating_add(retention_ms)));
+    let deadline = context.environment.get_ttl_origin().saturating_add(ONCE_RETENTION_MS);
+    context.put_string(key, &value, Some(deadline));
     write_stored_reply(context, &value)
 }
 

@@ -112,7 +112,8 @@ impl Leader {
         let ToManager { cluster, sender, reply_address, map_revision, request } = message;
         let state = consensus.get_state();
         if let ManagerRequest::Heartbeat(Heartbeat { sent_at, .. }) = request {
-            let frame = encode_server_frame(state, &self.address, ManagerReply::Heartbeat { sent_at });
+            let reply = ManagerReply::Heartbeat { sent_at, wall_time: Some(host.read_wall_clock()) };
+            let frame = encode_server_frame(state, &self.address, reply);
             host.send_frame(&reply_address, FrameLane::Control, &frame);
         }
         if let ManagerRequest::Release { request_id } = request {

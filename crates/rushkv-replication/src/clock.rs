@@ -1,6 +1,8 @@
 //! The clocks of one server, and a decaying maximum of latency samples.
 
-use rushkv_types::{Duration, Instant, WallTime};
+use rushkv_types::{Duration, Instant};
+
+use crate::wall_clock::WallClock;
 
 /// Shorter pauses are the ordinary delays of a busy host.
 const MIN_PAUSE: Duration = Duration::from_millis(25);
@@ -35,12 +37,7 @@ pub(crate) struct Clock {
     pub run_time: RunTime,
     /// The end of the last pause of this process that was long enough to distort a round trip.
     pub resumed_at: Instant,
-    /// The local wall clock minus the monotonic clock, in milliseconds.
-    local_wall_offset: i64,
-    /// The same for the wall clock that the peers corroborate.
-    trusted_wall_offset: Option<i64>,
-    /// How far the trusted time may be behind, in milliseconds, because as many clocks are later as agree with it.
-    pub max_wall_lag_ms: u64,
+    pub wall: WallClock,
 }
 
 impl Clock {
@@ -56,57 +53,6 @@ impl Clock {
         self.now = now;
         has_resumed
     }
-
-    /// Returns `wall_time` minus the monotonic clock, in milliseconds.
-    fn compute_wall_offset(&self, wall_time: WallTime) -> i64 {
-        (wall_time as i64).wrapping_sub(get_milliseconds(self.now))
-    }
-
-    /// Returns the offset of a peer whose wall clock showed `wall_time` at most `max_age` ago. Within that
-    /// uncertainty the peer confirms the local clock, or else the trusted time, so a slow link moves nothing.
-    pub fn estimate_peer_offset(&self, wall_time: WallTime, max_age: Duration) -> i64 {
-        let lowest = self.compute_wall_offset(wall_time);
-        let highest = lowest.saturating_add(max_age.as_millis() as i64);
-        if (lowest..=highest).contains(&self.local_wall_offset) {
-            return self.local_wall_offset;
-        }
-        self.trusted_wall_offset.unwrap_or(self.local_wall_offset).clamp(lowest, highest)
-    }
-
-    pub fn set_local_wall_time(&mut self, wall_time: WallTime) {
-        self.local_wall_offset = self.compute_wall_offset(wall_time);
-    }
-
-    /// Trusts the median of the local offset and `offsets`. Of two middle values, it takes the one
-    /// nearer to the previous result, or the earlier time, so one clock that jumps moves nothing.
-    pub fn update_trusted_offset(&mut self, mut offsets: Vec<i64>) {
-        if offsets.is_empty() {
-            return;
-        }
-        offsets.push(self.local_wall_offset);
-        offsets.sort();
-        let (lower, upper) = (offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]);
-        let is_upper_nearer = |previous: i64| upper.abs_diff(previous) < lower.abs_diff(previous);
-        let prefers_upper = self.trusted_wall_offset.is_some_and(is_upper_nearer);
-        self.trusted_wall_offset = Some(if prefers_upper { upper } else { lower });
-        self.max_wall_lag_ms = if prefers_upper { 0 } else { upper.abs_diff(lower) };
-    }
-
-    pub fn get_local_wall_time(&self) -> WallTime {
-        add_offset(self.now, self.local_wall_offset)
-    }
-
-    pub fn get_trusted_wall_time(&self, now: Instant) -> WallTime {
-        add_offset(now, self.trusted_wall_offset.unwrap_or(self.local_wall_offset))
-    }
-}
-
-fn get_milliseconds(instant: Instant) -> i64 {
-    (instant.0 / 1_000_000) as i64
-}
-
-fn add_offset(instant: Instant, offset: i64) -> WallTime {
-    get_milliseconds(instant).saturating_add(offset).max(0) as WallTime
 }
 
 /// The largest recent latency. It halves every two seconds.
@@ -182,27 +128,5 @@ mod tests {
         let deadline = Instant::ZERO + Duration::from_millis(25);
         clock.advance_to(Instant::ZERO + Duration::from_secs(3), deadline, Duration::from_millis(5));
         assert_eq!(clock.run_time - RunTime::default(), Duration::from_millis(30));
-    }
-
-    #[test]
-    fn a_delayed_frame_does_not_set_the_time_back() {
-        let mut clock = Clock::default();
-        clock.set_local_wall_time(5000);
-        assert_eq!(clock.estimate_peer_offset(4880, Duration::from_millis(130)), 5000);
-        assert_eq!(clock.estimate_peer_offset(4880, Duration::from_millis(10)), 4890);
-    }
-
-    #[test]
-    fn one_jumping_wall_clock_is_ignored() {
-        let mut clock = Clock::default();
-        clock.set_local_wall_time(9_000_000);
-        clock.update_trusted_offset(vec![5000]);
-        assert_eq!(clock.get_trusted_wall_time(Instant::ZERO), 5000);
-        clock.set_local_wall_time(10);
-        clock.update_trusted_offset(vec![5001]);
-        assert_eq!(clock.get_trusted_wall_time(Instant::ZERO), 5001);
-        clock.set_local_wall_time(5002);
-        clock.update_trusted_offset(vec![5003, 9_000_000]);
-        assert_eq!(clock.get_trusted_wall_time(Instant::ZERO), 5003);
     }
 }

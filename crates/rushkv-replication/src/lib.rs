@@ -61,6 +61,7 @@ mod start_pacing;
 mod succession;
 mod timers;
 mod validation;
+mod wall_clock;
 mod withdrawal;
 
 pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};

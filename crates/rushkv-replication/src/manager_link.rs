@@ -10,6 +10,7 @@ use rushkv_types::{Address, Duration};
 use crate::ReplicationSettings;
 use crate::clock::RunTime;
 use crate::link_health::LinkSample;
+use crate::wall_clock::WallSample;
 
 /// The interval of retransmissions, and of heartbeats while the server needs a manager.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
@@ -35,6 +36,8 @@ pub(crate) struct ManagerLink {
     /// The manager that last answered a heartbeat.
     leader: Option<Address>,
     answered_at: Option<RunTime>,
+    /// The wall clock of `leader`.
+    pub wall_sample: Option<WallSample>,
     /// The send time of the first heartbeat after the last answer.
     unanswered_since: Option<RunTime>,
     heartbeat_sent_at: Option<RunTime>,
@@ -54,11 +57,21 @@ fn compute_retry_interval(age: Duration) -> Duration {
     (age / 16).clamp(RETRY_INTERVAL, MAX_RETRY_INTERVAL)
 }
 
+fn strip_port(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
 impl ManagerLink {
     pub fn record_answer(&mut self, leader: Address, now: RunTime) {
         self.leader = Some(leader);
         self.answered_at = Some(now);
         self.unanswered_since = None;
+    }
+
+    /// Returns the leader's wall clock, unless its address has the same host part as one of `addresses`.
+    pub fn find_independent_wall_sample(&self, addresses: &[&Address]) -> Option<WallSample> {
+        let leader_host = strip_port(self.leader.as_ref()?);
+        self.wall_sample.filter(|_| addresses.iter().all(|address| strip_port(address) != leader_host))
     }
 
     pub fn has_answered_within(&self, period: Duration, now: RunTime) -> bool {

@@ -17,6 +17,7 @@ use crate::ReplicationSettings;
 use crate::clock::{Clock, LatencyPeak, RunTime};
 use crate::link_health::{LinkHealth, LinkSample, MAX_SLACK, SLACK_PER_BEACON, compute_grace_slack};
 use crate::messages::{Envelope, FrameHeader};
+use crate::wall_clock::WallSample;
 
 /// A peer that has stayed admitted this long is no longer considered to be flapping.
 const FLAP_RESET_PERIOD: Duration = Duration::from_secs(15);
@@ -99,14 +100,14 @@ pub(crate) struct Peer {
     /// One prepare whose acknowledgement is being timed.
     pub latency_sample: Option<TimedEntry>,
     pub latency_peak: LatencyPeak,
-    pub wall_offset: Option<i64>,
+    pub wall_sample: Option<WallSample>,
 }
 
 /// What a frame header changed.
 #[derive(Default)]
 pub(crate) struct HeaderChanges {
     pub has_new_generation: bool,
-    pub has_wall_clock_step: bool,
+    pub needs_wall_clock_vote: bool,
     pub has_become_unfit: bool,
 }
 
@@ -139,10 +140,11 @@ impl Peer {
                 .min(lease - settings.lease_period);
             self.answered_at = self.answered_at.max(clock.run_time + slack);
             // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
-            if echo_age < lease {
-                let offset = clock.estimate_peer_offset(header.wall_time, echo_age);
-                let previous = self.wall_offset.replace(offset);
-                changes.has_wall_clock_step = previous.is_none_or(|previous| previous.abs_diff(offset) > 100);
+            if echo_age < lease && self.is_linked {
+                let previous =
+                    self.wall_sample.replace(WallSample::new(header.wall_time, echo_age, clock.now));
+                changes.needs_wall_clock_vote = clock.wall.is_vote_due(clock.now)
+                    || previous.is_none_or(|previous| !previous.is_recent(clock.now));
             }
         }
         if header.sent_at > self.peer_sent_at {
@@ -416,10 +418,6 @@ impl Peers {
             .fold(false, |has_changes, peer| has_changes | !std::mem::replace(&mut peer.is_unreachable, true))
     }
 
-    pub fn discard_wall_offsets(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.wall_offset = None);
-    }
-
     pub fn queue_beacon(&mut self, index: PeerIndex) {
         if !std::mem::replace(&mut self.peers[index].is_queued, true) {
             self.queued.push(index);
@@ -458,7 +456,7 @@ impl Peers {
                 is_saturated: local.is_saturated,
                 is_backlogged: local.is_backlogged,
                 disk_latency_ms: local.disk_latency_ms,
-                wall_time: clock.get_local_wall_time(),
+                wall_time: clock.wall.get_local_time(clock.now),
             };
             self.frame.clear();
             append_frame(&mut self.frame, FrameKind::Peer, &header);

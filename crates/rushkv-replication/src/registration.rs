@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::link_health::{MAX_SLACK, compute_grace_slack};
 use crate::primary::Stream;
 use crate::replica::Role;
+use crate::wall_clock::WallSample;
 use crate::{Notification, Replicator};
 
 impl Replicator {
@@ -43,10 +44,12 @@ impl Replicator {
             _ => {}
         }
         match message.reply {
-            ManagerReply::Heartbeat { sent_at } if message.cluster.is_some() => {
+            ManagerReply::Heartbeat { sent_at, wall_time } if message.cluster.is_some() => {
                 let Context { manager, clock, .. } = &mut self.context;
                 manager.record_answer(message.sender, clock.run_time);
                 manager.link_sample.record_round_trip(clock.now - sent_at);
+                manager.wall_sample =
+                    wall_time.map(|time| WallSample::new(time, clock.now - sent_at, clock.now));
             }
             ManagerReply::Heartbeat { .. } | ManagerReply::Release { .. } => {}
             ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {

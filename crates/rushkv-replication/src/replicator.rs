@@ -4,7 +4,7 @@ use rushkv_log::{Log, LogCompletion};
 use rushkv_types::driver::{Host, JobOutput};
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
-use rushkv_types::{Instant, Member, PartitionId, Random, StoreId};
+use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId};
 
 use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
@@ -16,6 +16,10 @@ use crate::peers::LocalState;
 use crate::replica::{Replica, Replicas, Role};
 use crate::shared_log::SharedLog;
 use crate::{ReplicationSettings, mark_damage, read_store};
+
+/// Readings of two clocks that are closer than this count as simultaneous.
+const MAX_READING_GAP: Duration = Duration::from_millis(1);
+const MAX_WALL_CLOCK_ATTEMPTS: usize = 4;
 
 /// Replicates every partition that one server holds.
 ///
@@ -107,15 +111,20 @@ impl Replicator {
     pub(crate) fn read_clock(&mut self, host: &mut dyn Host) {
         let tolerance = self.context.settings.get_tick_interval();
         if self.context.clock.advance_to(host.read_clock(), self.next_tick_at, tolerance) {
-            self.handle_resumption(host);
+            // The monotonic clock may have drifted during the pause.
+            self.read_wall_clock(host);
         }
     }
 
-    /// The monotonic clock may have drifted during a pause, so the wall clock offsets from before it are stale.
-    #[cold]
-    fn handle_resumption(&mut self, host: &mut dyn Host) {
-        self.context.clock.set_local_wall_time(host.read_wall_clock());
-        self.context.peers.discard_wall_offsets();
+    /// Pairs a reading of the wall clock with one of the monotonic clock. A pause between them would look like a step.
+    pub(crate) fn read_wall_clock(&mut self, host: &mut dyn Host) {
+        let mut previous = self.context.clock.now;
+        for _ in 0..MAX_WALL_CLOCK_ATTEMPTS {
+            let (wall_time, now) = (host.read_wall_clock(), host.read_clock());
+            if now - std::mem::replace(&mut previous, now) < MAX_READING_GAP {
+                return self.context.clock.wall.set_local_time(wall_time, now);
+            }
+        }
     }
 
     /// Processes a frame from a server or a manager.
@@ -151,7 +160,7 @@ impl Replicator {
             &context.health.link,
             &context.settings,
         );
-        if changes.has_wall_clock_step {
+        if changes.needs_wall_clock_vote {
             self.update_wall_clock();
         }
         if changes.has_new_generation || changes.has_become_unfit {

@@ -31,16 +31,16 @@ impl Replicator {
         self.context.member
     }
 
-    /// Returns the wall time at `now` that the peers' clocks corroborate.
+    /// Returns the earliest wall time at `now` that the clocks of the cluster allow. Keys expire by it.
     #[inline]
     pub fn get_wall_time(&self, now: Instant) -> WallTime {
-        self.context.clock.get_trusted_wall_time(now)
+        self.context.clock.wall.get_earliest_time(now)
     }
 
-    /// Returns how far [`Self::get_wall_time`] may be behind, in milliseconds, while the clocks have no majority.
+    /// Returns the latest wall time at `now` that the clocks of the cluster allow. A TTL counts from it.
     #[inline]
-    pub fn get_max_wall_lag_ms(&self) -> u64 {
-        self.context.clock.max_wall_lag_ms
+    pub fn get_latest_wall_time(&self, now: Instant) -> WallTime {
+        self.context.clock.wall.get_latest_time(now)
     }
 
     /// Starts loading the state that a request for `partition` needs into the processor's cache.

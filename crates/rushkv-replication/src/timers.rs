@@ -6,7 +6,6 @@ use rushkv_types::driver::Host;
 use rushkv_types::{Duration, PartitionId};
 
 use crate::context::Context;
-use crate::peers::Peer;
 use crate::{Notification, Replicator};
 
 /// The log bytes per tick that all learners of this server may receive together.
@@ -24,10 +23,10 @@ impl Replicator {
         if self.context.clock.now < self.next_tick_at {
             return;
         }
+        self.read_wall_clock(host);
         let context = &mut self.context;
         let now = context.get_run_time();
         self.ticked_at = context.clock.now;
-        context.clock.set_local_wall_time(host.read_wall_clock());
         context.catch_up_budget = CATCH_UP_BYTES_PER_TICK;
         context.swap_pacer.refill_budget(self.replicas.get_count(), now);
         context.copy_pacer.refill_budget(self.replicas.get_count(), now);
@@ -192,7 +191,6 @@ impl Replicator {
     }
 
     fn run_housekeeping(&mut self) {
-        self.update_wall_clock();
         self.assess_disk_and_link();
         self.trim_entries();
         self.limit_replay();
@@ -215,17 +213,22 @@ impl Replicator {
         }
     }
 
+    /// Compares the wall clocks of the linked hosts. Servers and managers on one host share a clock, which votes once.
     pub(crate) fn update_wall_clock(&mut self) {
-        let context = &mut self.context;
-        let peers = context.peers.linked.iter().map(|&index| &context.peers[index]);
-        let recent_peers = peers.filter(|peer| !peer.is_silent(context.clock.run_time, &context.settings));
-        // Servers on one host share a clock, and so do the incarnations of one server.
-        let get_host = |peer: &Peer| &context.map.stores[&peer.member.store].info.host;
-        let samples = recent_peers
-            .filter(|peer| peer.is_current)
-            .filter_map(|peer| Some((get_host(peer), peer.wall_offset?)));
-        let mut offsets: BTreeMap<_, _> = samples.collect();
-        offsets.remove(&context.settings.info.host);
-        context.clock.update_trusted_offset(offsets.into_values().collect());
+        let Context { peers, clock, map, manager, settings, .. } = &mut self.context;
+        let mut voters = BTreeMap::new();
+        for peer in peers.linked.iter().map(|&index| &peers[index]) {
+            if let Some(sample) = peer.wall_sample.filter(|sample| sample.is_recent(clock.now))
+                && peer.is_current
+                && !peer.is_silent(clock.run_time, settings)
+            {
+                let info = &map.stores[&peer.member.store].info;
+                voters.insert(&info.host, (&info.peer_address, sample));
+            }
+        }
+        voters.remove(&settings.info.host);
+        let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();
+        addresses.push(&settings.info.peer_address);
+        clock.wall.count_votes(&samples, manager.find_independent_wall_sample(&addresses), clock.now);
     }
 }

@@ -286,8 +286,8 @@ impl Server {
     #[inline]
     fn create_call(&self, partition: PartitionId) -> Call {
         let wall_time = self.replicator.get_wall_time(self.now);
-        let max_wall_lag_ms = self.replicator.get_max_wall_lag_ms();
-        Call { partition, next_version: None, wall_time, max_wall_lag_ms, ticket: None, sees_pending: false }
+        let latest_wall_time = self.replicator.get_latest_wall_time(self.now);
+        Call { partition, next_version: None, wall_time, latest_wall_time, ticket: None, sees_pending: false }
     }
 
     /// Returns the version of the next write to a served partition, or `None` under backpressure.

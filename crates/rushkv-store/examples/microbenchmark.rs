@@ -82,7 +82,7 @@ impl Benchmark {
             partition: 0,
             next_version,
             wall_time: WALL_TIME,
-            max_wall_lag_ms: 0,
+            latest_wall_time: 0,
             ticket: None,
             sees_pending: false,
         };

@@ -86,8 +86,8 @@ pub struct Call {
     pub next_version: Option<Version>,
     /// The current wall time.
     pub wall_time: WallTime,
-    /// How far `wall_time` may be behind, in milliseconds.
-    pub max_wall_lag_ms: u64,
+    /// See [`rushkv_commands::Environment::latest_wall_time`].
+    pub latest_wall_time: WallTime,
     /// The ticket of the previous [`Outcome::Waiting`] of this request. It keeps the loaded data pinned.
     pub ticket: Option<Ticket>,
     /// Run a read against committed plus pending state, like a write.

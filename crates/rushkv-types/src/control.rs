@@ -5,7 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterId, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo};
+use crate::frame::deserialize_appended;
+use crate::{
+    Address, ClusterId, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo, WallTime,
+};
 
 /// A message from a server to a manager.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,6 +172,9 @@ pub enum ManagerReply {
     Heartbeat {
         /// The heartbeat's `sent_at`.
         sent_at: Instant,
+        /// The manager's wall clock.
+        #[serde(deserialize_with = "deserialize_appended")]
+        wall_time: Option<WallTime>,
     },
     /// Committed changes, pushed as they happen and in answer to an old `map_revision`.
     Map(MapDelta),

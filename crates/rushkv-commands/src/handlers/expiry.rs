@@ -3,7 +3,7 @@
 use rushkv_types::WallTime;
 
 use crate::arguments::{Keyword, parse_i64};
-use crate::context::Context;
+use crate::context::{Context, Environment};
 use crate::error::{Result, fail_with, quote_argument};
 use crate::view::{Header, Key};
 
@@ -31,15 +31,16 @@ impl TimeFormat {
         }
     }
 
-    /// Returns the deadline that `amount` denotes, or `None` if it overflows.
+    /// Returns the deadline that `amount` denotes, or `None` if it overflows. A TTL of 0 or less has already ended.
     #[inline]
-    pub(super) fn compute_deadline(self, amount: i64, now: WallTime) -> Option<i64> {
-        amount.checked_mul(self.unit_ms)?.checked_add_unsigned(self.get_origin(now))
+    pub(super) fn compute_deadline(self, amount: i64, environment: &Environment) -> Option<i64> {
+        let origin = if amount > 0 { self.get_origin(environment) } else { 0 };
+        amount.checked_mul(self.unit_ms)?.checked_add_unsigned(origin)
     }
 
     #[inline]
-    fn get_origin(self, now: WallTime) -> WallTime {
-        if self.is_relative { now } else { 0 }
+    fn get_origin(self, environment: &Environment) -> WallTime {
+        if self.is_relative { environment.get_ttl_origin() } else { 0 }
     }
 }
 
@@ -84,7 +85,7 @@ fn expire_key(
     if if_later && if_earlier {
         return fail_with("ERR GT and LT options at the same time are not compatible");
     }
-    let deadline = format.compute_deadline(parse_i64(arguments[2])?, context.environment.now);
+    let deadline = format.compute_deadline(parse_i64(arguments[2])?, &context.environment);
     let deadline = deadline.ok_or_else(|| describe_invalid_time(command_name))?.max(0) as WallTime;
     let header = context.get_header(arguments[1])?.filter(|header| match header.expires_at {
         None => !if_volatile && !if_later,
@@ -130,7 +131,7 @@ fn write_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> 
         Some(None) => context.reply.write_integer(-1),
         Some(Some(deadline)) => {
             let unit_ms = format.unit_ms.unsigned_abs();
-            let milliseconds = deadline - format.get_origin(context.environment.now);
+            let milliseconds = deadline.saturating_sub(format.get_origin(&context.environment));
             context.reply.write_unsigned(milliseconds.saturating_add(unit_ms / 2) / unit_ms);
         }
     }

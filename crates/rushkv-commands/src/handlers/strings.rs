@@ -5,7 +5,7 @@ use rushkv_types::WallTime;
 
 use super::expiry::{TimeFormat, describe_invalid_time, set_deadline};
 use crate::arguments::{ArgumentMap, Keyword, parse_i64};
-use crate::context::Context;
+use crate::context::{Context, Environment};
 use crate::decimal::Decimal;
 use crate::error::{CommandError, INTEGER_OVERFLOW, NOT_A_FLOAT, Result, SYNTAX_ERROR, fail_with};
 use crate::view::{Header, Key, ObjectType};
@@ -34,10 +34,10 @@ impl ExpiryOption<'_> {
     }
 
     #[inline]
-    fn compute_deadline(self, now: WallTime, command_name: &str) -> Result<Option<WallTime>> {
+    fn compute_deadline(self, environment: &Environment, command_name: &str) -> Result<Option<WallTime>> {
         let Self::Deadline(format, argument) = self else { return Ok(None) };
         let amount = parse_i64(argument)?;
-        match format.compute_deadline(amount, now).filter(|_| amount > 0) {
+        match format.compute_deadline(amount, environment).filter(|_| amount > 0) {
             Some(deadline) => Ok(Some(deadline as WallTime)),
             None => fail_with(describe_invalid_time(command_name)),
         }
@@ -125,7 +125,7 @@ fn set_value(
     options: &SetOptions<'_>,
     command_name: &str,
 ) -> Result {
-    let deadline = options.expiry.compute_deadline(context.environment.now, command_name)?;
+    let deadline = options.expiry.compute_deadline(&context.environment, command_name)?;
     let old_header = match options.condition {
         _ if options.returns_old_value => write_value(context, key)?,
         Condition::IfEqual(_) => get_string(context, key)?,
@@ -189,7 +189,7 @@ pub(crate) fn execute_getdel(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
 
 pub(crate) fn execute_getex(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let expiry = parse_options(&arguments[2..], false)?.expiry;
-    let deadline = expiry.compute_deadline(context.environment.now, "getex")?;
+    let deadline = expiry.compute_deadline(&context.environment, "getex")?;
     let Some(header) = write_value(context, arguments[1])? else { return Ok(()) };
     if deadline.is_some() || (expiry == ExpiryOption::Persist && header.expires_at.is_some()) {
         set_deadline(context, arguments[1], header, deadline);

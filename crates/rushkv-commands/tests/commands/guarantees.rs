@@ -43,6 +43,22 @@ fn expiry_behind_partition_time_is_a_plain_read() {
     assert_eq!(partition.version, 1);
 }
 
+#[test]
+fn ttl_counts_from_the_latest_time_and_ends_by_the_earliest() {
+    let mut partition = Partition::default();
+    (partition.now, partition.latest_wall_time) = (1_000, 5_000);
+    partition.check_script(&[
+        ("SET relative v PX 100", "+OK"),
+        ("PTTL relative", ":100"),
+        ("PEXPIRETIME relative", ":5100"),
+        ("PEXPIRE relative 0", ":1"),
+        ("EXISTS relative", ":0"),
+        ("SET absolute v PXAT 2000", "+OK"),
+        ("PTTL absolute", ":0"),
+        ("EXISTS absolute", ":1"),
+    ]);
+}
+
 /// A partition whose keys have all expired must answer like an empty one.
 #[test]
 fn expired_keys_behave_like_absent_keys() {

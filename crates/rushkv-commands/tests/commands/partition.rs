@@ -26,6 +26,7 @@ pub struct Partition {
     objects: [BTreeMap<Vec<u8>, Object>; 2],
     deletion_versions: BTreeMap<OwnedKey, Version>,
     pub now: WallTime,
+    pub latest_wall_time: WallTime,
     pub partition_time: WallTime,
     pub version: Version,
     pub seed: u64,
@@ -91,7 +92,7 @@ impl Partition {
     fn run_request(&mut self, body: RequestBody<'_>, envelope: Option<Envelope>) -> Vec<u8> {
         let request = Request { body, envelope, protocol: self.protocol };
         let environment = Environment {
-            max_wall_lag_ms: 0,
+            latest_wall_time: self.latest_wall_time,
             now: self.now,
             partition_time: self.partition_time,
             next_version: self.version + 1,

@@ -6,6 +6,7 @@
 
 mod catch_up;
 mod clients;
+mod clocks;
 mod disks;
 mod harness;
 mod large_writes;

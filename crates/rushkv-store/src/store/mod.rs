@@ -118,7 +118,7 @@ impl Store {
                 call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
             let environment = Environment {
                 now,
-                max_wall_lag_ms: call.max_wall_lag_ms,
+                latest_wall_time: call.latest_wall_time,
                 partition_time,
                 next_version: call.next_version.unwrap_or(0),
                 seed,

@@ -145,7 +145,7 @@ impl Store {
         let is_demoted = partition.is_demoted.clone();
         let environment = Environment {
             now: call.wall_time.max(pending_state.time),
-            max_wall_lag_ms: call.max_wall_lag_ms,
+            latest_wall_time: call.latest_wall_time,
             partition_time: partition.cache.state.time,
             next_version: call
                 .next_version

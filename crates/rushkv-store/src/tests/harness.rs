@@ -83,7 +83,7 @@ impl Harness {
             partition: PARTITION,
             next_version,
             wall_time: self.wall_time,
-            max_wall_lag_ms: 0,
+            latest_wall_time: 0,
             ticket,
             sees_pending: false,
         }

@@ -197,7 +197,7 @@ impl Simulation {
         let models = &self.models;
         let run_model_at = |version: Version, time_version: Version, next_version: Version| {
             let environment = Environment {
-                max_wall_lag_ms: 0,
+                latest_wall_time: 0,
                 now: call.wall_time.max(models[time_version as usize].time),
                 partition_time: models[committed_version as usize].time,
                 next_version,

@@ -1,0 +1,301 @@
+//! The wall time that a server uses for expiry.
+//!
+//! The local clock and one clock of each other linked host vote. With an odd number of clocks the result is their
+//! median. With an even number it is a range, because either of the two middle clocks may be the wrong one. A key
+//! expires by the earliest time of the range and a TTL counts from the latest, so a tie never ends a TTL early.
+//!
+//! Two further sources narrow the range: a middle clock that has jumped away from the previous range is ignored, and
+//! the manager's clock limits the latest time. Between votes the range follows the local wall clock, except for its
+//! steps, so the drift of the monotonic clock does not accumulate. See `journal/wall-clock.md`.
+
+use rushkv_types::{Duration, Instant, WallTime};
+
+/// Correct wall clocks differ by at most this many milliseconds.
+const MAX_SKEW_MS: i64 = 100;
+/// The error of a difference between two offsets, which are made of readings in whole milliseconds.
+const ROUNDING_ERROR_MS: i64 = 3;
+const VOTE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
+/// How long the middle clocks must contradict the range before they replace it. It exceeds [`MAX_SAMPLE_AGE`], so
+/// clocks that are wrong one after another form no majority.
+const DISPUTE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Bounds of a wall clock minus the local monotonic clock, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct OffsetRange {
+    earliest: i64,
+    latest: i64,
+}
+
+impl OffsetRange {
+    fn from_offset(offset: i64) -> Self {
+        Self { earliest: offset, latest: offset }
+    }
+
+    fn is_within(self, other: Self, margin: i64) -> bool {
+        self.earliest <= other.latest + margin && other.earliest <= self.latest + margin
+    }
+
+    /// Returns the offset in this range that is nearest to `offset`, unless the two clocks disagree.
+    fn find_agreeing_offset(self, offset: i64) -> Option<i64> {
+        let agrees = self.is_within(Self::from_offset(offset), MAX_SKEW_MS + ROUNDING_ERROR_MS);
+        agrees.then(|| offset.clamp(self.earliest, self.latest))
+    }
+}
+
+/// One reading of another node's wall clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WallSample {
+    range: OffsetRange,
+    received_at: Instant,
+}
+
+impl WallSample {
+    /// Describes a clock that showed `wall_time` at most `max_age` before `now`.
+    pub fn new(wall_time: WallTime, max_age: Duration, now: Instant) -> Self {
+        let earliest = compute_offset(wall_time, now);
+        let latest = earliest + max_age.as_millis() as i64 + compute_max_drift(max_age);
+        Self { range: OffsetRange { earliest: earliest - 1, latest: latest + 1 }, received_at: now }
+    }
+
+    pub fn is_recent(&self, now: Instant) -> bool {
+        now - self.received_at < MAX_SAMPLE_AGE
+    }
+
+    fn extrapolate_range(&self, now: Instant) -> OffsetRange {
+        let drift = compute_max_drift(now - self.received_at);
+        OffsetRange { earliest: self.range.earliest - drift, latest: self.range.latest + drift }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct WallClock {
+    /// The local wall clock minus the monotonic clock at `read_at`, in milliseconds.
+    local_offset: i64,
+    read_at: Instant,
+    /// Absent until the first vote. The local clock applies meanwhile.
+    range: Option<OffsetRange>,
+    voted_at: Instant,
+    next_vote_at: Instant,
+    /// Since when both middle clocks have contradicted `range`.
+    disputed_since: Option<Instant>,
+}
+
+impl WallClock {
+    /// Records that the local wall clock shows `wall_time` at `now`.
+    pub fn set_local_time(&mut self, wall_time: WallTime, now: Instant) {
+        let offset = compute_offset(wall_time, now);
+        let change = offset - std::mem::replace(&mut self.local_offset, offset);
+        let elapsed = now - std::mem::replace(&mut self.read_at, now);
+        if let Some(range) = &mut self.range
+            && change.abs() <= compute_max_drift(elapsed) + ROUNDING_ERROR_MS
+        {
+            *range = OffsetRange { earliest: range.earliest + change, latest: range.latest + change };
+        }
+    }
+
+    pub fn is_vote_due(&self, now: Instant) -> bool {
+        now >= self.next_vote_at
+    }
+
+    /// Updates the range from one sample of each other host, and from a manager that runs on yet another host.
+    pub fn count_votes(&mut self, samples: &[WallSample], manager_sample: Option<WallSample>, now: Instant) {
+        self.next_vote_at = now + VOTE_INTERVAL;
+        if samples.is_empty() {
+            return;
+        }
+        let local = OffsetRange::from_offset(self.local_offset);
+        let (mut lower, mut upper) =
+            find_middle_clocks(samples.iter().map(|sample| sample.extrapolate_range(now)).chain([local]));
+        let elapsed = now - std::mem::replace(&mut self.voted_at, now);
+        if let Some(range) = self.range {
+            // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
+            let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + 2 * compute_max_drift(elapsed);
+            match (lower.is_within(range, margin), upper.is_within(range, margin)) {
+                (true, false) => upper = lower,
+                (false, true) => lower = upper,
+                (false, false) if now - *self.disputed_since.get_or_insert(now) < DISPUTE_TIMEOUT => return,
+                _ => {}
+            }
+        }
+        self.disputed_since = None;
+        // A sample is as wide as its round trip. It moves a bound no further than necessary, or to the safe end.
+        let previous = self.range.unwrap_or(local);
+        let earliest = lower.find_agreeing_offset(previous.earliest).unwrap_or(lower.earliest);
+        let latest = upper.find_agreeing_offset(previous.latest).unwrap_or(upper.latest);
+        let limit = manager_sample.map_or(latest, |sample| sample.extrapolate_range(now).latest);
+        self.range = Some(OffsetRange { earliest, latest: latest.min(limit).max(earliest) });
+    }
+
+    pub fn get_local_time(&self, now: Instant) -> WallTime {
+        add_offset(now, self.local_offset)
+    }
+
+    #[inline]
+    pub fn get_earliest_time(&self, now: Instant) -> WallTime {
+        add_offset(now, self.range.map_or(self.local_offset, |range| range.earliest))
+    }
+
+    #[inline]
+    pub fn get_latest_time(&self, now: Instant) -> WallTime {
+        add_offset(now, self.range.map_or(self.local_offset, |range| range.latest))
+    }
+}
+
+/// Returns bounds of the lower and the upper median of the clocks that lie in `ranges`.
+fn find_middle_clocks(ranges: impl Iterator<Item = OffsetRange>) -> (OffsetRange, OffsetRange) {
+    let (mut earliest, mut latest): (Vec<_>, Vec<_>) =
+        ranges.map(|range| (range.earliest, range.latest)).unzip();
+    earliest.sort_unstable();
+    latest.sort_unstable();
+    let get_range = |index: usize| OffsetRange { earliest: earliest[index], latest: latest[index] };
+    (get_range((earliest.len() - 1) / 2), get_range(earliest.len() / 2))
+}
+
+/// Returns the largest error of `duration` on a monotonic clock whose rate is within 10%, in milliseconds.
+fn compute_max_drift(duration: Duration) -> i64 {
+    duration.as_millis() as i64 / 9
+}
+
+/// The limit on `wall_time` keeps all sums of offsets from overflowing, whatever a peer sends.
+fn compute_offset(wall_time: WallTime, now: Instant) -> i64 {
+    wall_time.min(1 << 60) as i64 - get_milliseconds(now)
+}
+
+#[inline]
+fn add_offset(instant: Instant, offset: i64) -> WallTime {
+    (get_milliseconds(instant) + offset).max(0) as WallTime
+}
+
+#[inline]
+fn get_milliseconds(instant: Instant) -> i64 {
+    (instant.0 / 1_000_000) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: i64 = 3_600_000;
+
+    /// A wall clock, with the true time and the monotonic time.
+    struct Fixture {
+        clock: WallClock,
+        true_time: i64,
+        now: Instant,
+    }
+
+    impl Fixture {
+        fn new(local_error: i64) -> Self {
+            let mut fixture =
+                Self { clock: WallClock::default(), true_time: 100 * HOUR_MS, now: Instant::ZERO };
+            fixture.advance_time(1_000, 1_000, local_error);
+            fixture
+        }
+
+        fn advance_time(&mut self, true_ms: i64, monotonic_ms: u64, local_error: i64) {
+            self.true_time += true_ms;
+            self.now = self.now + Duration::from_millis(monotonic_ms);
+            self.clock.set_local_time((self.true_time + local_error) as WallTime, self.now);
+        }
+
+        fn create_sample(&self, error: i64, delay_ms: u64) -> WallSample {
+            let wall_time = (self.true_time + error) as WallTime - delay_ms;
+            WallSample::new(wall_time, Duration::from_millis(2 * delay_ms), self.now)
+        }
+
+        fn count_votes(&mut self, peer_errors: &[i64], manager_error: Option<i64>) {
+            let samples: Vec<_> = peer_errors.iter().map(|&error| self.create_sample(error, 0)).collect();
+            let manager_sample = manager_error.map(|error| self.create_sample(error, 0));
+            self.clock.count_votes(&samples, manager_sample, self.now);
+        }
+
+        #[track_caller]
+        fn assert_errors(&self, expected: [i64; 2]) {
+            let times = [self.clock.get_earliest_time(self.now), self.clock.get_latest_time(self.now)];
+            let errors = times.map(|time| time as i64 - self.true_time);
+            let is_close = errors.iter().zip(expected).all(|(error, expected)| error.abs_diff(expected) <= 1);
+            assert!(is_close, "the errors are {errors:?} ms; expected {expected:?}");
+        }
+    }
+
+    #[test]
+    fn monotonic_drift_and_local_steps_move_nothing() {
+        let mut fixture = Fixture::new(0);
+        fixture.count_votes(&[0, 0], None);
+        for (true_ms, monotonic_ms, local_error) in
+            [(3_000, 3_300, 0), (20, 20, HOUR_MS), (3_000, 2_700, HOUR_MS), (20, 20, -200)]
+        {
+            fixture.advance_time(true_ms, monotonic_ms, local_error);
+            fixture.assert_errors([0, 0]);
+        }
+    }
+
+    #[test]
+    fn majority_outvotes_one_wrong_clock() {
+        for error in [-HOUR_MS, HOUR_MS] {
+            for (local_error, peer_errors) in [(error, [0, 0]), (0, [0, error])] {
+                let mut fixture = Fixture::new(local_error);
+                fixture.count_votes(&peer_errors, Some(error));
+                fixture.assert_errors([0, 0]);
+            }
+        }
+    }
+
+    #[test]
+    fn first_tie_spans_both_clocks_unless_the_manager_refutes_the_later() {
+        for (error, manager_error, expected) in [
+            (-HOUR_MS, None, [-HOUR_MS, 0]),
+            (-HOUR_MS, Some(0), [-HOUR_MS, 0]),
+            (HOUR_MS, None, [0, HOUR_MS]),
+            (HOUR_MS, Some(HOUR_MS), [0, HOUR_MS]),
+            (HOUR_MS, Some(0), [0, 0]),
+        ] {
+            for (local_error, peer_error) in [(error, 0), (0, error)] {
+                let mut fixture = Fixture::new(local_error);
+                fixture.count_votes(&[peer_error], manager_error);
+                fixture.assert_errors(expected);
+                fixture.advance_time(100, 100, 0);
+                fixture.count_votes(&[0], None);
+                fixture.assert_errors([0, 0]);
+            }
+        }
+    }
+
+    #[test]
+    fn tie_ignores_a_clock_that_jumped_and_spans_one_that_drifts() {
+        for sign in [-1, 1] {
+            let mut fixture = Fixture::new(0);
+            for error in [0, sign * HOUR_MS] {
+                fixture.count_votes(&[error], None);
+                fixture.assert_errors([0, 0]);
+            }
+            for step in 1..=100 {
+                fixture.advance_time(100, 100_u64.saturating_add_signed(sign * 10), sign * 10 * step);
+                fixture.count_votes(&[0], None);
+            }
+            fixture.assert_errors([(sign * 1_000).min(0), (sign * 1_000).max(0)]);
+        }
+    }
+
+    #[test]
+    fn majority_that_jumps_is_followed_only_after_the_dispute_timeout() {
+        let mut fixture = Fixture::new(0);
+        fixture.count_votes(&[0, 0], None);
+        for expected in [0, 0, HOUR_MS] {
+            fixture.advance_time(1_000, 1_000, 0);
+            fixture.count_votes(&[HOUR_MS, HOUR_MS], None);
+            fixture.assert_errors([expected; 2]);
+        }
+    }
+
+    #[test]
+    fn delayed_samples_confirm_a_correct_local_clock_and_bracket_the_time_of_a_wrong_one() {
+        for (local_error, expected) in [(0, [0, 0]), (-HOUR_MS, [-180, 220]), (HOUR_MS, [-180, 220])] {
+            let mut fixture = Fixture::new(local_error);
+            let samples = [fixture.create_sample(0, 180); 2];
+            fixture.clock.count_votes(&samples, None, fixture.now);
+            fixture.assert_errors(expected);
+        }
+    }
+}

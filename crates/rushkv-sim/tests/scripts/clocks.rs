@@ -1,0 +1,71 @@
+//! Expiry while clocks are wrong.
+
+use rushkv_sim::plan::FaultKind;
+
+use crate::harness::{CRASH, MANAGERS, Script, run_script};
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Restarts two members while the third stays down, so each has two clocks to compare and no earlier time. The wall
+/// clock of the member at `index` is shifted for 8 s.
+fn restart_with_two_clocks(script: &mut Script, index: usize, shift_ms: i64) {
+    // The keys of the load have expired by then, and partition time has fallen behind.
+    script.run_for(20_000);
+    let members = script.get_members();
+    script.inject_fault(&[members[index]], FaultKind::ShiftWallClockMs(shift_ms), 8_000);
+    script.inject_fault(&members[..2], CRASH, 100);
+    script.inject_fault(&members[2..], CRASH, 20_000);
+    script.run_for(200);
+    script.wait_until(Script::is_serving);
+}
+
+/// Requires a key with a TTL of `ttl_ms` to expire within 20 ms of that time.
+#[track_caller]
+fn assert_timely_expiry(script: &mut Script, ttl_ms: u64) {
+    script.check_service();
+    script.execute_command(&format!("SET {{s}}:k v PX {ttl_ms}"));
+    script.run_for(ttl_ms - 20);
+    assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+    script.run_for(40);
+    assert_eq!(script.execute_command("EXISTS {s}:k"), "0", "the key expired late");
+}
+
+#[test]
+fn ttl_survives_the_correction_of_one_of_two_clocks() {
+    for (index, shift_ms) in [(0, -HOUR_MS), (1, -HOUR_MS), (0, HOUR_MS), (1, HOUR_MS)] {
+        run_script(|script| {
+            restart_with_two_clocks(script, index, shift_ms);
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 12_000);
+            assert_timely_expiry(script, 10_000);
+        });
+    }
+}
+
+#[test]
+fn monotonic_drift_changes_no_ttl() {
+    for rate_permille in [900, 1_100] {
+        run_script(|script| {
+            let members = script.get_members();
+            script.inject_fault(&members, FaultKind::SetClockRate(rate_permille), 10_000);
+            (0..4).for_each(|_| assert_timely_expiry(script, 700));
+            script.inject_fault(&members, FaultKind::Freeze, 5_000);
+            assert_timely_expiry(script, 700);
+        });
+    }
+}
+
+#[test]
+fn clocks_that_jump_one_after_another_form_no_majority() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        script.execute_command("SET {s}:k v PX 600000");
+        script.inject_fault(&[first], FaultKind::ShiftWallClockMs(HOUR_MS), 300);
+        script.run_for(299);
+        // The primary keeps its last sample of the first clock, which is correct again by the second jump.
+        script.cut_link(&[primary], &[first], 500);
+        script.run_for(2);
+        script.inject_fault(&[second], FaultKind::ShiftWallClockMs(HOUR_MS), 300);
+        script.run_load(600);
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "1");
+    });
+}
