@@ -238,7 +238,9 @@ impl Simulation {
         request: &AdminRequest,
     ) -> Result<Result<AdminReply, String>, Violation> {
         let servers = self.cluster.get_servers();
-        let running: Vec<_> = servers.filter(|&server| self.world.machines[server].is_running()).collect();
+        // A quarantined server has no replicator, and accepts no clients.
+        let running: Vec<_> =
+            servers.filter(|&server| self.cluster.get_replicator(server).is_some()).collect();
         let Some(&gateway) = running.get(self.random.draw_below(running.len() as u64) as usize) else {
             return Ok(Err("no server is running".to_owned()));
         };
