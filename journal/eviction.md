@@ -80,3 +80,35 @@ partitions. It now waits 1.5 times.
 Measured with 12 servers on cores 0-11 and the data on the disk, in one run of six trials each: a frozen backup delayed writes by 43
 to 59 ms, and a primary's stalled disk delayed requests by 64 to 99 ms. One readmission took 1.06 s, probably because an eviction in
 the preload had counted. An eviction whose subject catches up within the longest timeout no longer counts; that was not measured.
+
+## How much slack an eviction needs
+
+On an overloaded host, a frozen backup delayed writes by 250 to 300 ms, and we suspected a regression from the slack
+(`gray-failures.md`). The same commit on an idle host, with the servers on 24 cores, measured 48 ms as the worst of 20 trials, and
+all 417 accusations had no slack. So the slack was doing what it was designed to do, and the question was whether an eviction needs
+as much of it as a lease.
+
+Simulated with 60 servers on `congested` hardware, seeds 1 and 2. The first three columns are `endurance` for 40 s at 60,000 ops/s,
+and the last is `frozen-backup` at 30,000 ops/s.
+
+| Share of the slack | Evictions | Write p99.9, ms | Longest write outage, ms | Frozen backup, worst of 20, ms |
+|---|---|---|---|---|
+| All | 148, 123 | 165, 164 | 418, 327 | 423, 333 |
+| A third | 348, 266 | 158, 134 | 317, 254 | 416, 214 |
+| A sixth | 544, 577 | 140, 217 | 271, 361 | 232, 243 |
+| None | 712, 730 | 142, 164 | 267, 476 | |
+| A third, and no adaptation to the peer's peak | 459, 498 | 148, 174 | 489, 446 | |
+
+We take a third: it improved the three latency columns in both seeds, for 2.3 times the evictions. A sixth has the best worst case
+for a real fault, but four times the evictions, whose map changes cost CPU on machines that lack it. Two seeds are weak evidence for
+the choice between these two. Dropping the peak would have removed a mechanism, but was worse.
+
+A wrong lead: on a shared machine, handovers took 100 to 170 ms, and event loops waited 20 ms in run queues. That happened only while
+the *other* cores were oversubscribed; we suppose that the kernel then stops looking for an idle core. A profile of the 25 ms after a
+handover had no symbol of ours above 3%.
+
+## Disks that become slow together
+
+With 20 ms added to the disks of all three servers at once, one of them declared itself unfit. Frames carried the fastest write of the
+last complete second, so the first server to finish a slow second compared it with the others' fast one. Frames now carry the fastest
+of the last three writes. Requiring two slow seconds would also work, but would double the stall that one slow disk causes.

@@ -29,9 +29,13 @@ pub(crate) struct DiskHealth {
     sample_count: u32,
     synced_at: RunTime,
     busy_since: Option<RunTime>,
-    /// The fastest log write of the last period that had one, rounded up, or 0. Frames carry it.
-    pub latency_ms: u8,
+    /// The latencies of the latest log writes, rounded up, or 0.
+    recent_latencies_ms: [u8; MIN_SAMPLE_COUNT as usize],
     pub is_slow: bool,
+}
+
+fn round_up_milliseconds(latency: Duration) -> u8 {
+    u8::try_from(latency.as_millis() + 1).unwrap_or(u8::MAX)
 }
 
 impl DiskHealth {
@@ -43,6 +47,14 @@ impl DiskHealth {
         self.min_latency = Some(self.min_latency.map_or(latency, |minimum| minimum.min(latency)));
         self.sample_count += 1;
         self.synced_at = now;
+        self.recent_latencies_ms.rotate_right(1);
+        self.recent_latencies_ms[0] = round_up_milliseconds(latency);
+    }
+
+    /// Returns the latency that frames carry, or 0 before the first log write. It follows a change within a few
+    /// writes, so of several disks that become slow together, none is compared with the former speed of the others.
+    pub fn get_announced_latency_ms(&self) -> u8 {
+        self.recent_latencies_ms.into_iter().filter(|&milliseconds| milliseconds > 0).min().unwrap_or(0)
     }
 
     /// Records whether any storage job other than a log write is pending.
@@ -66,12 +78,11 @@ impl DiskHealth {
             return;
         }
         (self.min_latency, self.sample_count) = (None, 0);
-        self.latency_ms = u8::try_from(latency.as_millis() + 1).unwrap_or(u8::MAX);
+        let latency_ms = round_up_milliseconds(latency);
         let (mut peer_count, mut faster_count) = (0, 0);
         for peer_latency_ms in peer_latencies_ms.filter(|&milliseconds| milliseconds > 0) {
             peer_count += 1;
-            faster_count +=
-                u32::from(u32::from(peer_latency_ms) * SLOWNESS_FACTOR <= u32::from(self.latency_ms));
+            faster_count += u32::from(u32::from(peer_latency_ms) * SLOWNESS_FACTOR <= u32::from(latency_ms));
         }
         // A server that has lost its roles or a link may have a single peer left.
         let min_faster_count = if self.is_slow || latency >= FAULTY_LATENCY { 1 } else { 2 };

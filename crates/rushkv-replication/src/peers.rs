@@ -187,9 +187,9 @@ impl Peer {
     }
 
     /// Returns the addition to the eviction timeout. A single slow link adds nothing, because its backup delays
-    /// every write.
+    /// every write. It is a third of the slack, because a needless eviction costs less than a needless failover.
     pub fn get_lag_slack(&self, link_health: &LinkHealth) -> Duration {
-        link_health.get_network_slack(self.network_slack_ms).min(self.get_common_slack())
+        link_health.get_network_slack(self.network_slack_ms).min(self.get_common_slack()) / 3
     }
 
     /// Returns the longest interval between two frames to the peer. A congested network gets fewer beacons.

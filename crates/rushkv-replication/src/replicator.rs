@@ -287,7 +287,7 @@ impl Replicator {
         let local = LocalState {
             member: context.member,
             is_unfit: context.health.unfit_since.is_some(),
-            disk_latency_ms: context.health.disk.latency_ms,
+            disk_latency_ms: context.health.disk.get_announced_latency_ms(),
             is_saturated: context.health.saturation.is_saturated(now),
             is_backlogged: context.checkpoint.is_backlogged(&context.settings),
             network_slack: context.health.link.slack,

@@ -207,3 +207,14 @@ fn full_disks_refuse_writes_until_there_is_space() {
         },
     );
 }
+
+#[test]
+fn disks_that_become_slow_together_make_no_server_unfit() {
+    run_script(|script| {
+        script.set_load_enabled(true);
+        script.run_for(2_000);
+        script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(20), 6_000);
+        script.run_for(5_000);
+        assert_eq!(script.count_probe("replication_disk_slow"), 0);
+    });
+}
