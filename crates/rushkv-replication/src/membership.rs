@@ -260,6 +260,7 @@ impl Replica {
             && healthy.iter().all(is_prompt)
             && context.manager.is_responsive(now, &context.settings)
             && self.prepare_successor(context, successor, SWAP_PREPARATION_TIMEOUT)
+            && self.test_members(context)
         {
             let successor = context.peers[successor].member;
             let configuration = &context.map.partitions[self.partition as usize];

@@ -300,7 +300,7 @@ impl Replica {
         let is_required = follower.is_required();
         self.send_entries(context, index);
         self.advance_commit(context);
-        if !is_required && self.review_membership(context) {
+        if (!is_required || self.has_tested_members()) && self.review_membership(context) {
             self.request_review(context);
         }
         self.release_waiter(context);

@@ -4,7 +4,7 @@
 //! until the successor has built its cache. A backup whose primary has gone silent prepares without a hint. None of
 //! this affects safety: after a lost message or a timeout, the change proceeds with a cold cache.
 
-use rushkv_types::{Duration, PartitionId};
+use rushkv_types::{Duration, PartitionId, Version};
 
 use crate::clock::RunTime;
 use crate::context::Context;
@@ -26,6 +26,8 @@ pub(crate) struct Successor {
     peer: PeerIndex,
     asked_at: RunTime,
     is_ready: bool,
+    /// The empty entry whose commit shows that the disks of all members work.
+    test_version: Option<Version>,
 }
 
 impl Replica {
@@ -42,12 +44,33 @@ impl Replica {
                 return true;
             }
             None if context.swap_pacer.acquire_start() => {
-                primary.successor = Some(Successor { peer, asked_at: now, is_ready: false });
+                primary.successor =
+                    Some(Successor { peer, asked_at: now, is_ready: false, test_version: None });
                 context.notify_server(Notification::SuccessorChosen(self.partition));
             }
             _ => {}
         }
         false
+    }
+
+    /// Returns whether an entry that follows the successor's preparation has committed, and appends it at first. A new
+    /// primary answers no read until all members have synced an entry, so a stalled member must be evicted before.
+    pub fn test_members(&mut self, context: &mut Context) -> bool {
+        let next_version = self.log.get_last().version + 1;
+        if let Some(Successor { test_version: version @ None, .. }) =
+            &mut self.role.expect_primary().successor
+        {
+            *version = Some(next_version);
+            self.append_as_primary(context, &[]);
+        }
+        self.has_tested_members()
+    }
+
+    /// Returns whether the entry of [`Self::test_members`] has committed.
+    #[inline]
+    pub fn has_tested_members(&mut self) -> bool {
+        let test_version = self.role.expect_primary().successor.and_then(|successor| successor.test_version);
+        test_version.is_some_and(|version| version <= self.commit_version)
     }
 
     pub fn handle_successor_ready(&mut self, context: &mut Context, peer: PeerIndex) {

@@ -197,3 +197,21 @@ fn members_that_cannot_reach_each_other_get_a_third_target() {
         },
     );
 }
+
+#[test]
+fn role_swap_beside_a_stalled_backup_pauses_no_read() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            let primary = script.get_primary();
+            script.inject_fault(&[primary], FaultKind::Drain, 15_000);
+            script.wait_until(|script| script.get_configuration().preferred_primary.is_some());
+            let (configuration, members) = (script.get_configuration(), script.list_members());
+            let is_successor = configuration.preferred_primary == Some(configuration.backups[1].store);
+            script.inject_fault(&[members[if is_successor { 1 } else { 2 }]], FaultKind::StallDisk, 1_000);
+            script.wait_for_probe("replication_role_swap_proposed");
+            let pause_ms = script.wait_until(Script::is_serving);
+            assert!(pause_ms < 10, "the role swap paused reads for {pause_ms} ms");
+        },
+    );
+}
