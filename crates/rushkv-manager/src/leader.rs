@@ -276,7 +276,9 @@ impl Leader {
         now: Instant,
     ) {
         let state = consensus.get_state();
-        if state.map.stores.get(&sender.store).is_none_or(|record| record.member != sender) {
+        let Some(record) = state.map.stores.get(&sender.store) else { return };
+        self.liveness.record_process(sender.store, now);
+        if record.member != sender {
             return;
         }
         heartbeat.is_unfit |=

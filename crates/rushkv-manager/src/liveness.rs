@@ -28,8 +28,8 @@ const MAX_FAULT_COUNT: u32 = 8;
 #[derive(Clone, Default)]
 struct StoreActivity {
     incarnation: u64,
-    /// When this leader received the first heartbeat of the incarnation.
-    first_heard_at: Instant,
+    /// The latest heartbeat of any incarnation, or of a process that has not registered yet.
+    process_heard_at: Option<Instant>,
     /// The sender's clock at the latest heartbeat, and at the latest report.
     heartbeat_sent_at: Instant,
     report_sent_at: Instant,
@@ -46,6 +46,7 @@ struct StoreActivity {
     report: Arc<StoreReport>,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
+    positions_revision: u64,
 }
 
 impl StoreActivity {
@@ -63,8 +64,8 @@ pub struct StoreView {
     pub is_up: bool,
     /// How long the store has not been both up and fit.
     pub absence: Duration,
-    /// How long this leader has known the current incarnation.
-    pub uptime: Duration,
+    /// See [`Heartbeat::positions_revision`]. It is 0 for a process that has not registered, and absent if none runs.
+    pub positions_revision: Option<u64>,
     /// The store reports a disk problem or a shutdown, or receives nothing.
     pub is_unfit: bool,
     pub report: Arc<StoreReport>,
@@ -72,10 +73,15 @@ pub struct StoreView {
 }
 
 impl StoreView {
-    /// Returns the log position that the store reports for `partition`.
+    /// Returns the log position that the store reports for `partition`, if the store is fit to use it.
     pub fn find_position(&self, partition: u32) -> Option<&ReplicaPosition> {
+        self.find_reported_position(partition).filter(|_| !self.is_unfit)
+    }
+
+    /// Returns the log position that the store reports for `partition`, fit or not.
+    pub fn find_reported_position(&self, partition: u32) -> Option<&ReplicaPosition> {
         let index = self.positions.binary_search_by_key(&partition, |position| position.partition).ok()?;
-        (self.is_up && !self.is_unfit).then(|| &self.positions[index])
+        self.is_up.then(|| &self.positions[index])
     }
 }
 
@@ -131,6 +137,11 @@ impl Liveness {
         self.replacement_start = now + self.replacement_timeout;
     }
 
+    /// Records that a process runs on `store`, registered or not.
+    pub fn record_process(&mut self, store: StoreId, now: Instant) {
+        self.get_activity(store).process_heard_at = Some(now);
+    }
+
     /// Records a heartbeat of the latest incarnation of a store. Returns whether it may enable a recovery.
     pub fn record_heartbeat(
         &mut self,
@@ -143,7 +154,6 @@ impl Liveness {
         let activity = self.get_activity(sender.store);
         if activity.incarnation != sender.incarnation {
             activity.incarnation = sender.incarnation;
-            activity.first_heard_at = now;
             (activity.heartbeat_sent_at, activity.report_sent_at) = (Instant::ZERO, Instant::ZERO);
             activity.report = Arc::default();
             activity.stable_at = activity.stable_at.max(now + stability_period);
@@ -162,6 +172,7 @@ impl Liveness {
         positions.sort_by_key(|position| position.partition);
         let has_positions = !positions.is_empty();
         activity.positions = positions.into();
+        activity.positions_revision = heartbeat.positions_revision;
         if let Some(mut report) = heartbeat.report {
             report.primaries.sort_by_key(|primary| primary.partition);
             let is_full_interval = heartbeat.sent_at - activity.report_sent_at >= MIN_SAMPLE_INTERVAL;
@@ -290,6 +301,7 @@ impl Liveness {
             let activity = self.get_activity(store);
             let is_latest = activity.incarnation == record.member.incarnation;
             let is_up = is_latest && activity.heard_at.is_some_and(|time| now - time < absence_timeout);
+            let is_running = activity.process_heard_at.is_some_and(|time| now - time < absence_timeout);
             let absence = now - activity.working_at;
             let availability = if can_replace && absence >= replacement_timeout.max(absence_timeout) {
                 Availability::Lost
@@ -307,7 +319,11 @@ impl Liveness {
                     availability,
                     is_up,
                     absence,
-                    uptime: now - activity.first_heard_at,
+                    positions_revision: is_running.then_some(if is_up {
+                        activity.positions_revision
+                    } else {
+                        0
+                    }),
                     is_unfit: activity.is_unfit,
                     report,
                     positions,

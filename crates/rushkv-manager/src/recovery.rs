@@ -100,6 +100,32 @@ pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<Rec
     recoveries.collect()
 }
 
+/// Fails if a running server has, or may have, a later log than the one that `recovery` uses.
+pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
+    let (map, partition) = (&view.state.map, recovery.partition);
+    for record in map.stores.values().filter(|record| map.is_current(record.member)) {
+        let (store, address) = (&view.stores[&record.member.store], &record.info.client_address);
+        if store
+            .positions_revision
+            .is_some_and(|revision| revision < view.state.get_partition_revision(partition))
+        {
+            return Err(format!(
+                "server {address} has not reported its logs yet; retry, or stop it to ignore them"
+            ));
+        }
+        if store
+            .find_reported_position(partition)
+            .is_some_and(|position| position.last_entry > recovery.last_entry)
+        {
+            return Err(format!(
+                "server {address} has a later log of partition {partition} but is unfit; repair it, or stop it to \
+                 ignore that log"
+            ));
+        }
+    }
+    Ok(())
+}
+
 /// Ranks logs by their last entry. Ties go to the former primary, which keeps the cluster balanced.
 fn rank_position(configuration: &Configuration, member: Member, position: &ReplicaPosition) -> impl Ord {
     (position.last_entry, !position.is_damaged, member.store == configuration.primary.store)

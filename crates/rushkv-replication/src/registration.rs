@@ -122,11 +122,13 @@ impl Replicator {
         let Some(has_report) = self.context.manager.poll_heartbeat(now, &self.context.settings) else {
             return;
         };
+        let (positions, is_complete) = self.collect_positions();
         let heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
             is_unfit: self.context.health.unfit_since.is_some(),
             report: has_report.then(|| self.build_report()),
-            positions: self.collect_positions(),
+            positions,
+            positions_revision: if is_complete { self.context.map.revision } else { 0 },
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
@@ -198,7 +200,8 @@ impl Replicator {
         }
     }
 
-    fn collect_positions(&self) -> Vec<ReplicaPosition> {
+    /// Returns the positions that may be reported yet, and whether those are all.
+    fn collect_positions(&self) -> (Vec<ReplicaPosition>, bool) {
         let context = &self.context;
         // A lease that the previous run granted may last for the longest grace period after this run started.
         let max_grace_period = context.settings.grace_period + compute_grace_slack(MAX_SLACK);
@@ -206,9 +209,9 @@ impl Replicator {
             || context.checkpoint.has_unbounded_damage
             || context.get_run_time() - RunTime::default() < max_grace_period
         {
-            return Vec::new();
+            return (Vec::new(), false);
         }
-        let mut positions = Vec::new();
+        let (mut positions, mut is_complete) = (Vec::new(), true);
         for replica in self.replicas.iter() {
             let Some(configuration) = context.map.partitions.get(replica.partition as usize) else {
                 continue;
@@ -219,9 +222,9 @@ impl Replicator {
             let earlier_run =
                 configuration.iter_members().find(|member| member.store == context.member.store);
             let last_entry = replica.log.get_last();
-            if replica.durable_version == last_entry.version
-                && (earlier_run.is_some() || last_entry.version > 0)
-            {
+            if replica.durable_version != last_entry.version {
+                is_complete = false;
+            } else if earlier_run.is_some() || last_entry.version > 0 {
                 let is_damaged = replica.is_obsolete(context)
                     || earlier_run.is_some_and(|member| {
                         member.incarnation < context.checkpoint.first_intact_incarnation
@@ -234,7 +237,6 @@ impl Replicator {
                 });
             }
         }
-
-        positions
+        (positions, is_complete)
     }
 }

@@ -11,7 +11,7 @@ use super::status::{build_plan, build_status};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
 use crate::leader::{JobResult, Leader, encode_server_frame};
-use crate::recovery::{Assessment, assess_partition, plan_data_loss};
+use crate::recovery::{Assessment, assess_partition, check_latest_log, plan_data_loss};
 use crate::state::{AdminAction, ClusterState, Command, ManagerChange};
 use crate::view::ClusterView;
 
@@ -20,8 +20,6 @@ const MAX_PENDING_REQUEST_COUNT: usize = 16;
 
 /// A verified member must have been absent for this long before a recovery may override it.
 const MIN_ABSENCE_BEFORE_DATA_LOSS: Duration = Duration::from_secs(3);
-/// A server reports its logs only once the leases of its previous run have ended. Until then it looks empty.
-const MIN_UPTIME_BEFORE_DATA_LOSS: Duration = Duration::from_secs(2);
 
 struct PendingRequest {
     reply_address: Address,
@@ -267,17 +265,11 @@ fn decide_recovery(
     if partitions.is_empty() {
         partitions = view.iter_partitions().filter(is_stuck).collect();
     }
-    let starting_store =
-        view.stores.iter().find(|(_, store)| store.is_up && store.uptime < MIN_UPTIME_BEFORE_DATA_LOSS);
-    if let Some((store, _)) = starting_store.filter(|_| !partitions.is_empty()) {
-        return Err(format!(
-            "store {store} may not have reported its logs yet; retry in {MIN_UPTIME_BEFORE_DATA_LOSS:?}"
-        ));
-    }
     let recoveries = plan_data_loss(view, &partitions);
     if recoveries.len() < partitions.len() {
         return Err("no server is up and fit to become the primary".to_owned());
     }
+    recoveries.iter().try_for_each(|recovery| check_latest_log(view, recovery))?;
     if accept_data_loss && !recoveries.is_empty() {
         return Ok(Decision::Apply(AdminAction::AcceptDataLoss(recoveries)));
     }

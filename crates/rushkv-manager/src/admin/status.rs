@@ -180,7 +180,7 @@ fn diagnose_partition(
         Assessment::WaitingFor(stores) => {
             let addresses = join_addresses(&stores);
             return Some(format!(
-                "down: start {addresses}; if a disk is lost, `rushkv admin remove` its server; as a last resort, {ACCEPT_LOSS}"
+                "down: start {addresses}; if a disk is lost or damaged, `rushkv admin remove` its server; as a last resort, {ACCEPT_LOSS}"
             ));
         }
     }

@@ -233,6 +233,11 @@ impl ClusterState {
         }
     }
 
+    /// Returns the map revision that last changed the configuration of `partition`.
+    pub fn get_partition_revision(&self, partition: PartitionId) -> u64 {
+        self.partition_revisions[partition as usize]
+    }
+
     /// Returns every record that changed after `base_revision`.
     pub fn build_delta(&self, base_revision: u64) -> MapDelta {
         let stores = self.store_revisions.iter().filter(|(_, revision)| **revision > base_revision);

@@ -75,6 +75,8 @@ pub struct ManagerNode {
 pub struct ServerNode {
     pub is_stopped: bool,
     pub is_receive_blocked: bool,
+    pub is_unfit: bool,
+    pub withholds_positions: bool,
     pub member: Member,
     pub cluster: Option<ClusterId>,
     pub map: ClusterMap,
@@ -365,8 +367,13 @@ impl Cluster {
             let (last_entry, is_damaged) = server.position?;
             Some(ReplicaPosition { partition, epoch: configuration.epoch, last_entry, is_damaged })
         });
-        let heartbeat =
-            Heartbeat { sent_at: self.now, positions: positions.collect(), ..Heartbeat::default() };
+        let heartbeat = Heartbeat {
+            sent_at: self.now,
+            positions: positions.filter(|_| !server.withholds_positions).collect(),
+            positions_revision: if server.withholds_positions { 0 } else { server.map.revision },
+            is_unfit: server.is_unfit,
+            ..Heartbeat::default()
+        };
         let info = StoreInfo {
             client_address: format!("client-{index}"),
             peer_address: format!("server-{index}"),

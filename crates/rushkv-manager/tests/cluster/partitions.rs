@@ -153,6 +153,37 @@ fn log_below_a_committed_entry_needs_the_operator() {
 }
 
 #[test]
+fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
+    for (is_unregistered, withholds_positions, is_unfit) in
+        [(true, false, false), (false, true, false), (false, false, true)]
+    {
+        let (mut cluster, [primary, first, second, _]) = create_cluster(7);
+        let recover = AdminRequest::Recover { partitions: vec![0], accept_data_loss: true };
+        assert!(propose_servers(&mut cluster, primary, &[primary, first]));
+        cluster.wipe_server(primary);
+        cluster.wipe_server(first);
+        restart_at_version(&mut cluster, second, 7, false);
+        let server = &mut cluster.servers[second];
+        (server.is_receive_blocked, server.withholds_positions, server.is_unfit) =
+            (is_unregistered, withholds_positions, is_unfit);
+        cluster.run_for(5_000);
+        let reply = cluster.run_admin(&recover);
+        let expected =
+            format!("server client-{second} has {}", if is_unfit { "a later log" } else { "not reported" });
+        assert!(
+            matches!(&reply, AdminReply::Error { message } if message.starts_with(&expected)),
+            "{reply:?}"
+        );
+
+        let server = &mut cluster.servers[second];
+        (server.is_receive_blocked, server.withholds_positions, server.is_unfit) = (false, false, false);
+        cluster.run_for(1_000);
+        assert!(matches!(cluster.run_admin(&recover), AdminReply::Recovery { is_applied: true, .. }));
+        assert_eq!(cluster.get_configuration(0).primary, cluster.servers[second].member);
+    }
+}
+
+#[test]
 fn absent_store_is_replaced_after_the_timeout_and_at_once_if_urgent() {
     let (mut cluster, [primary, first, second, spare]) = create_cluster(8);
     let spare_store = cluster.servers[spare].member.store;

@@ -1,6 +1,7 @@
 //! Servers that return with an intact, an old or an empty disk.
 
-use rushkv_sim::plan::{DataLoss, FaultKind};
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
 
 use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script, run_script};
 
@@ -63,5 +64,32 @@ fn primary_appointed_with_data_loss_is_an_intact_member_after_a_restart() {
         script.inject_fault(&[primary], POWER_LOSS, 10);
         assert_eq!(script.count_probe("sim_empty_disk"), 2);
         script.wait_until(Script::is_serving);
+    });
+}
+
+#[test]
+fn recovery_with_data_loss_waits_for_the_log_of_a_server_that_froze_after_its_start() {
+    let add_empty_server = |plan: &mut Plan| plan.topology.server_count = 4;
+    run_adjusted_script(add_empty_server, |script| {
+        let [primary, first, evicted] = script.get_members();
+        script.evict_backup(evicted, 1_000);
+        let version = script.get_replica(evicted).durable_version;
+        script.inject_fault(&[primary, first], CRASH, 15_000);
+        script.inject_fault(&[evicted], CRASH, 100);
+        script.run_for(450);
+        script.inject_fault(&[evicted], FaultKind::Freeze, 4_000);
+        script.run_for(4_250);
+        let preview = AdminRequest::Recover { partitions: vec![0], accept_data_loss: false };
+        let reply = script.execute_admin_request(&preview);
+        assert!(
+            matches!(&reply, AdminReply::Error { message } if message.contains("not reported")),
+            "{reply:?}"
+        );
+        script.run_for(500);
+        let reply = script.execute_admin_request(&preview);
+        assert!(
+            matches!(&reply, AdminReply::Recovery { partitions, .. } if partitions[0].last_version == version),
+            "{reply:?}"
+        );
     });
 }
