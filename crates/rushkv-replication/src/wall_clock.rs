@@ -112,8 +112,9 @@ impl WallClock {
             // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
             let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + 2 * compute_max_drift(elapsed);
             match (lower.is_within(range, margin), upper.is_within(range, margin)) {
-                (true, false) => upper = lower,
-                (false, true) => lower = upper,
+                // The bound stays, because the sample of the other clock may precede its correction.
+                (true, false) => upper = OffsetRange::from_offset(range.latest),
+                (false, true) => lower = OffsetRange::from_offset(range.earliest.min(upper.latest)),
                 (false, false) if now - *self.disputed_since.get_or_insert(now) < DISPUTE_TIMEOUT => return,
                 _ => {}
             }
@@ -275,6 +276,17 @@ mod tests {
                 fixture.count_votes(&[0], None);
             }
             fixture.assert_errors([(sign * 1_000).min(0), (sign * 1_000).max(0)]);
+        }
+    }
+
+    #[test]
+    fn ignored_clock_does_not_narrow_the_range() {
+        for (peer_error, local_error) in [(-HOUR_MS, 200), (HOUR_MS, -200)] {
+            let mut fixture = Fixture::new(0);
+            fixture.count_votes(&[peer_error], None);
+            fixture.advance_time(100, 100, local_error);
+            fixture.count_votes(&[peer_error], None);
+            fixture.assert_errors([peer_error.min(0), peer_error.max(0)]);
         }
     }
 
