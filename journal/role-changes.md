@@ -57,8 +57,46 @@ idle cores took 11 to 17 ms.
 Failover under high load is not solved. At 595,000 ops/s the first trial took 373 ms, and at 700,000 four trials took 403 to 1,898 ms.
 Replaying in advance made no visible difference there, because the cost is the misses on three worker cores.
 
-A swap that is proposed as the last manager dies keeps its partition down until a manager returns. Requiring a fresh answer from the
-manager before each proposal would shrink the window from 350 ms to one round trip, but cannot close it. It is not built.
+## Managers that fail during a change
+
+A swap that was proposed as the last manager died kept its partition down until a manager returned: 13,803 failed requests in one
+`managers-down` trial. The same held for a handover after a short disk stall, and for a backup that had proposed itself during a short
+freeze. In each case the lease ends before the proposal, and nobody can learn the outcome.
+
+| Option | Verdict |
+|---|---|
+| Require a fresh answer from a manager before each proposal | It shrinks the window from 350 ms to one round trip, but cannot close it |
+| The primary serves during every proposal, and every successor waits for its acknowledgement or the end of its lease | It would save the 1.8 ms of the manager's commit. But every swap would discard and redirect writes in flight, and every handover would depend on one more answer from an unfit server. Not built |
+| **The same wait, but only after a withdrawal that all backups have confirmed** (`withdrawal.rs`) | Chosen. An ordinary change runs as before |
+
+Four points came from reasoning about the design, and each has a script or a planted bug that fails without it:
+
+- **Every backup must confirm**, not only the successor or the proposer. That one may never learn of its appointment, and keep
+  granting its lease while the third member takes over from it. Our first design let a backup withdraw its failover by itself.
+- **A fence must start a new lease generation.** Leases belong to pairs, so the beacons for other partitions would renew it for ever.
+- **A fence must also delay admissions**, since a new member has no fence and could take over.
+- **Withdrawal alone leaves a window.** A leader that dies between two sends leaves members at different epochs, which ignore each
+  other. Servers without a manager therefore relay the map (`map_relay.rs`). They announce a revision and fetch from one peer, since a
+  delta from every peer would add to the overload of a fleet whose manager is only slow.
+
+The simulator had required that no read follows the appointment of a successor. After a withdrawal that is no longer the rule, so
+for those epochs it requires that no read follows the successor's first commit. The check that two leases never overlap is unchanged.
+Of 5,000 seeds, 207 withdrew a swap or handover, 132 withdrew a failover, and 212 had a fence.
+
+Measured with `outages.py managers-down-in-swaps` on 16 cores of a busy machine. The builds ran one after the other, not alternately.
+
+| Managers down for | Before: longest request | After |
+|---|---|---|
+| 6 s | 7.2 s in each of 3 trials | 104 to 215 ms in 8 trials, median 110 |
+| 20 s, 1 trial | 15 s, which is the client's timeout; 15,840 failed | 112 ms |
+| 60 s, 1 trial | Not run | 101 ms |
+
+No request failed after the change. The three trials over 150 ms were not traced. A fence may have run out there, since a server
+reconnects to a restarted manager after up to 160 ms.
+
+Two cases still wait for a manager, and in neither are all members healthy. A learner that fails while its admission is open may
+already be a member, so no commit can omit it. A primary that stays unfit keeps its handover open, since a withdrawal would end the
+retransmissions that a lossy link needs.
 
 ## Routes after a planned change
 
