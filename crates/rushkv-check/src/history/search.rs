@@ -11,6 +11,9 @@
 //! 3. A read that fits the current state is linearized at once, without alternatives.
 //! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls.
 //! 5. Uncertain calls are tried only once everything else is exhausted, at the deepest node first.
+//!
+//! A wrong choice just before an outage is refuted only by all orders of the calls that overlap it. A slow search is
+//! therefore interrupted by searches that stay close to the order of completion. Only their success counts.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,6 +23,11 @@ use hashbrown::HashMap;
 
 use super::model::{Expected, Interval};
 use super::state::{Call, State};
+
+/// The steps of the full search before the limited ones run, and of each of those.
+const STEPS_PER_ATTEMPT: u64 = 250_000;
+/// The largest limit on [`Node::early_changes`] that is tried.
+const MAX_EARLY_CHANGE_LIMIT: usize = 12;
 
 /// The result of a search.
 pub(super) enum Verdict<'a> {
@@ -40,6 +48,8 @@ struct Node<'a> {
     target: usize,
     /// The completed calls above `target` that are linearized, in ascending order.
     early_calls: Vec<usize>,
+    /// The elements of `early_calls` that changed the state.
+    early_changes: Vec<usize>,
     /// The uncertain calls that are linearized.
     uncertain_calls: Vec<usize>,
     state: State<'a>,
@@ -66,6 +76,10 @@ pub(super) struct Search<'a, 'b> {
     /// For each call, the completed calls that precede it by version or in its pipeline.
     predecessors: Vec<Vec<usize>>,
     expiry_tolerance: u64,
+    /// Nodes with more [`Node::early_changes`] are dropped.
+    early_change_limit: usize,
+    /// The first node with the highest target.
+    deepest: Node<'a>,
     /// The sets of uncertain calls with which each node was reached.
     visited: HashMap<NodeKey, Vec<Vec<usize>>, FixedState>,
     stack: Vec<Node<'a>>,
@@ -94,6 +108,8 @@ impl<'a, 'b> Search<'a, 'b> {
             overlapping_calls,
             predecessors: find_predecessors(calls),
             expiry_tolerance,
+            early_change_limit: usize::MAX,
+            deepest: Node::default(),
             visited: HashMap::default(),
             stack: vec![Node::default()],
             deferred: BTreeMap::new(),
@@ -102,14 +118,28 @@ impl<'a, 'b> Search<'a, 'b> {
     }
 
     pub fn find_linearization(&mut self, max_steps: u64) -> Verdict<'a> {
-        let mut deepest = Node::default();
+        let verdict = self.run_steps(max_steps.min(STEPS_PER_ATTEMPT));
+        if !matches!(verdict, Verdict::Inconclusive) || max_steps <= STEPS_PER_ATTEMPT {
+            return verdict;
+        }
+        for early_change_limit in 0..=MAX_EARLY_CHANGE_LIMIT {
+            let mut search = Self { early_change_limit, ..Self::new(self.calls, self.expiry_tolerance) };
+            if matches!(search.run_steps(STEPS_PER_ATTEMPT), Verdict::Linearizable) {
+                return Verdict::Linearizable;
+            }
+        }
+        self.run_steps(max_steps)
+    }
+
+    /// Continues the search until it has a verdict, or has taken `max_steps` in total.
+    fn run_steps(&mut self, max_steps: u64) -> Verdict<'a> {
         while self.step_count <= max_steps {
             if let Some(node) = self.stack.pop() {
                 if node.target == self.completed_count {
                     return Verdict::Linearizable;
                 }
-                if node.target > deepest.target {
-                    deepest = node.clone();
+                if node.target > self.deepest.target {
+                    self.deepest = node.clone();
                 }
                 self.expand_node(node);
             } else if let Some((_, (node, candidates))) = self.deferred.pop_last() {
@@ -117,6 +147,7 @@ impl<'a, 'b> Search<'a, 'b> {
                     self.push_successors(&node, index);
                 }
             } else {
+                let deepest = std::mem::take(&mut self.deepest);
                 let call = &self.calls[deepest.target];
                 let successors = deepest.state.list_successors(call, call.time, self.expiry_tolerance);
                 let expected = successors.into_iter().map(|(_, expected)| expected).collect();
@@ -201,11 +232,18 @@ impl<'a, 'b> Search<'a, 'b> {
         } else {
             uncertain_calls.push(index);
         }
+        let has_changed =
+            index < self.completed_count && index > target && state.objects != parent.state.objects;
+        let changes = parent.early_changes.iter().copied().filter(|&change| change > target);
+        let early_changes: Vec<_> = changes.chain(has_changed.then_some(index)).collect();
+        if early_changes.len() > self.early_change_limit {
+            return;
+        }
         let known_sets =
             self.visited.entry((target, early_calls.clone(), state.compute_digest())).or_default();
         if !known_sets.iter().any(|known| known.iter().all(|index| uncertain_calls.contains(index))) {
             known_sets.push(uncertain_calls.clone());
-            self.stack.push(Node { target, early_calls, uncertain_calls, state });
+            self.stack.push(Node { target, early_calls, early_changes, uncertain_calls, state });
         }
     }
 }

@@ -141,6 +141,13 @@ fn exhausted_search_is_not_a_pass() {
 }
 
 #[test]
+fn uncertain_write_before_many_overlapping_writes_is_found() {
+    let writes: String = (0..30).map(|index| format!("2 11 SADD {{k}}s e{index} -> 1\n")).collect();
+    let script = format!("0 1 SET {{k}}a x -> uncertain \n {writes} 2 10 EXISTS {{k}}a {{k}}s -> 2");
+    assert_eq!(list_violations(&parse_script(&script), &CheckSettings::default()), []);
+}
+
+#[test]
 fn counterexample_names_the_operations() {
     let history = parse_script("0 1 SET k x -> \"OK\" @7 \n 2 3 GET k -> null");
     let text = check_history(&history, &CheckSettings::default()).violations[0].to_string();
