@@ -247,7 +247,9 @@ impl Replica {
         let mut backups = primary.followers.iter().filter(|follower| follower.is_required());
         let preferred =
             backups.clone().find(|backup| Some(get_store(backup)) == configuration.preferred_primary);
-        let must_leave = is_complete && !configuration.targets.contains(&context.member.store);
+        // Only a new epoch ends a withdrawal that a backup of an earlier build never confirms.
+        let must_leave =
+            primary.is_withdrawing || (is_complete && !configuration.targets.contains(&context.member.store));
         let Some(successor) = preferred.or_else(|| backups.next().filter(|_| must_leave)) else {
             primary.successor = None;
             return false;

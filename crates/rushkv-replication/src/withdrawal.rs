@@ -65,7 +65,8 @@ impl Replica {
     pub fn handle_withdrawal_request(&mut self, context: &mut Context, index: usize, epoch: Epoch) {
         if epoch == self.epoch {
             let primary = self.role.expect_primary();
-            primary.is_withdrawing = true;
+            (primary.is_withdrawing, primary.next_swap_at) =
+                (true, context.get_run_time() + SWAP_RETRY_DELAY);
             // The backup drops its proposal only on a further `Message::Withdrawal`.
             primary.followers[index].withdrawn_epoch = 0;
             self.request_review(context);

@@ -54,6 +54,9 @@ impl LinkRule {
     }
 }
 
+/// Receives the destination and the bytes of a frame, and may change the bytes.
+pub type FrameFilter = Box<dyn Fn(Endpoint, &mut Vec<u8>)>;
+
 /// Computes when traffic arrives.
 pub struct Network {
     random: Random,
@@ -70,6 +73,8 @@ pub struct Network {
     frames_in_flight: Vec<Vec<(Endpoint, FrameLane, Time)>>,
     /// The active rules. [`Network::remove_ended_rules`] removes the others.
     pub rules: Vec<LinkRule>,
+    /// Applies to every frame, if a script has set it.
+    pub frame_filter: Option<FrameFilter>,
 }
 
 impl Network {
@@ -86,6 +91,7 @@ impl Network {
             stalls: vec![(0, 0); endpoint_count],
             frames_in_flight: vec![Vec::new(); endpoint_count],
             rules: Vec::new(),
+            frame_filter: None,
         }
     }
 

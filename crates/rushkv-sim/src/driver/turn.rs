@@ -144,7 +144,10 @@ impl World {
 
     fn apply_effect(&mut self, index: Endpoint, time: Time, effect: Effect) {
         match effect {
-            Effect::SendFrame { destination, accounted_bytes, frame } => {
+            Effect::SendFrame { destination, accounted_bytes, mut frame } => {
+                if let Some(filter_frame) = &self.network.frame_filter {
+                    filter_frame(destination, &mut frame.bytes);
+                }
                 let run = self.machines[index].get_run();
                 let create_action = |frame| Action::DeliverFrame {
                     source: index,

@@ -184,3 +184,32 @@ fn fenced_primary_admits_no_learner() {
         assert!(delay_ms >= 170, "the admission was proposed {delay_ms} ms into the fence");
     });
 }
+
+#[test]
+fn partition_serves_again_if_a_backup_of_an_earlier_build_ignores_the_withdrawal() {
+    const WITHDRAWAL_TAG: u8 = 12;
+    for (fault, proposal_probe, withdrawal_probe) in [
+        (FaultKind::StallDisk, "replication_handover_proposed", "replication_resignation_withdrawn"),
+        (FaultKind::Freeze, "replication_failover_proposed", "replication_failover_withdrawn"),
+    ] {
+        run_script(|script| {
+            let ([primary, _, old_backup], configuration) =
+                (script.get_members(), script.get_configuration());
+            let withdrawal =
+                [0, configuration.primary_epoch as u8, WITHDRAWAL_TAG, configuration.epoch as u8];
+            // An earlier build discards a frame from its first unknown message on.
+            script.simulation.world.network.frame_filter = Some(Box::new(move |destination, frame| {
+                let offset = frame.windows(withdrawal.len()).position(|bytes| bytes == withdrawal);
+                frame.truncate(offset.filter(|_| destination == old_backup).unwrap_or(frame.len()));
+            }));
+            script.set_load_enabled(true);
+            script.inject_fault(&[primary], fault.clone(), 300);
+            script.wait_for_probe(proposal_probe);
+            script.cut_link(&script.list_members(), &MANAGERS, 600);
+            script.wait_for_probe(withdrawal_probe);
+            script.assert_throughout(200, |script| !script.is_serving());
+            let pause_ms = script.wait_until(Script::is_serving);
+            assert!(pause_ms <= 1_000, "the partition paused for {pause_ms} ms more; expected at most 1000");
+        });
+    }
+}
