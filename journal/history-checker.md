@@ -56,3 +56,11 @@ Seed 9082278 had no verdict after 200 million steps, with 277 operations and non
 both an expired and an unexpired hash, and the search tried the expired one first. The read that refutes that choice came after an
 outage, among dozens of overlapping calls, whose orders were all explored before the search backtracked. With unexpired keys first,
 the history is linearizable and the whole run takes 0.08 s. The order of the alternatives cannot change a verdict.
+
+## Searches near the completion order
+
+Two of 20,000 seeds with many freezes had no verdict after 120 s. Each had over 40 overlapping calls on one hash key. This is the
+general form of the case above: any wrong choice before an outage is refuted only by all orders of the calls that overlap it. After
+250,000 steps, the checker now runs searches in which at most 0, 1, 2, ... calls that change the state are ahead of the completion
+order. Only a linearization that they find counts, and otherwise the full search continues. Both histories are linearizable with a
+limit of 1, after 4,389 and 11,626 steps.

@@ -115,7 +115,7 @@ The first run caught 25 of 30 through a safety check, most of them within 10 see
 
 ## Two early expiries
 
-Seeds 12,000,000 to 12,099,999 had two wrong answers and no other failure. The first is fixed, and the second is open.
+Seeds 12,000,000 to 12,099,999 had two wrong answers and no other failure. [wall-clock.md](wall-clock.md) has the redesign that followed.
 
 - **12045460** needs two faults: one server's wall clock is an hour behind, and another server restarts. From the plan and the
   code, the primary has two clocks to compare and no earlier trusted time, and `update_trusted_offset` takes the earlier one. That is
@@ -132,3 +132,26 @@ An end-to-end test failed once with 54 of 200 keys. `admin recover --accept-data
 started. That server reports its logs only after the longest lease of its previous run, which had grown from 0.2 to 0.75 s, so the
 manager appointed empty stores. The swarm cannot see this, since it accepts any loss in that phase. The command now refuses to run,
 also as a preview, until the leader has known every running server for 2 s.
+
+A review by a model that had not written that rule found four cases in which it still appointed an empty store:
+
+- The server's wait runs on a clock that stops in a freeze, and the leader's 2 s did not. A script reproduces this one: version 0 was
+  chosen although a running server had a log. A log that is not yet synced is withheld for an unbounded time too.
+- A server that has not yet received the map that evicts it takes itself for a member, and reports no position.
+- A server that sends heartbeats but has not registered did not count as up.
+- An unfit server, such as one with a full disk, was skipped although it had reported the latest log.
+
+A heartbeat now names the map revision for which its positions are complete, and the command requires that of every running
+process. The time threshold is gone. A server that is still replaying its log sends nothing, and cannot be told from a stopped one.
+
+## Three checks that had become weaker
+
+An audit named three changes that had made the swarm less strict.
+
+| Change | Cause | Now |
+|---|---|---|
+| With a 64-byte socket buffer, the final reads ran in batches of 64 with 10 s each | A connection carries one buffer per round trip: 8 KB/s at the highest latency, for up to several hundred KB of replies. No product could pass. But the batches applied to a quarter of all seeds, and 15,000 seeds passed without them | One batch and one deadline of 10 s. The buffer grows to what the replies need in 5 s, if it is smaller (`final_reads_exceed_a_tiny_socket_buffer`) |
+| The operator removed a quarantined server at any moment of the convergence check | In the plan, the two members restart after the availability check, and one finds a damaged table. The design forbids a recovery from one log unless the other store is gone. Without the step, 193 of 200 latency seeds never converge | The step comes once, after the 120 s have passed unaided, so it can hide nothing that would have ended or changed by itself. Runs that were in this state earlier used to skip convergence and the final reads, and now get both: at least 13 of 5,000 seeds |
+| Table damage took a quarter of the failed syncs and reads | It was added as a variant of their class | They have their class to themselves again. Damage is added to a burst instead of replacing a fault |
+
+The stricter checks found no product bug. They found that the simulated operator sent requests through quarantined servers.

@@ -196,7 +196,7 @@ mod tests {
 
         fn advance_time(&mut self, true_ms: i64, monotonic_ms: u64, local_error: i64) {
             self.true_time += true_ms;
-            self.now = self.now + Duration::from_millis(monotonic_ms);
+            self.now += Duration::from_millis(monotonic_ms);
             self.clock.set_local_time((self.true_time + local_error) as WallTime, self.now);
         }
 

@@ -1,0 +1,51 @@
+# The wall time is a range
+
+## Problem
+
+A server kept one trusted offset between its monotonic clock and the wall time: the median of its own and its peers'
+clocks, recomputed once per second. That ended TTLs early in three ways. Each has a script in `tests/scripts/clocks.rs` that
+fails on the old code.
+
+1. **Drift.** The offset and the peers' samples aged on a monotonic clock that may be 10% off. Seed 12043425 expired a key
+   0.26 s early.
+2. **A tie.** Of two disagreeing clocks, a server without an earlier time took the earlier one. That is safe for deciding that a
+   deadline has passed, and unsafe for setting one. `RKV.ONCE` had a special case for it, and TTLs had none.
+3. **A false majority.** The last sample of a clock that had just been corrected, and a second clock that had just jumped,
+   outvoted the primary.
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Outcome |
+|---|---|
+| Recompute the offset at every tick | Rejected. A sample over a slow link is hundreds of milliseconds wide, and the offset would drift freely inside it |
+| Move the offset with the local wall clock, unless its change exceeds what drift explains | Chosen for 1 |
+| Give the manager a vote | Rejected. Small clusters put managers on the servers' hosts. One wrong clock would then have two of three votes whenever a server is down, and could expire an hour of data |
+| Refuse TTLs during a tie | Rejected. Sessions could not be written while a server is down and a clock is wrong |
+| A range: expire by the earliest time, count a TTL from the latest | Chosen for 2. It needs no third clock. `max_wall_lag_ms` therefore stays, as `latest_wall_time`. Adding a lag was also wrong when partition time was already correct |
+| Let the manager only lower the latest time | Chosen as well. Without it, a clock an hour ahead makes TTLs an hour too long, which the checker forbids |
+| Follow a jump of the majority only after 2 s, twice the lifetime of a sample | Chosen for 3 |
+
+## Measurements
+
+All are simulated, with the checker's tolerance unchanged. The stress generator was a temporary edit of `swarm.rs`: three or four
+servers, drift on all, a skew of exactly +50 or -50 ms, one wall clock or another wrong throughout (mostly ahead), and bursts of only
+crashes, freezes, slow, held and split links and rate changes. The swarm keeps the continuous jumps in one seed of 16.
+
+| Plans | Wrong answers before | First version | Final |
+|---|---|---|---|
+| `key_expires_early_with_drifting_clocks`, 500 latency seeds | 2 | 0 | |
+| Swarm with continuous jumps in every seed | 1 of 4,000 | 0 of 10,000 | |
+| Stress | 31 of 5,000 | 1 of 20,000 | 0 of 30,000 |
+
+## A mistake in the first version
+
+When one middle clock jumped out of the range, the range collapsed onto the other. In seed 31013901 the range was an hour wide,
+and the other clock was a delayed sample from just before its correction. An `RKV.ONCE` request was applied twice. Ignoring
+a clock now leaves its bound where it is (`ignored_clock_narrows_the_wall_time_range`).
+
+## What remains
+
+A server that has never seen a majority can still be misled by two clocks that are wrong in the same direction within the delay of
+one frame. To that server they look like two clocks that agree. The swarm permits such schedules, and has not shown one.
