@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, ReplicaPosition, StoreReport};
-use rushkv_types::{ClusterMap, Configuration, Duration, Instant, Member, StoreId, StoreState};
+use rushkv_types::{ClusterMap, Configuration, Duration, Instant, Member, PartitionId, StoreId, StoreState};
 
 use crate::ManagerSettings;
 use crate::load::LoadTable;
@@ -47,6 +47,7 @@ struct StoreActivity {
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
     positions_revision: u64,
+    unsynced_partitions: Arc<[PartitionId]>,
 }
 
 impl StoreActivity {
@@ -66,6 +67,8 @@ pub struct StoreView {
     pub absence: Duration,
     /// See [`Heartbeat::positions_revision`]. It is 0 for a process that has not registered, and absent if none runs.
     pub positions_revision: Option<u64>,
+    /// See [`Heartbeat::unsynced_partitions`]. It is empty unless the store is up.
+    pub unsynced_partitions: Arc<[PartitionId]>,
     /// The store reports a disk problem or a shutdown, or receives nothing.
     pub is_unfit: bool,
     pub report: Arc<StoreReport>,
@@ -173,6 +176,7 @@ impl Liveness {
         let has_positions = !positions.is_empty();
         activity.positions = positions.into();
         activity.positions_revision = heartbeat.positions_revision;
+        activity.unsynced_partitions = heartbeat.unsynced_partitions.into();
         if let Some(mut report) = heartbeat.report {
             report.primaries.sort_by_key(|primary| primary.partition);
             let is_full_interval = heartbeat.sent_at - activity.report_sent_at >= MIN_SAMPLE_INTERVAL;
@@ -324,6 +328,11 @@ impl Liveness {
                     } else {
                         0
                     }),
+                    unsynced_partitions: if is_up {
+                        activity.unsynced_partitions.clone()
+                    } else {
+                        Arc::default()
+                    },
                     is_unfit: activity.is_unfit,
                     report,
                     positions,

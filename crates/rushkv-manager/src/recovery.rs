@@ -105,9 +105,8 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
     let (map, partition) = (&view.state.map, recovery.partition);
     for record in map.stores.values().filter(|record| map.is_current(record.member)) {
         let (store, address) = (&view.stores[&record.member.store], &record.info.client_address);
-        if store
-            .positions_revision
-            .is_some_and(|revision| revision < view.state.get_partition_revision(partition))
+        let is_outdated = |revision| revision < view.state.get_partition_revision(partition);
+        if store.positions_revision.is_some_and(is_outdated) || store.unsynced_partitions.contains(&partition)
         {
             return Err(format!(
                 "server {address} has not reported its logs yet; retry, or stop it to ignore them"

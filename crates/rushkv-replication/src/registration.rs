@@ -122,13 +122,16 @@ impl Replicator {
         let Some(has_report) = self.context.manager.poll_heartbeat(now, &self.context.settings) else {
             return;
         };
-        let (positions, is_complete) = self.collect_positions();
+        let collected = self.collect_positions();
+        let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
+        let (positions, unsynced_partitions) = collected.unwrap_or_default();
         let heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
             is_unfit: self.context.health.unfit_since.is_some(),
             report: has_report.then(|| self.build_report()),
             positions,
-            positions_revision: if is_complete { self.context.map.revision } else { 0 },
+            positions_revision,
+            unsynced_partitions,
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
@@ -200,8 +203,8 @@ impl Replicator {
         }
     }
 
-    /// Returns the positions that may be reported yet, and whether those are all.
-    fn collect_positions(&self) -> (Vec<ReplicaPosition>, bool) {
+    /// Returns the positions of the synced logs and the partitions of the others, unless none may be reported yet.
+    fn collect_positions(&self) -> Option<(Vec<ReplicaPosition>, Vec<PartitionId>)> {
         let context = &self.context;
         // A lease that the previous run granted may last for the longest grace period after this run started.
         let max_grace_period = context.settings.grace_period + compute_grace_slack(MAX_SLACK);
@@ -209,9 +212,9 @@ impl Replicator {
             || context.checkpoint.has_unbounded_damage
             || context.get_run_time() - RunTime::default() < max_grace_period
         {
-            return (Vec::new(), false);
+            return None;
         }
-        let (mut positions, mut is_complete) = (Vec::new(), true);
+        let (mut positions, mut unsynced_partitions) = (Vec::new(), Vec::new());
         for replica in self.replicas.iter() {
             let Some(configuration) = context.map.partitions.get(replica.partition as usize) else {
                 continue;
@@ -223,7 +226,7 @@ impl Replicator {
                 configuration.iter_members().find(|member| member.store == context.member.store);
             let last_entry = replica.log.get_last();
             if replica.durable_version != last_entry.version {
-                is_complete = false;
+                unsynced_partitions.push(replica.partition);
             } else if earlier_run.is_some() || last_entry.version > 0 {
                 let is_damaged = replica.is_obsolete(context)
                     || earlier_run.is_some_and(|member| {
@@ -237,6 +240,6 @@ impl Replicator {
                 });
             }
         }
-        (positions, is_complete)
+        Some((positions, unsynced_partitions))
     }
 }

@@ -67,9 +67,12 @@ pub struct Heartbeat {
     /// The log position of every partition in which the store is an unverified member or a non-member
     /// with data. Reported only after every lease granted by an earlier incarnation has ended.
     pub positions: Vec<ReplicaPosition>,
-    /// The revision of the map for which `positions` is complete, or 0 while the server withholds a position.
+    /// The revision of the map for which `positions` was collected, or 0 while the server withholds all positions.
     #[serde(deserialize_with = "deserialize_appended")]
     pub positions_revision: u64,
+    /// The partitions that `positions` omits because their logs are not synced, as is usual for a learner under load.
+    #[serde(deserialize_with = "deserialize_appended")]
+    pub unsynced_partitions: Vec<PartitionId>,
 }
 
 /// The state of every partition of which the server is the primary.

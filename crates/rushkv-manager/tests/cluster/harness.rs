@@ -371,6 +371,7 @@ impl Cluster {
             sent_at: self.now,
             positions: positions.filter(|_| !server.withholds_positions).collect(),
             positions_revision: if server.withholds_positions { 0 } else { server.map.revision },
+            unsynced_partitions: Vec::new(),
             is_unfit: server.is_unfit,
             ..Heartbeat::default()
         };

@@ -93,3 +93,42 @@ fn recovery_with_data_loss_waits_for_the_log_of_a_server_that_froze_after_its_st
         );
     });
 }
+
+#[test]
+fn recovery_with_data_loss_does_not_wait_for_a_learner_of_another_partition() {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.topology.server_count, plan.topology.partition_count) = (7, 16);
+        (plan.load.hash_key_count, plan.load.burst_interval_us) = (32, 2_000);
+        (plan.load.call_timeout_ms, plan.load.max_pending_count) = (100, 8);
+    };
+    run_adjusted_script(adjust_plan, |script| {
+        let members = script.list_members();
+        let slow_server = script.simulation.cluster.get_servers().find(|server| !members.contains(server));
+        script.set_load_enabled(true);
+        script.inject_fault(&members, CRASH, 12_000);
+        script.run_for(4_000);
+        script.inject_fault(slow_server.as_slice(), FaultKind::SlowDiskMs(100), 8_000);
+        script.run_for(3_000);
+        let preview = AdminRequest::Recover { partitions: vec![0], accept_data_loss: false };
+        let reply = script.execute_admin_request(&preview);
+        assert!(matches!(reply, AdminReply::Recovery { .. }), "{reply:?}");
+    });
+}
+
+#[test]
+fn recovery_with_data_loss_waits_for_an_unsynced_log_of_its_partition() {
+    let add_empty_server = |plan: &mut Plan| plan.topology.server_count = 4;
+    run_adjusted_script(add_empty_server, |script| {
+        let [primary, first, evicted] = script.get_members();
+        script.inject_fault(&[evicted], FaultKind::StallDisk, 6_000);
+        script.execute_command("SET {s}:a 1");
+        script.inject_fault(&[primary, first], CRASH, 6_000);
+        script.run_for(4_000);
+        let preview = AdminRequest::Recover { partitions: vec![0], accept_data_loss: false };
+        let reply = script.execute_admin_request(&preview);
+        assert!(
+            matches!(&reply, AdminReply::Error { message } if message.contains("not reported")),
+            "{reply:?}"
+        );
+    });
+}
