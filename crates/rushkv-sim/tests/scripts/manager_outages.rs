@@ -213,3 +213,38 @@ fn partition_serves_again_if_a_backup_of_an_earlier_build_ignores_the_withdrawal
         });
     }
 }
+
+#[test]
+fn failover_is_withdrawn_twice_in_one_epoch() {
+    run_script(|script| {
+        let ([primary, proposer, _], epoch) = (script.get_members(), script.get_configuration().epoch);
+        script.cut_link(&[primary], &MANAGERS, 1_500);
+        for _ in 0..2 {
+            script.impair_link(&[primary], &[proposer], LinkEffect::Drop, 300);
+            script.wait_for_probe("replication_failover_proposed");
+            script.cut_link(&[proposer], &MANAGERS, 200);
+            script.wait_for_probe("replication_failover_withdrawn");
+            assert!(script.wait_until(|script| script.has_lease(primary)) <= 30);
+        }
+        assert_eq!(script.get_configuration().epoch, epoch);
+    });
+}
+
+#[test]
+fn fence_passes_to_a_backup_that_takes_over_from_the_successor() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            let [_, _, backup] = script.get_members();
+            let (primary, successor) = withdraw_handover(script);
+            script.wait_until(|script| script.get_primary() == successor);
+            script.impair_link(&[successor, backup], &[primary], LinkEffect::Drop, 1_000);
+            script.inject_fault(&[successor], FaultKind::Shutdown, 100);
+            script.wait_until(|script| script.get_replica(backup).role == ReplicaRole::Primary);
+            assert!(script.has_lease(primary));
+            let commit_version = script.get_replica(backup).commit_version;
+            script
+                .assert_throughout(150, |script| script.get_replica(backup).commit_version == commit_version);
+        },
+    );
+}
