@@ -61,6 +61,36 @@ What could reach the target is running the turns of different servers on several
 shortest network latency, which is about 25 turns. That needs 59,000 barriers per simulated second, and gives up the single
 thread on which replay and the oracles rest, so it was not built.
 
+### Turns on worker threads
+
+The objections to threads assumed barriers and a divided world. Neither is needed if only the turns leave the main thread.
+
+| Option | Verdict |
+|---|---|
+| Huge pages | 99% of the heap already had them |
+| Running a server's events together within the lookahead | A server has a turn every 200 µs and the lookahead is 17.5 µs, so there is nothing to group. Not built |
+| Generating and checking requests on other threads | About 5% of the profile. Not built |
+| Link-time optimization | Not tried. It gained 1 to 4% on real servers (`throughput.md`), and slows every build |
+| One world per thread, with barriers | The network, the faults and the oracles would all be divided. Not built |
+| A pipeline of turns (chosen) | See below |
+
+A `Turn` takes the inbox, the sockets and the clock of its machine, and records effects instead of applying them. The main thread
+sends it to one of three workers and continues with other events. It applies the effects when the lookahead ends, or before an
+event for that machine. That point depends only on the events, so a run is the same on one thread and on four, and a test compares
+them. Managers and the primaries of watched partitions stay on the main thread, because their checks read other nodes.
+
+The model changes in one way: a timer that falls within the lookahead of its own turn fires up to 13.5 µs late. `fleet --duration 3`
+has a p99 of 0.560 and 3.561 ms, against 0.558 and 3.555 before. Clusters below 100 servers defer nothing, and 200 swarm seeds had
+exactly the same number of events. Recording the effects costs the swarm about 5% (8.0 to 9.0 s against 7.5 to 8.1, three pairs).
+
+The main thread is now the limit: the event queue is 16% of its profile, the simulated files about 10%, waiting for workers 13%,
+and the clients most of the rest. The workers are idle for two thirds of their time, and spin, so a run uses more CPU time than
+before. A worker without a core would stall everything, so the main thread runs all turns itself for a while when it has been
+blocked for half of 100 ms.
+
+The first lookahead was 19 µs, since every send costs 4 µs of CPU before its latency starts. Closing a connection costs nothing,
+and one run scheduled an event 1.1 µs in the past. The check for that had been a debug assertion, and now always runs.
+
 ## 3 TB
 
 | Option | Verdict |
@@ -173,3 +203,17 @@ was reverted. A third guess is that clients still route to the frozen server as 
 eviction starts a sweep of the map. With a sweep after every change of the map, the same seed had a longest read outage of
 2.0 ms. That is one run with different timing, so it is not proof. The change was not kept, because sweeps were made rare for
 the sake of the real fleet. A former primary now pushes the new routes to its clients (`role-changes.md`).
+
+## The read pause of `stalled-disk`
+
+One partition that had lost only a backup paused its reads for 10.8 ms, against a limit of 10. The timeline shows a role swap 41 ms
+after the disk of that backup had stalled. The partition had few writes, so the backup was not yet a suspect. The new primary could
+not commit its first entry, and so answered nothing, until it had evicted the backup. In a script without writes the pause is 38 ms.
+
+| Option | Verdict |
+|---|---|
+| No swap while a member lags | It misses a partition without a recent write |
+| The successor serves reads before its first commit | It needs a new safety argument |
+| The old primary commits an empty entry before it proposes the swap (chosen) | One more round trip per swap, during which it serves |
+
+Seeds 1 and 2 then had 1.8 and 1.1 ms. A disk that stalls in the few milliseconds between the two entries still causes the pause.

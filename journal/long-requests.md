@@ -88,3 +88,26 @@ change of the map:
 | Expiry of 200,000 keys | 1.2, 1.4 | 4.0, 1.4 (two runs) |
 
 Smaller steps of the sweep gained nothing measurable.
+
+## Fragments and the hold timeout
+
+A request waits while its fragments are logged, so the hold timeout of 4 s applied to it. At 1 MiB per round trip, a `ZUNIONSTORE`
+of 500,000 members with 100 ms syncs was refused on every attempt. The store did not learn of the refusal, and logged the rest.
+
+Each fragment now restarts the timeout, and a write whose request has gone is cancelled. A request that must run again is still
+judged by its arrival, so repeated abandonment ends. That alone completes the write in 8.2 to 8.6 s, but redis-py and go-redis give
+up after 5 s, and the partition's other writes after 4 s. So the window matters too.
+
+`benchmarks/large_writes.py`, 3 servers on 9 cores, beside other work. The small writes go to another partition of the same server.
+Their column omits the first large write of each cluster, beside which they took 13 to 46 ms with any window.
+
+| Window | The write, with 100 ms syncs | The slowest small write, without a delay |
+|---|---|---|
+| 1 MiB, before | Refused after 4.1 to 4.2 s, 4 runs | 5.3 to 7.2 ms, 5 runs |
+| 1 MiB | 8.2 and 8.6 s | 4.0 to 7.2 ms, 8 runs |
+| 4 MiB | Not measured | 4.9 to 21.9 ms, median 10.5, 8 runs |
+| 8 MiB | 1.8 s, 1 run | 4.8 and 22.2 ms |
+| 1 MiB, doubling each second up to 8 (chosen) | 3.5 s, 3 runs | 6.2 to 7.3 ms, 3 runs |
+
+Six runs with 100 ms, including all with 4 MiB, ended in a redirect. Delaying the syncs of all servers at once moved primaries
+within 2 s; we did not trace why. The benchmark now writes for 6 s before it measures.

@@ -146,3 +146,20 @@ A synced write costs the device about the same whatever its size, so more logs o
 
 - **A second log write queued behind the first.** It would close the rest of the log thread's gap, but recovery relies on
   a batch being written only after its predecessor has been synced successfully.
+
+## The lookahead's second parse
+
+A review asked that execution reuse the parse of `lookahead.rs`, and took the exception for a run of one key to hide its cost, as
+the entry above does. That was a wrong guess. In a loop of its own, the lookahead's parse of a `GET` takes 8.5 ns for RESP and 7.8 ns
+for a native call, about 2% of a request. What the exception saves is mainly the slot, the hash and the probe of each key.
+
+Server CPU time per request on one hot key, in ns, as the median and range of seven alternating runs on a busy machine:
+
+| Variant | RESP | Native |
+|---|---|---|
+| With the exception | 382 (359-462) | 601 (457-635) |
+| Without it | 428 (331-549) | 640 (463-834) |
+| Without it, parsing but prefetching nothing | 409 (335-578) | 533 (469-738) |
+
+The noise exceeds the differences. Reuse was not built. It can gain only those 8 ns, and is not simpler: the RESP parser has state,
+and a request can change the size limit or the protocol of the next one, so parsed requests would have to be invalidated.

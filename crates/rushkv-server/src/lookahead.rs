@@ -53,7 +53,7 @@ impl Server {
             self.replicator.prefetch_replica(partition);
             requests.push((partition, key, envelope.map(build_session_name)));
         }
-        // A run of one key has no misses to overlap, and probably continues.
+        // A run of one key has no misses to overlap, and probably continues. Hashing its key would be wasted.
         if requests.len() == LOOKAHEAD_REQUESTS && requests.iter().all(|request| request.1 == requests[0].1) {
             return input.len();
         }

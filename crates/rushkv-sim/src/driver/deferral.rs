@@ -48,9 +48,10 @@ impl World {
     /// Lets time advance during the turn that `machine` has just begun, until [`Step::DeferredTurnEnd`].
     pub fn defer_turn(&mut self, machine: Endpoint) {
         let hardware = &self.hardware;
-        let latency_us =
-            hardware.network_latency_us.min(hardware.read_latency_us).min(hardware.sync_latency_us);
-        let lookahead = hardware.event_cost_ns + latency_us * MICROSECOND / 2;
+        let job_latency = hardware.read_latency_us.min(hardware.sync_latency_us) * MICROSECOND / 2;
+        // Submitting a job costs CPU time, but a connection can be closed at the very start of a turn.
+        let lookahead =
+            (hardware.event_cost_ns + job_latency).min(hardware.network_latency_us * MICROSECOND / 2);
         self.deferred_turns.turns.push_back((machine, self.now + lookahead));
         self.deferred_turns.machine_flags[machine] = true;
     }
@@ -68,5 +69,56 @@ impl World {
                 time >= due_time || time > limit || !self.deferred_turns.is_independent(action)
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::driver::{Event, Host, Node};
+    use rushkv_types::{Instant, Random};
+
+    use super::*;
+    use crate::fleet::HardwareProfile;
+    use crate::trace::{Recorder, Recording, Trace};
+
+    struct IdleNode;
+
+    impl Node for IdleNode {
+        fn handle_event(&mut self, _: &mut dyn Host, _: Event<'_>) {}
+
+        fn finish_turn(&mut self, _: &mut dyn Host) -> Instant {
+            Instant::NEVER
+        }
+    }
+
+    /// `advance_time` asserts that no event is in the past.
+    #[test]
+    fn end_of_a_connection_arrives_after_the_lookahead() {
+        let trace = Trace::new(Recording::Nothing, Recorder::default(), Vec::new());
+        let hardware = HardwareProfile::Loopback.create_hardware();
+        let mut world = World::new(vec!["server".to_owned()], 1, hardware, trace, &mut Random::new(1));
+        world.start_process(0);
+        world.schedule_step(0, Step::ClientTimer(1));
+        let (mut deferred_turn, mut turn_count) = (None, 0);
+        for _ in 0..500 {
+            let connection = world.open_connection(1, 0);
+            for _ in 0..2 {
+                let limit = world.now + 200 * MICROSECOND;
+                while let Some(step) = world.advance_time(limit) {
+                    match step {
+                        Step::Turn(machine) => {
+                            deferred_turn.insert(world.begin_turn(machine)).run_node(&mut IdleNode);
+                            world.defer_turn(machine);
+                            turn_count += 1;
+                        }
+                        Step::DeferredTurnEnd => _ = world.finish_turn(deferred_turn.take().unwrap()),
+                        Step::ClientTimer(_) => world.schedule_step(world.now + 200, step),
+                        _ => {}
+                    }
+                }
+                world.close_client_end(connection);
+            }
+        }
+        assert!(turn_count > 900, "only {turn_count} turns ran");
     }
 }
