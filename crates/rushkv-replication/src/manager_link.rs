@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_types::control::{ManagerRequest, Proposal, ToManager};
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame};
-use rushkv_types::{Address, Duration};
+use rushkv_types::{Address, Duration, Instant};
 
 use crate::ReplicationSettings;
 use crate::clock::RunTime;
@@ -47,6 +47,8 @@ pub(crate) struct ManagerLink {
     needs_contact: bool,
     needs_report: bool,
     pub reported_at: RunTime,
+    /// `reported_at` on the monotonic clock. Requests also arrive while the run clock stands still.
+    pub sampled_at: Instant,
     proposals: Vec<Proposal>,
     has_retransmission: bool,
     admin_requests: BTreeMap<u64, AdminRequest>,

@@ -166,9 +166,10 @@ impl Replicator {
 
     fn build_report(&mut self) -> StoreReport {
         let context = &mut self.context;
-        let now = context.get_run_time();
+        context.manager.reported_at = context.get_run_time();
+        let now = context.clock.now;
         let elapsed_milliseconds =
-            (now - std::mem::replace(&mut context.manager.reported_at, now)).as_millis();
+            (now - std::mem::replace(&mut context.manager.sampled_at, now)).as_millis();
         let compute_rate = |count: u64| {
             u32::try_from(u128::from(count) * 1000 / elapsed_milliseconds.max(1)).unwrap_or(u32::MAX)
         };
@@ -199,7 +200,7 @@ impl Replicator {
         StoreReport {
             primaries,
             replaced_replica_count: context.copies.replaced_replica_count,
-            is_saturated: context.health.saturation.is_saturated(now),
+            is_saturated: context.health.saturation.is_saturated(context.get_run_time()),
         }
     }
 

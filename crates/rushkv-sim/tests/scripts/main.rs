@@ -11,6 +11,7 @@ mod disks;
 mod harness;
 mod large_writes;
 mod leases;
+mod load_reports;
 mod manager_outages;
 mod membership;
 mod networks;
