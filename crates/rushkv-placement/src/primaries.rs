@@ -13,9 +13,9 @@ use crate::MoveReason;
 use crate::model::Model;
 
 /// The load limit, relative to the larger of the mean store load and the hottest partition.
-const LIMIT_PERCENT: u64 = 107;
+const LIMIT_PERCENT: u64 = 104;
 /// A store is relieved only when it exceeds the limit by this margin. It then sheds down to the limit.
-const TRIGGER_PERCENT: u64 = 104;
+const TRIGGER_PERCENT: u64 = 103;
 /// If the limit is out of reach, a path must still lower the store's load by this share of the limit.
 const MIN_GAIN_PERCENT: u64 = 2;
 /// Below this rate on every store, measured load is noise and only the counts matter.

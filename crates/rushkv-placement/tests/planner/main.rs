@@ -112,7 +112,7 @@ fn skewed_load_ends_near_its_lower_bound() {
             let lower_bound = hottest_rate.max(850_000 / store_count as u64);
             let percent = 100 * fleet.list_totals().iter().map(|total| total.2).max().unwrap() / lower_bound;
             println!("{store_count} stores, exponent {exponent}: {percent}%, {totals:?}");
-            assert!(percent <= 113);
+            assert!(percent <= 108);
         }
     }
 }

@@ -55,6 +55,8 @@ impl Fleet<'_> {
         let partition = self.watched_partitions[0];
         if self.benchmark.size == FleetSize::Small {
             self.add_hot_writes(partition);
+            // The balancer would leave the primary of the hot partition no other partition to send.
+            self.execute_admin_request(&AdminRequest::SetBalancePaused { is_paused: true })?;
         }
         self.start_load(90 * SECOND)?;
         let window = self.open_window(false);
