@@ -199,23 +199,30 @@ def measure_no_fault(harness: Harness) -> Figures:
     return figures
 
 
-def compute_busiest_percent(status: Status) -> float:
-    """Returns the rate of the busiest server, relative to its lower bound."""
-    rates = [server["operation_rate"] for server in status["servers"]]
-    hottest_rate = max(partition["operation_rate"] for partition in status["partitions"])
-    return float(100 * max(rates) / max(statistics.mean(rates), hottest_rate))
+def compute_busiest_percent(statuses: list[Status]) -> float:
+    """Returns the mean rate of the busiest server in `statuses`, relative to its lower bound."""
+
+    def sum_rates(kind: str) -> list[int]:
+        histories = zip(*(status[kind] for status in statuses), strict=True)
+        return [sum(sample["operation_rate"] for sample in history) for history in histories]
+
+    rates = sum_rates("servers")
+    return float(100 * max(rates) / max(statistics.mean(rates), *sum_rates("partitions")))
 
 
 def measure_steady_load(harness: Harness) -> Figures:
     """No fault, once the balancer has had `BALANCE_PERIOD_S` to follow the load."""
     time.sleep(BALANCE_PERIOD_S)
     harness.wait_until_balanced()
-    percentages = []
+    statuses = []
     with harness.observe_cluster() as figures:
         for _ in range(0, harness.arguments.duration or 600, 5):
             time.sleep(5)
-            percentages.append(compute_busiest_percent(harness.fetch_status()))
-    return figures | {"busiest_percent": max(percentages)}
+            statuses.append(harness.fetch_status())
+    return figures | {
+        "busiest_percent": max(compute_busiest_percent([status]) for status in statuses),
+        "sustained_busiest_percent": compute_busiest_percent(statuses),
+    }
 
 
 def measure_flapping_server(harness: Harness) -> Figures:
@@ -368,6 +375,10 @@ def measure_copy(harness: Harness) -> Figures:
         size_bytes = harness.fetch_status()["partitions"][LARGE_PARTITION]["size_bytes"]
         start_time = time.time()
         harness.run_admin("drain", victim["address"])
+        # An eviction of the victim ends the drain before the copy.
+        harness.wait_for_status(
+            lambda status: len(status["partitions"][LARGE_PARTITION]["backups"]) >= 2, "new member"
+        )
         end_time = time.time()
         probe.result()
     harness.run_admin("drain", "--cancel", victim["address"])
@@ -375,7 +386,9 @@ def measure_copy(harness: Harness) -> Figures:
     for kind_index, kind in enumerate(["read", "write"]):
         p99_ms = compute_p99_ms(measurement, kind_index, start_time, end_time)
         figures[f"{kind}_p99_ms"] = p99_ms
-        figures[f"{kind}_p99_ratio"] = p99_ms / compute_p99_ms(measurement, kind_index, 0, start_time)
+        # The first requests of the probe wait for their connections, and would inflate the baseline.
+        baseline_ms = compute_p99_ms(measurement, kind_index, start_time - baseline_s + 1, start_time)
+        figures[f"{kind}_p99_ratio"] = p99_ms / baseline_ms
     return figures | {"mb_per_s": size_bytes / 1e6 / (end_time - start_time)}
 
 
