@@ -2,10 +2,15 @@
 //!
 //! Chunks are gathered into pieces and written to the engine under a new replica id. When the last piece
 //! is durable, one log record makes that replica the partition's. Until then the old replica is intact.
+//!
+//! The first piece carries the catalog record through which recovery finds an unfinished copy, so the others wait
+//! for it. They are then imported in any order, and several at once if the copy is urgent.
 
 use rushkv_types::driver::JobLane;
 use rushkv_types::frame::take_value;
-use rushkv_types::storage::{Engine, StorageError, StorageResult, WriteBatch, get_replica_prefix};
+use rushkv_types::storage::{
+    AppendPart, Engine, StorageError, StorageResult, WriteBatch, get_replica_prefix,
+};
 use rushkv_types::{Duration, PartitionId, ReplicaId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,6 +25,11 @@ use crate::messages::{Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, Sna
 use crate::replica::{Replica, Role};
 
 const PIECE_CHUNKS: usize = 32;
+/// Every copy may have one import in progress. An urgent copy adds more until the server has this many.
+const MAX_IMPORT_COUNT: usize = 3;
+/// The write rate of a paced import, relative to `max_copy_rate`. A burst would delay the syncs of the log, and the
+/// excess leaves time for the ingestion of the table.
+const IMPORT_RATE_PERCENT: u64 = 130;
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,18 +38,19 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 struct Piece {
     partition: PartitionId,
     replica: ReplicaId,
-    /// The first piece also writes the catalog record through which recovery finds an unfinished copy.
-    is_first: bool,
     /// Each chunk with its checksum.
     chunks: Vec<(Vec<u8>, u64)>,
 }
 
-/// Pieces that wait for the engine. Those of different copies share one write.
+/// The pieces of all incoming copies that are not durable yet.
 #[derive(Default)]
 pub(crate) struct PieceQueue {
+    /// First pieces that wait for the engine. They share one write.
     pieces: Vec<Piece>,
     is_writing: bool,
     next_write_at: RunTime,
+    /// The replica of each import in progress.
+    importing_replicas: Vec<ReplicaId>,
 }
 
 pub(crate) struct IncomingCopy {
@@ -49,7 +60,8 @@ pub(crate) struct IncomingCopy {
     next_index: u64,
     limit_index: u64,
     has_last_chunk: bool,
-    is_piece_pending: bool,
+    /// The first piece has been queued, and is not durable yet.
+    is_first_piece_pending: bool,
     heard_at: RunTime,
     /// When the last chunk arrived or the last retry was sent.
     progressed_at: RunTime,
@@ -64,44 +76,65 @@ impl IncomingCopy {
         context.count_event("replication_copy_aborted");
         self.release_slots(context);
         context.pieces.pieces.retain(|piece| piece.replica != self.replica);
-        context.checkpoint.retire_replica(self.replica);
+        context.retire_aborted_replica(self.replica);
     }
 }
 
-/// Writes the pieces whose checksums match, and reports for each piece whether they did.
-fn write_pieces(engine: &dyn Engine, mut pieces: Vec<Piece>) -> Completion {
-    pieces.sort_by_key(|piece| piece.replica);
-    let is_intact = |piece: &Piece| piece.chunks.iter().all(|(bytes, checksum)| xxh3_64(bytes) == *checksum);
-    let outcomes: Vec<_> =
-        pieces.iter().map(|piece| (piece.partition, piece.replica, is_intact(piece))).collect();
-    let intact_pieces = pieces.iter().zip(&outcomes).filter(|(_, outcome)| outcome.2).map(|(piece, _)| piece);
-    let result = build_batch(intact_pieces).and_then(|batch| engine.write_batch(&batch));
-    Completion::PiecesWritten(outcomes, result)
+impl Context {
+    /// Does nothing while `replica` has an import in progress, whose keys could outlast the deletion.
+    fn retire_aborted_replica(&mut self, replica: ReplicaId) {
+        if !self.pieces.importing_replicas.contains(&replica) {
+            self.checkpoint.retire_replica(replica);
+        }
+    }
 }
 
-fn build_batch<'a>(pieces: impl Iterator<Item = &'a Piece> + Clone) -> StorageResult<WriteBatch> {
-    let chunk_bytes: usize =
-        pieces.clone().flat_map(|piece| &piece.chunks).map(|(bytes, _)| bytes.len()).sum();
-    // Each key also gets its replica prefix.
-    let mut batch = WriteBatch::with_capacity(chunk_bytes + chunk_bytes / 4);
-    for piece in pieces.clone().filter(|piece| piece.is_first) {
-        batch.push_operation(
-            &[&build_replica_key(piece.replica)],
-            Some(&encode_record(&ReplicaRecord::Staging)),
-        );
+impl Piece {
+    fn is_intact(&self) -> bool {
+        self.chunks.iter().all(|(bytes, checksum)| xxh3_64(bytes) == *checksum)
     }
-    for piece in pieces {
-        let prefix = get_replica_prefix(piece.replica);
-        for (bytes, _) in &piece.chunks {
+
+    /// Passes the records of each chunk to `append_part`.
+    fn append_chunks(&self, append_part: AppendPart<'_>) -> StorageResult<()> {
+        let (prefix, mut batch) = (get_replica_prefix(self.replica), WriteBatch::default());
+        for (bytes, _) in &self.chunks {
+            batch.clear();
             let mut input = &bytes[..];
             while !input.is_empty() {
                 let record: SnapshotRecord<'_> = take_value(&mut input)
                     .map_err(|error| StorageError::Corrupt(format!("snapshot chunk: {error}")))?;
                 batch.push_operation(&[&prefix, record.key_suffix], Some(record.value));
             }
+            append_part(&batch)?;
         }
+        Ok(())
     }
-    Ok(batch)
+}
+
+/// Writes the first pieces whose checksums match, and reports for each piece whether they did.
+fn write_first_pieces(engine: &dyn Engine, mut pieces: Vec<Piece>) -> Completion {
+    pieces.sort_by_key(|piece| piece.replica);
+    let outcomes: Vec<_> =
+        pieces.iter().map(|piece| (piece.partition, piece.replica, piece.is_intact())).collect();
+    let intact_pieces = pieces.iter().zip(&outcomes).filter(|(_, outcome)| outcome.2).map(|(piece, _)| piece);
+    let mut catalog = WriteBatch::default();
+    for piece in intact_pieces.clone() {
+        let record = encode_record(&ReplicaRecord::Staging);
+        catalog.push_operation(&[&build_replica_key(piece.replica)], Some(&record));
+    }
+    let result = engine.write_parts(&mut |append_part| {
+        append_part(&catalog)?;
+        intact_pieces.clone().try_for_each(|piece| piece.append_chunks(append_part))
+    });
+    Completion::PiecesWritten(outcomes, result)
+}
+
+/// Writes a later piece if its checksums match, and returns whether they did.
+fn import_piece(engine: &dyn Engine, piece: &Piece, max_rate: Option<u64>) -> StorageResult<bool> {
+    if !piece.is_intact() {
+        return Ok(false);
+    }
+    engine.import_parts(&mut |append_part| piece.append_chunks(append_part), max_rate).map(|()| true)
 }
 
 impl Replica {
@@ -143,7 +176,7 @@ impl Replica {
             next_index: 0,
             limit_index: 0,
             has_last_chunk: false,
-            is_piece_pending: false,
+            is_first_piece_pending: false,
             heard_at: now,
             progressed_at: now,
         }));
@@ -191,12 +224,9 @@ impl Replica {
         let previous_limit = copy.limit_index;
         // A small snapshot is charged its own size, not a whole window of chunks.
         let chunk_bytes = context.settings.chunk_bytes.min((copy.offer.size_bytes / WINDOW_CHUNKS) as usize);
-        // Each engine write has a fixed cost, so an urgent copy gathers more while the previous piece is written.
-        let urgent_chunks = context.settings.checkpoint_bytes as usize / 2 / context.settings.chunk_bytes;
-        let max_chunks = PIECE_CHUNKS.max(if copy.offer.is_urgent { urgent_chunks } else { 0 });
         while copy.limit_index < copy.next_index + WINDOW_CHUNKS
             && !copy.has_last_chunk
-            && copy.chunks.len() < max_chunks
+            && copy.chunks.len() < PIECE_CHUNKS
             && context.copies.acquire_bandwidth(chunk_bytes, copy.offer.is_urgent)
         {
             copy.limit_index += 1;
@@ -211,20 +241,32 @@ impl Replica {
 
     fn queue_piece(&mut self, context: &mut Context) {
         let Some(copy) = &mut self.role.expect_follower().copy else { return };
-        if !copy.is_piece_pending && (copy.has_last_chunk || copy.chunks.len() >= PIECE_CHUNKS) {
-            copy.is_piece_pending = true;
-            let is_first = copy.chunks.len() as u64 == copy.next_index;
-            let chunks = std::mem::take(&mut copy.chunks);
-            if copy.offer.is_urgent || !(is_first && copy.has_last_chunk) {
+        let is_complete = copy.chunks.len() >= if copy.has_last_chunk { 1 } else { PIECE_CHUNKS };
+        let imports = &mut context.pieces.importing_replicas;
+        let is_importing = imports.contains(&copy.replica);
+        let has_capacity = !is_importing || (copy.offer.is_urgent && imports.len() < MAX_IMPORT_COUNT);
+        if !is_complete || !has_capacity || copy.is_first_piece_pending {
+            return;
+        }
+        let (partition, replica) = (self.partition, copy.replica);
+        let piece = Piece { partition, replica, chunks: std::mem::take(&mut copy.chunks) };
+        if piece.chunks.len() as u64 == copy.next_index {
+            copy.is_first_piece_pending = true;
+            if copy.offer.is_urgent || !copy.has_last_chunk {
                 context.pieces.next_write_at = context.clock.run_time;
             }
-            context.pieces.pieces.push(Piece {
-                partition: self.partition,
-                replica: copy.replica,
-                is_first,
-                chunks,
-            });
+            return context.pieces.pieces.push(piece);
         }
+        imports.push(replica);
+        if is_importing {
+            context.count_event("replication_concurrent_import_started");
+        }
+        let max_rate = (!copy.offer.is_urgent)
+            .then_some(context.settings.max_copy_rate.saturating_mul(IMPORT_RATE_PERCENT) / 100);
+        context.submit_job(JobLane::Bulk, move |storage| {
+            let result = import_piece(storage.engine, &piece, max_rate);
+            Completion::PieceImported { partition, replica, result }
+        });
     }
 
     /// Runs the timers of an incoming copy, and returns whether one is in progress.
@@ -238,11 +280,17 @@ impl Replica {
         is_copying
     }
 
+    fn is_receiving(&self, replica: ReplicaId) -> bool {
+        let Role::Follower(follower) = &self.role else { return false };
+        follower.copy.as_ref().is_some_and(|copy| copy.replica == replica)
+    }
+
     fn handle_piece_written(&mut self, context: &mut Context, replica: ReplicaId, is_written: bool) {
         let Role::Follower(follower) = &mut self.role else { return };
         let Some(mut copy) = follower.copy.take_if(|copy| copy.replica == replica) else { return };
-        if is_written && !(copy.has_last_chunk && copy.chunks.is_empty()) {
-            copy.is_piece_pending = false;
+        let is_importing = context.pieces.importing_replicas.contains(&replica);
+        if is_written && (is_importing || !copy.has_last_chunk || !copy.chunks.is_empty()) {
+            copy.is_first_piece_pending = false;
             follower.copy = Some(copy);
             self.queue_piece(context);
             return self.request_chunks(context, false);
@@ -270,7 +318,29 @@ impl Replicator {
         if !queue.is_writing && !queue.pieces.is_empty() && now >= queue.next_write_at {
             (queue.is_writing, queue.next_write_at) = (true, now + SMALL_WRITE_INTERVAL);
             let pieces = std::mem::take(&mut queue.pieces);
-            self.context.submit_job(JobLane::EngineWrite, |storage| write_pieces(storage.engine, pieces));
+            self.context
+                .submit_job(JobLane::EngineWrite, |storage| write_first_pieces(storage.engine, pieces));
+        }
+    }
+
+    pub(crate) fn handle_piece_imported(
+        &mut self,
+        partition: PartitionId,
+        id: ReplicaId,
+        result: StorageResult<bool>,
+    ) {
+        let context = &mut self.context;
+        let imports = &mut context.pieces.importing_replicas;
+        imports.swap_remove(imports.iter().position(|replica| *replica == id).expect("the import is listed"));
+        match self.replicas.get_mut(partition).filter(|replica| replica.is_receiving(id)) {
+            Some(replica) => replica.handle_piece_written(context, id, result == Ok(true)),
+            None => {
+                context.count_event("replication_import_outlasted_copy");
+                context.retire_aborted_replica(id);
+            }
+        }
+        if let Some(error) = result.err().filter(|error| *error != StorageError::NoSpace) {
+            context.fail_store(error);
         }
     }
 

@@ -3,13 +3,15 @@
 //! The primary opens an engine snapshot and offers it. The learner then requests numbered chunks within a
 //! window, and asks again from the first missing chunk after a loss. Meanwhile the primary keeps the later
 //! entries in memory; the learner's first acknowledgement ends the copy and starts the log stream.
+//!
+//! An urgent copy divides the snapshot into segments, and reads several at once. Chunks are always sent in key order.
 
 use std::collections::VecDeque;
 
 use rushkv_types::driver::JobLane;
 use rushkv_types::frame::append_value;
 use rushkv_types::storage::{
-    Engine, REPLICA_PREFIX_BYTES, Scan, SnapshotId, StorageResult, get_replica_range,
+    Engine, REPLICA_PREFIX_BYTES, Scan, SnapshotId, StorageResult, get_replica_prefix, get_replica_range,
 };
 use rushkv_types::{Duration, EntryId, ReplicaId, Version};
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,17 +26,35 @@ use crate::replica::{Replica, Role};
 
 /// The number of chunks that may be requested but not yet received.
 pub(crate) const WINDOW_CHUNKS: u64 = 8;
-/// One read is in flight per copy, so it must be long compared with a round trip through the event loop.
-const CHUNKS_PER_READ: usize = 8;
+/// The reads in progress of one urgent copy. A paced copy has one.
+const URGENT_READ_COUNT: usize = 3;
+/// The stored size of a segment, in chunks. An urgent read has twice as many, because the engine compresses.
+const SEGMENT_CHUNKS: usize = 16;
+/// A larger snapshot has larger segments, because each boundary costs a size estimate of about 100 µs.
+const MAX_SEGMENT_COUNT: u64 = 1024;
 /// Either side abandons a copy after this long without a message from the other.
 pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const OFFER_INTERVAL: Duration = Duration::from_millis(50);
 
-pub(crate) struct Chunk {
+struct Chunk {
     bytes: Vec<u8>,
     checksum: u64,
-    /// The first key of the next chunk, or `None` for the last chunk.
+    is_last: bool,
+}
+
+/// A key range of a snapshot.
+pub(crate) struct Segment {
+    /// The chunks that have been read, and wait for those of earlier segments.
+    chunks: Vec<Chunk>,
+    /// Where the next read starts. It is `None` during a read, and equals `end` after the last one.
     next_key: Option<Vec<u8>>,
+    end: Vec<u8>,
+}
+
+impl Segment {
+    fn is_finished(&self) -> bool {
+        self.next_key.as_ref() == Some(&self.end)
+    }
 }
 
 pub(crate) struct OutgoingCopy {
@@ -42,8 +62,8 @@ pub(crate) struct OutgoingCopy {
     slot_count: u32,
     /// The open snapshot, the last entry that it holds, and its size.
     snapshot: Option<(SnapshotId, EntryId, u64)>,
-    /// Where the next read starts. It is `None` during a read and after the last one.
-    next_key: Option<Vec<u8>>,
+    /// The segments that follow `chunks`.
+    segments: VecDeque<Segment>,
     /// The chunks from `first_index` on that have been read and not yet confirmed.
     chunks: VecDeque<Chunk>,
     first_index: u64,
@@ -82,34 +102,65 @@ impl Context {
     }
 }
 
-/// Reads the next [`CHUNKS_PER_READ`] chunks, or all that remain.
-fn read_chunks(
+/// Divides a replica of `size_bytes` into segments of at most about `segment_bytes`. An object is never divided.
+fn list_segments(
     engine: &dyn Engine,
     replica: ReplicaId,
-    snapshot: SnapshotId,
-    start: &[u8],
-    chunk_bytes: usize,
-) -> StorageResult<Vec<Chunk>> {
-    let build_chunk = |bytes: Vec<u8>, next_key| Chunk { checksum: xxh3_64(&bytes), bytes, next_key };
-    let (mut chunks, mut bytes) = (Vec::new(), Vec::new());
-    let end = get_replica_range(replica).end;
-    engine.scan_range(
-        Scan { start, end: &end, is_reverse: false, snapshot: Some(snapshot) },
-        &mut |key, value| {
-            if bytes.len() >= chunk_bytes {
-                chunks.push(build_chunk(std::mem::take(&mut bytes), Some(key.to_vec())));
-                if chunks.len() == CHUNKS_PER_READ {
-                    return false;
-                }
+    size_bytes: u64,
+    segment_bytes: u64,
+) -> VecDeque<Segment> {
+    let build_key = |position: u64| [&get_replica_prefix(replica)[..], &position.to_be_bytes()].concat();
+    let build_segment = |start, end| Segment { chunks: Vec::new(), next_key: Some(start), end };
+    let (mut segments, mut remainder, mut gathered_bytes) = (VecDeque::new(), get_replica_range(replica), 0);
+    // Bisects the eight bytes after the replica prefix. Each element has two inclusive bounds and a size.
+    let mut stack = vec![(0, u64::MAX, size_bytes)];
+    while let Some((first, last, byte_count)) = stack.pop() {
+        if byte_count > segment_bytes && first < last {
+            let middle = u64::midpoint(first, last);
+            let lower_bytes = engine.estimate_size(&build_key(first), &build_key(middle + 1)).min(byte_count);
+            stack.extend([(middle + 1, last, byte_count - lower_bytes), (first, middle, lower_bytes)]);
+        } else if byte_count > 0 {
+            if gathered_bytes > 0 && gathered_bytes + byte_count > segment_bytes {
+                let start = std::mem::replace(&mut remainder.start, build_key(first));
+                segments.push_back(build_segment(start, build_key(first)));
+                gathered_bytes = 0;
             }
-            append_value(&mut bytes, &SnapshotRecord { key_suffix: &key[REPLICA_PREFIX_BYTES..], value });
-            true
-        },
-    )?;
-    if chunks.len() < CHUNKS_PER_READ {
-        chunks.push(build_chunk(bytes, None));
+            gathered_bytes += byte_count;
+        }
     }
-    Ok(chunks)
+    segments.push_back(build_segment(remainder.start, remainder.end));
+    segments
+}
+
+/// Reads at most `chunk_count` chunks of `scan`, and returns them as the new state of its segment.
+fn read_segment(
+    engine: &dyn Engine,
+    replica: ReplicaId,
+    scan: Scan<'_>,
+    chunk_bytes: usize,
+    chunk_count: usize,
+) -> StorageResult<Segment> {
+    let build_chunk = |bytes: Vec<u8>, is_last| Chunk { checksum: xxh3_64(&bytes), bytes, is_last };
+    let (mut chunks, mut bytes, mut next_key) = (Vec::new(), Vec::new(), None);
+    engine.scan_range(scan, &mut |key, value| {
+        if bytes.len() >= chunk_bytes {
+            chunks.push(build_chunk(std::mem::take(&mut bytes), false));
+            if chunks.len() == chunk_count {
+                next_key = Some(key.to_vec());
+                return false;
+            }
+        }
+        if bytes.is_empty() {
+            bytes.reserve(chunk_bytes + chunk_bytes / 8);
+        }
+        append_value(&mut bytes, &SnapshotRecord { key_suffix: &key[REPLICA_PREFIX_BYTES..], value });
+        true
+    })?;
+    let is_last = next_key.is_none() && scan.end == get_replica_range(replica).end;
+    if is_last || !bytes.is_empty() {
+        chunks.push(build_chunk(bytes, is_last));
+    }
+    Ok(Segment { chunks, next_key: next_key.or_else(|| Some(scan.end.to_vec())), end: scan.end.to_vec() })
 }
 
 impl Replica {
@@ -168,7 +219,7 @@ impl Replica {
             attempt,
             slot_count,
             snapshot: None,
-            next_key: Some(range.start.clone()),
+            segments: VecDeque::new(),
             chunks: VecDeque::new(),
             first_index: 0,
             next_index: 0,
@@ -177,15 +228,19 @@ impl Replica {
             next_offer_at: context.get_run_time(),
             sent_bytes: 0,
         }));
+        let (replica, segment_bytes) = (self.id, (SEGMENT_CHUNKS * context.settings.chunk_bytes) as u64);
         // This lane orders the job among checkpoints, so at its completion the snapshot holds exactly
         // `applied_version`.
         context.submit_job(JobLane::EngineWrite, move |storage| {
             let size_bytes = storage.engine.estimate_size(&range.start, &range.end);
+            let segment_bytes =
+                if is_urgent { segment_bytes.max(size_bytes / MAX_SEGMENT_COUNT) } else { size_bytes };
             Completion::SnapshotOpened {
                 partition,
                 attempt,
                 snapshot: storage.engine.open_snapshot(),
                 size_bytes,
+                segments: list_segments(storage.engine, replica, size_bytes, segment_bytes),
             }
         });
     }
@@ -207,11 +262,11 @@ impl Replica {
             && let Some(chunk) = copy.chunks.get((copy.next_index - copy.first_index) as usize)
             && context.copies.acquire_bandwidth(chunk.bytes.len(), is_urgent)
         {
-            let Chunk { bytes, checksum, next_key } = chunk;
+            let Chunk { bytes, checksum, is_last } = chunk;
             let chunk = SnapshotChunk {
                 attempt,
                 index: copy.next_index,
-                is_last: next_key.is_none(),
+                is_last: *is_last,
                 checksum: *checksum,
                 bytes,
             };
@@ -223,14 +278,24 @@ impl Replica {
                 break;
             }
         }
-        if copy.chunks.len() < WINDOW_CHUNKS as usize + CHUNKS_PER_READ
-            && let Some(start) = copy.next_key.take()
-        {
-            let chunk_bytes = context.settings.chunk_bytes;
-            context.submit_job(JobLane::Bulk, move |storage| {
-                let result = read_chunks(storage.engine, replica, snapshot, &start, chunk_bytes);
-                Completion::ChunkRead { partition, attempt, result }
-            });
+        if copy.chunks.len() >= 2 * WINDOW_CHUNKS as usize {
+            return;
+        }
+        let chunk_bytes = context.settings.chunk_bytes;
+        let (read_count, chunk_count) =
+            if is_urgent { (URGENT_READ_COUNT, 2 * SEGMENT_CHUNKS) } else { (1, WINDOW_CHUNKS as usize) };
+        for segment in copy.segments.iter_mut().take(read_count) {
+            if segment.chunks.is_empty()
+                && !segment.is_finished()
+                && let Some(start) = segment.next_key.take()
+            {
+                let end = segment.end.clone();
+                context.submit_job(JobLane::Bulk, move |storage| {
+                    let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: Some(snapshot) };
+                    let result = read_segment(storage.engine, replica, scan, chunk_bytes, chunk_count);
+                    Completion::SegmentRead { partition, attempt, result }
+                });
+            }
         }
     }
 
@@ -256,30 +321,41 @@ impl Replica {
         attempt: u64,
         snapshot: SnapshotId,
         size_bytes: u64,
+        segments: VecDeque<Segment>,
     ) -> bool {
         let Some(applied) = self.get_snapshot_entry(context) else { return false };
         let Some((index, copy)) = self.find_copy(attempt) else { return false };
         copy.snapshot = Some((snapshot, applied, size_bytes));
+        copy.segments = segments;
         copy.heard_at = context.get_run_time();
         self.advance_copy(context, index);
         true
     }
 
-    pub fn handle_chunk_read(
+    pub fn handle_segment_read(
         &mut self,
         context: &mut Context,
         attempt: u64,
-        result: StorageResult<Vec<Chunk>>,
+        result: StorageResult<Segment>,
     ) {
         let Some((index, copy)) = self.find_copy(attempt) else { return };
-        match result {
-            Ok(chunks) => {
-                copy.next_key = chunks.last().and_then(|chunk| chunk.next_key.clone());
-                copy.chunks.extend(chunks);
-                self.advance_copy(context, index);
-            }
-            Err(error) => context.fail_store(error),
+        let segment = match result {
+            Ok(segment) => segment,
+            Err(error) => return context.fail_store(error),
+        };
+        let segment_index = copy.segments.partition_point(|earlier| earlier.end < segment.end);
+        if segment_index > 0 {
+            context.count_event("replication_segment_read_out_of_order");
         }
+        copy.segments[segment_index] = segment;
+        while let Some(first) = copy.segments.front_mut() {
+            copy.chunks.extend(first.chunks.drain(..));
+            if !first.is_finished() {
+                break;
+            }
+            copy.segments.pop_front();
+        }
+        self.advance_copy(context, index);
     }
 
     pub fn handle_snapshot_request(&mut self, context: &mut Context, request: SnapshotRequest) {

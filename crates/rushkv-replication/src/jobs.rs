@@ -1,10 +1,12 @@
 //! The results of the replicator's storage jobs.
 
+use std::collections::VecDeque;
+
 use rushkv_types::storage::{SnapshotId, StorageResult};
 use rushkv_types::{PartitionId, ReplicaId, Version};
 
 use crate::checkpoint::Checkpoint;
-use crate::copy_sender::Chunk;
+use crate::copy_sender::Segment;
 
 pub(crate) enum Completion {
     /// On success, one snapshot for each of the checkpoint's digests.
@@ -14,14 +16,21 @@ pub(crate) enum Completion {
         attempt: u64,
         snapshot: SnapshotId,
         size_bytes: u64,
+        segments: VecDeque<Segment>,
     },
-    ChunkRead {
+    SegmentRead {
         partition: PartitionId,
         attempt: u64,
-        result: StorageResult<Vec<Chunk>>,
+        result: StorageResult<Segment>,
     },
-    /// For each piece: its replica, and whether its chunks were valid.
+    /// For each first piece: its replica, and whether its chunks were valid.
     PiecesWritten(Vec<(PartitionId, ReplicaId, bool)>, StorageResult<()>),
+    /// On success, whether the chunks of the piece were valid.
+    PieceImported {
+        partition: PartitionId,
+        replica: ReplicaId,
+        result: StorageResult<bool>,
+    },
     DigestComputed {
         partition: PartitionId,
         replica: ReplicaId,

@@ -238,18 +238,21 @@ impl Replicator {
         context.pending_job_count -= 1;
         match completion {
             Completion::Checkpoint(checkpoint, result) => self.handle_checkpoint_result(checkpoint, result),
+            Completion::PieceImported { partition, replica, result } => {
+                self.handle_piece_imported(partition, replica, result)
+            }
             Completion::PiecesWritten(pieces, result) => self.handle_pieces_written(pieces, result),
-            Completion::SnapshotOpened { partition, attempt, snapshot, size_bytes } => {
+            Completion::SnapshotOpened { partition, attempt, snapshot, size_bytes, segments } => {
                 let replica = self.replicas.get_mut(partition);
                 if !replica.is_some_and(|replica| {
-                    replica.handle_snapshot_opened(context, attempt, snapshot, size_bytes)
+                    replica.handle_snapshot_opened(context, attempt, snapshot, size_bytes, segments)
                 }) {
                     context.close_snapshot(snapshot);
                 }
             }
-            Completion::ChunkRead { partition, attempt, result } => {
+            Completion::SegmentRead { partition, attempt, result } => {
                 if let Some(replica) = self.replicas.get_mut(partition) {
-                    replica.handle_chunk_read(context, attempt, result);
+                    replica.handle_segment_read(context, attempt, result);
                 }
             }
             Completion::DigestComputed { result: Err(error), .. } => context.fail_store(error),

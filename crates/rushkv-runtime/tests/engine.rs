@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_runtime::{EngineSettings, RocksEngine};
 use rushkv_store::MemoryEngine;
 use rushkv_types::Random;
-use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, WriteBatch};
+use rushkv_types::storage::{AppendPart, Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, WriteBatch};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -68,8 +68,13 @@ fn check_contract(engine: &dyn Engine) -> Model {
     let (mut random, mut model) = (Random::new(1), Model::new());
     for _ in 0..10 {
         let (snapshot, snapshot_model) = (engine.open_snapshot(), model.clone());
-        for _ in 0..8 {
-            engine.write_batch(&draw_batch(&mut random, &mut model)).unwrap();
+        for index in 0..8 {
+            let batch = draw_batch(&mut random, &mut model);
+            if index % 4 == 3 {
+                engine.import_parts(&mut |append_part| append_part(&batch), None).unwrap();
+            } else {
+                engine.write_batch(&batch).unwrap();
+            }
             check_scans(engine, None, &model, &mut random);
             for key in (0..50).map(|_| draw_key(&mut random)) {
                 assert_eq!(engine.get_value(&key).unwrap().as_ref(), model.get(&key), "value of {key:?}");
@@ -119,17 +124,59 @@ fn rocks_engine_meets_the_contract_and_survives_a_restart() {
 #[test]
 fn a_staging_link_left_by_a_crash_does_not_damage_the_live_table() {
     let directory = tempfile::tempdir().unwrap();
-    let write_key = |key: &[u8]| {
+    let write_key = |key: &[u8], is_import: bool| {
         let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
         let mut batch = WriteBatch::default();
         batch.push_operation(&[key], Some(b"value"));
-        engine.write_batch(&batch).unwrap();
+        if is_import {
+            engine.import_parts(&mut |append_part| append_part(&batch), None).unwrap();
+        } else {
+            engine.write_batch(&batch).unwrap();
+        }
     };
-    write_key(b"first");
+    write_key(b"first", false);
     let mut paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
     let table_path = paths.find(|path| path.extension().is_some_and(|extension| extension == "sst")).unwrap();
-    std::fs::hard_link(table_path, directory.path().join("batch.staging")).unwrap();
-    write_key(b"second");
+    for (file_name, is_import) in [("batch.staging", false), ("import.0", true)] {
+        std::fs::hard_link(&table_path, directory.path().join(file_name)).unwrap();
+        write_key(b"second", is_import);
+    }
     let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
     assert_eq!(engine.get_value(b"first").unwrap().as_deref(), Some(&b"value"[..]));
+}
+
+/// Imports 20 parts of 100 kB whose keys start with `prefix`.
+fn import_values(engine: &RocksEngine, prefix: u8, max_rate: Option<u64>) {
+    let mut append_parts = |append_part: AppendPart<'_>| {
+        (0..20).try_for_each(|index| {
+            let mut batch = WriteBatch::default();
+            batch.push_operation(&[&[prefix, index]], Some(&[prefix ^ index; 100_000]));
+            append_part(&batch)
+        })
+    };
+    engine.import_parts(&mut append_parts, max_rate).unwrap();
+}
+
+#[test]
+fn concurrent_imports_survive_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
+    std::thread::scope(|scope| {
+        let engine = &engine;
+        (0..8).for_each(|prefix| _ = scope.spawn(move || import_values(engine, prefix, None)));
+    });
+    drop(engine);
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
+    for (prefix, index) in (0..8).flat_map(|prefix| (0..20).map(move |index| (prefix, index))) {
+        assert!(engine.get_value(&[prefix, index]).unwrap() == Some(vec![prefix ^ index; 100_000]));
+    }
+}
+
+#[test]
+fn import_respects_its_rate_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
+    let start_time = std::time::Instant::now();
+    import_values(&engine, 1, Some(10_000_000));
+    assert!(start_time.elapsed().as_millis() >= 190);
 }

@@ -87,6 +87,11 @@ pub trait Engine {
     fn write_batch(&self, batch: &WriteBatch) -> StorageResult<()> {
         self.write_parts(&mut |append_part| append_part(batch))
     }
+    /// Like [`Self::write_parts`], for data that will not be read soon, written at up to `max_rate` bytes per second.
+    /// It may run concurrently with other writes, which must not touch its keys.
+    fn import_parts(&self, parts: PartSource<'_>, _max_rate: Option<u64>) -> StorageResult<()> {
+        self.write_parts(parts)
+    }
     /// Opens a snapshot of the latest state.
     fn open_snapshot(&self) -> SnapshotId;
     /// Releases a snapshot. A later scan of it returns an error.
@@ -144,16 +149,6 @@ struct Operation {
 }
 
 impl WriteBatch {
-    /// Returns a batch with room for `byte_count` bytes of keys and values. Growing a large batch would copy it,
-    /// whereas unused capacity is never resident.
-    pub fn with_capacity(byte_count: usize) -> Self {
-        Self {
-            bytes: Vec::with_capacity(byte_count),
-            operations: Vec::with_capacity(byte_count / 64),
-            ..Self::default()
-        }
-    }
-
     /// Returns one batch with the operations of all `parts`.
     pub fn join_parts(parts: PartSource<'_>) -> StorageResult<Self> {
         let mut batch = Self::default();

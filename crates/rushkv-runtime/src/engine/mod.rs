@@ -1,5 +1,6 @@
 //! The [`Engine`] implementation on RocksDB.
 
+mod import;
 mod read;
 mod reclaim;
 mod table_writer;
@@ -7,6 +8,7 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
@@ -33,6 +35,8 @@ pub struct RocksEngine {
     uses_direct_io: bool,
     /// The lock serializes writers, which share the staging file.
     staging_path: Mutex<PathBuf>,
+    /// Gives each import its own file name.
+    import_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -47,6 +51,7 @@ impl RocksEngine {
         fs::create_dir_all(path).map_err(convert_io_error)?;
         let options = build_options(settings);
         let database = Box::new(write::open_database(path, &options, settings)?);
+        import::remove_import_files(path).map_err(convert_io_error)?;
         let staging_path = Mutex::new(path.join(write::STAGING_FILE_NAME));
         Ok(Self {
             snapshots: Mutex::default(),
@@ -54,6 +59,7 @@ impl RocksEngine {
             options,
             uses_direct_io: settings.uses_direct_io,
             staging_path,
+            import_count: AtomicU64::new(0),
         })
     }
 }
@@ -69,6 +75,10 @@ impl Engine for RocksEngine {
 
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
         self.ingest_table(|table| parts(&mut |part| table.append_batch(part)))
+    }
+
+    fn import_parts(&self, parts: PartSource<'_>, max_rate: Option<u64>) -> StorageResult<()> {
+        self.import_table(parts, max_rate)
     }
 
     fn open_snapshot(&self) -> SnapshotId {

@@ -22,11 +22,37 @@ const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 
 pub(super) struct TableWriter<'a> {
     writer: SstFileWriter<'a>,
+    mover: PieceMover,
+    is_empty: bool,
+    should_evict: bool,
+}
+
+struct PieceMover {
     memory_file: File,
     file: File,
     moved_bytes: u64,
-    is_empty: bool,
-    should_evict: bool,
+}
+
+/// Adds the operations of `batch` to `writer`, and calls `observe_writer` after each.
+pub(super) fn append_operations(
+    writer: &mut SstFileWriter<'_>,
+    batch: &WriteBatch,
+    mut observe_writer: impl FnMut(&SstFileWriter<'_>) -> io::Result<()>,
+) -> StorageResult<()> {
+    // A range deletion does not cover the point operations of its own file.
+    for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
+        writer.delete_range(&range.start, &range.end).map_err(convert_error)?;
+        observe_writer(writer).map_err(convert_io_error)?;
+    }
+    for (key, value) in batch.iter_operations() {
+        let result = match value {
+            Some(value) => writer.put(key, value),
+            None => writer.delete(key),
+        };
+        result.map_err(convert_error)?;
+        observe_writer(writer).map_err(convert_io_error)?;
+    }
+    Ok(())
 }
 
 impl<'a> TableWriter<'a> {
@@ -37,27 +63,18 @@ impl<'a> TableWriter<'a> {
         let mut writer = SstFileWriter::create(options);
         writer.open(format!("/proc/self/fd/{}", memory_file.as_raw_fd())).map_err(convert_error)?;
         let file = File::create_new(path).map_err(convert_io_error)?;
-        Ok(Self { writer, memory_file, file, moved_bytes: 0, is_empty: true, should_evict })
+        let mover = PieceMover { memory_file, file, moved_bytes: 0 };
+        Ok(Self { writer, mover, is_empty: true, should_evict })
     }
 
     pub fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
-        // A range deletion does not cover the point operations of its own file.
-        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
-            self.writer.delete_range(&range.start, &range.end).map_err(convert_error)?;
+        append_operations(&mut self.writer, batch, |writer| {
             self.is_empty = false;
-        }
-        for (key, value) in batch.iter_operations() {
-            let result = match value {
-                Some(value) => self.writer.put(key, value),
-                None => self.writer.delete(key),
-            };
-            result.map_err(convert_error)?;
-            self.is_empty = false;
-            if self.writer.file_size() >= self.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES {
-                self.move_piece().map_err(convert_io_error)?;
+            if writer.file_size() >= self.mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES {
+                self.mover.move_piece()?;
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Makes the file complete and durable. Returns false if it has no operation, and so is no valid table.
@@ -66,14 +83,17 @@ impl<'a> TableWriter<'a> {
             return Ok(false);
         }
         self.writer.finish().map_err(convert_error)?;
-        while self.move_piece().map_err(convert_io_error)? {}
-        self.file.sync_data().map_err(convert_io_error)?;
+        while self.mover.move_piece().map_err(convert_io_error)? {}
+        self.mover.file.sync_data().map_err(convert_io_error)?;
         if self.should_evict {
-            fadvise(&self.file, 0, None, Advice::DontNeed).map_err(|errno| convert_io_error(errno.into()))?;
+            fadvise(&self.mover.file, 0, None, Advice::DontNeed)
+                .map_err(|errno| convert_io_error(errno.into()))?;
         }
         Ok(true)
     }
+}
 
+impl PieceMover {
     /// Moves one piece to the real file, and returns whether there was one. One piece is in flight at a time.
     fn move_piece(&mut self) -> io::Result<bool> {
         let byte_count = io::copy(&mut (&self.memory_file).take(WRITEBACK_BYTES), &mut self.file)?;

@@ -40,15 +40,26 @@ impl RocksEngine {
         write_table: impl FnOnce(&mut TableWriter<'_>) -> StorageResult<()>,
     ) -> StorageResult<()> {
         let path = lock_mutex(&self.staging_path);
-        self.wait_for_compaction();
         // After a crash the staging name may still be a hard link to a live table, which must not be truncated.
         remove_staging_file(&path)?;
-        let result = TableWriter::create(&self.options, &path, self.uses_direct_io).and_then(|mut table| {
+        self.create_and_ingest_file(&path, || {
+            let mut table = TableWriter::create(&self.options, &path, self.uses_direct_io)?;
             write_table(&mut table)?;
-            if table.finish_table()? { self.ingest_file(&path) } else { Ok(()) }
-        });
+            table.finish_table()
+        })
+    }
+
+    /// Ingests the table that `create_file` writes at `path`, unless it returns false.
+    pub(super) fn create_and_ingest_file(
+        &self,
+        path: &Path,
+        create_file: impl FnOnce() -> StorageResult<bool>,
+    ) -> StorageResult<()> {
+        self.wait_for_compaction();
+        let result = create_file()
+            .and_then(|is_valid| if is_valid { self.ingest_file(path) } else { remove_staging_file(path) });
         if result == Err(StorageError::NoSpace) {
-            remove_staging_file(&path)?;
+            remove_staging_file(path)?;
             // A compaction or a manifest write that ran out of space stops all writes until this succeeds.
             if let Err(error) = self.database.resume() {
                 tracing::debug!(%error, "the engine cannot resume writes yet");

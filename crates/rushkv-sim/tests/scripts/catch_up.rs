@@ -1,8 +1,11 @@
 //! Learners, snapshots and their interruption.
 
+use std::collections::BTreeSet;
+
 use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::{FaultKind, Plan};
+use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan};
 
 use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script, run_script};
 
@@ -84,6 +87,62 @@ fn copy_that_restores_service_is_not_paced() {
         let duration_ms = script.wait_until(|script| script.is_verified_member(learner));
         assert!(duration_ms < 400, "the copy took another {duration_ms} simulated ms");
         assert_eq!(script.list_members().len(), 2);
+    });
+}
+
+/// Starts an urgent copy of about ten pieces, and returns its learner.
+fn start_urgent_snapshot(script: &mut Script) -> Endpoint {
+    for index in 0..300 {
+        script.execute_command(&format!("SET {{s}}:filler-{index} {index:064}"));
+    }
+    let [_, backup, learner] = script.get_members();
+    script.inject_fault(&[learner], CRASH, 1_000);
+    script.run_load(400);
+    script.inject_fault(&[backup], CRASH, 8_000);
+    script.wait_for_probe("replication_copy_started");
+    learner
+}
+
+/// Returns the number of replicas that have keys in the engine of `machine`.
+fn count_stored_replicas(script: &Script, machine: Endpoint) -> usize {
+    let (scan, mut prefixes) =
+        (Scan { start: &[1], end: &[2], is_reverse: false, snapshot: None }, BTreeSet::new());
+    let mut collect_prefix = |key: &[u8], _: &[u8]| {
+        prefixes.insert(key[..REPLICA_PREFIX_BYTES].to_vec());
+        true
+    };
+    script.simulation.world.machines[machine]
+        .device
+        .get_engine()
+        .scan_range(scan, &mut collect_prefix)
+        .unwrap();
+    prefixes.len()
+}
+
+#[test]
+fn urgent_copy_sends_concurrent_reads_in_key_order() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let learner = start_urgent_snapshot(script);
+        script.wait_for_probe("replication_segment_read_out_of_order");
+        script.wait_until(|script| script.is_verified_member(learner));
+        assert_eq!(script.count_probe("replication_copy_aborted"), 0);
+    });
+}
+
+#[test]
+fn import_that_outlasts_its_copy_leaves_no_keys() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let learner = start_urgent_snapshot(script);
+        // Imports that fail for lack of space abort the copy while slower ones still succeed.
+        script.inject_fault(&[learner], FaultKind::SlowDiskMs(10), 6_000);
+        while script.count_probe("replication_import_outlasted_copy") == 0 {
+            script.wait_for_probe("replication_concurrent_import_started");
+            script.simulation.world.machines[learner].device.is_full.set(true);
+            script.wait_for_probe("replication_copy_aborted");
+            script.simulation.world.machines[learner].device.is_full.set(false);
+        }
+        script.wait_until(|script| script.is_verified_member(learner));
+        script.wait_until(|script| count_stored_replicas(script, learner) == 1);
     });
 }
 
