@@ -341,6 +341,12 @@ impl Consensus {
                     || self.verification.is_verified() && last_entry < self.get_last_entry()
             }
             MessageType::MsgTimeoutNow => self.can_campaign(),
+            // The library trusts an acknowledged index, and its arithmetic overflows on a malformed one.
+            MessageType::MsgAppendResponse
+                if !message.reject && message.index > self.get_last_entry().index =>
+            {
+                false
+            }
             _ => self.verification.is_verified(),
         };
         let is_backlogged = self.pending_readies.len() >= MAX_PENDING_READY_COUNT
