@@ -43,7 +43,7 @@ pub struct ClientSettings {
     /// The number of servers that push routes to this client.
     pub subscription_count: usize,
     /// While a server is overloaded, calls that would wait for longer than this are refused. Overload means
-    /// that its replies have taken longer for four times this duration, and that its backlog has grown.
+    /// that its replies have taken longer, and its backlog has grown, for 4 to 32 times this duration.
     pub max_queue_delay: Duration,
     /// The largest number of unfinished calls.
     pub max_call_count: usize,
@@ -62,7 +62,7 @@ impl ClientSettings {
             expiry_margin: Duration::from_secs(30),
             subscription_count: 3,
             max_queue_delay: Duration::from_millis(250),
-            max_call_count: 1 << 18,
+            max_call_count: 1 << 19,
             max_request_bytes: 256 << 20,
         }
     }

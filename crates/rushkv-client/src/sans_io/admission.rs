@@ -2,13 +2,15 @@
 //!
 //! Backpressure only moves a queue from the server to its clients. If calls keep arriving faster than they are
 //! served, each waits until its timeout, and the backlog delays others long after the overload has ended. So
-//! the client limits the backlog to what the server answers within `max_queue_delay`. A refused call was never
-//! sent, which makes it certain that it was not applied, and costs the server nothing.
+//! the client limits the backlog to what the server answers within `max_queue_delay`. A refused call is not
+//! sent, which makes it certain that it is not applied, and costs the server nothing.
 //!
 //! The limit applies only after replies have been late for a while, during which the backlog has grown:
 //!
 //! - An outage has no replies, and the backlog that it leaves only shrinks.
 //! - A burst only shrinks too.
+//! - A stalled server, or one with a cold cache, answers slowly, but is offered no more than a server has recently
+//!   handled. The required duration is therefore measured in calls, relative to that [`PeakCapacity`].
 //! - A caller with a fixed concurrency may shift its calls to a slow server, but does not add any.
 //!
 //! See `journal/overload.md`.
@@ -17,6 +19,12 @@ use rushkv_types::{Duration, Instant};
 
 /// The number of consecutive periods with late replies from which the limit can apply.
 const MIN_LATE_PERIOD_COUNT: u32 = 4;
+/// The backlog must have grown while the server was offered this many periods of work at the peak capacity.
+const TOLERATED_WORK_PERIOD_COUNT: u64 = 12;
+/// Growth for this many periods suffices whatever the peak capacity is, because a server may be slow for good.
+const MAX_GROWTH_PERIOD_COUNT: u32 = 32;
+/// The peak capacity decays linearly to zero in this time.
+const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
 /// Added to every limit. It lets the limit grow, and makes the shares of a server's clients converge.
 const EXTRA_CALL_COUNT: u64 = 8;
 
@@ -29,10 +37,30 @@ pub(super) struct Backlog {
     pub client_count: u64,
 }
 
+/// The most calls that any one server has recently answered in one period.
+#[derive(Default)]
+pub(super) struct PeakCapacity {
+    reply_count: u64,
+    recorded_at: Instant,
+}
+
+impl PeakCapacity {
+    /// Records the `reply_count` of a period, and returns the peak.
+    fn record_period(&mut self, now: Instant, reply_count: u64) -> u64 {
+        let remaining = CAPACITY_LIFETIME.saturating_sub(now - self.recorded_at);
+        let decayed_count = self.reply_count * remaining.as_secs() / CAPACITY_LIFETIME.as_secs();
+        if reply_count >= decayed_count {
+            *self = Self { reply_count, recorded_at: now };
+        }
+        reply_count.max(decayed_count)
+    }
+}
+
 /// The observations of one period, which ends with the first reply after `max_queue_delay`.
 #[derive(Default)]
 struct Period {
     started_at: Instant,
+    submission_count: u64,
     reply_count: u64,
     /// The sum of the times from submission to reply.
     total_latency_us: u64,
@@ -40,15 +68,25 @@ struct Period {
     has_refused: bool,
 }
 
+/// The late periods after the one in which the server's backlog was smallest.
+#[derive(Default)]
+struct Growth {
+    initial_backlog: Backlog,
+    max_server_count: u64,
+    period_count: u32,
+    /// A period that an outage has lengthened counts only the submissions of a normal length.
+    submission_count: u64,
+}
+
 /// The admission control of one server.
 #[derive(Default)]
 pub(super) struct AdmissionControl {
     period: Period,
+    previous_reply_count: u64,
     late_period_count: u32,
-    /// The peak of the late period in which the server's backlog was smallest.
-    initial_backlog: Backlog,
+    growth: Growth,
     /// The limit of the server's backlog, while it is overloaded.
-    call_limit: Option<u64>,
+    pub call_limit: Option<u64>,
 }
 
 impl AdmissionControl {
@@ -62,14 +100,28 @@ impl AdmissionControl {
         let peak = &mut self.period.peak_backlog;
         peak.server_count = peak.server_count.max(backlog.server_count);
         peak.client_count = peak.client_count.max(backlog.client_count);
+        self.period.submission_count += 1;
         let is_admitted = self.call_limit.is_none_or(|limit| backlog.server_count < limit);
         self.period.has_refused |= !is_admitted;
         is_admitted
     }
 
+    /// Returns the number of replies in about the last `max_queue_delay`.
+    #[inline]
+    pub fn get_recent_reply_count(&self) -> u64 {
+        self.previous_reply_count.max(self.period.reply_count)
+    }
+
     /// Records the final reply to a call that was submitted `latency` ago. `client_count` is as in [`Backlog`].
     #[inline]
-    pub fn record_reply(&mut self, now: Instant, latency: Duration, client_count: u64, max_delay: Duration) {
+    pub fn record_reply(
+        &mut self,
+        now: Instant,
+        latency: Duration,
+        client_count: u64,
+        capacity: &mut PeakCapacity,
+        max_delay: Duration,
+    ) {
         // The last submission to this server may have seen a caller's window only partly filled.
         let peak = &mut self.period.peak_backlog;
         if peak.client_count > 0 {
@@ -78,30 +130,48 @@ impl AdmissionControl {
         self.period.reply_count += 1;
         self.period.total_latency_us += latency.as_micros() as u64;
         if now - self.period.started_at >= max_delay {
-            self.finish_period(now, latency, max_delay);
+            self.finish_period(now, latency, capacity, max_delay);
         }
     }
 
-    fn finish_period(&mut self, now: Instant, last_latency: Duration, max_delay: Duration) {
+    fn finish_period(
+        &mut self,
+        now: Instant,
+        last_latency: Duration,
+        capacity: &mut PeakCapacity,
+        max_delay: Duration,
+    ) {
         let period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
+        self.previous_reply_count = period.reply_count;
         let is_late = Duration::from_micros(period.total_latency_us / period.reply_count) > max_delay;
         self.late_period_count = if is_late { self.late_period_count.saturating_add(1) } else { 0 };
-        let peak = period.peak_backlog;
+        let (peak, growth) = (period.peak_backlog, &mut self.growth);
         // A period without a submission has not observed the backlog.
         if self.late_period_count <= 1
-            || self.initial_backlog.client_count == 0
-            || peak.server_count < self.initial_backlog.server_count
+            || growth.initial_backlog.client_count == 0
+            || peak.server_count < growth.initial_backlog.server_count
         {
-            self.initial_backlog = peak;
+            *growth = Growth { initial_backlog: peak, ..Growth::default() };
+        } else {
+            let length_factor = (now - period.started_at).as_nanos() / max_delay.as_nanos().max(1);
+            growth.submission_count += period.submission_count / (length_factor as u64).max(1);
+            growth.period_count = growth.period_count.saturating_add(1);
         }
+        growth.max_server_count = growth.max_server_count.max(peak.server_count);
         let limit = period.reply_count + EXTRA_CALL_COUNT;
         // The total of a caller with a fixed concurrency varies by the replies of one turn.
-        let min_client_growth = limit.max(self.initial_backlog.client_count / 8);
-        let is_growing = peak.server_count >= self.initial_backlog.server_count + limit
-            && peak.client_count >= self.initial_backlog.client_count + min_client_growth;
+        let min_client_growth = limit.max(growth.initial_backlog.client_count / 8);
+        let is_growing = peak.server_count == growth.max_server_count
+            && peak.server_count >= growth.initial_backlog.server_count + limit
+            && peak.client_count >= growth.initial_backlog.client_count + min_client_growth
+            && period.submission_count > period.reply_count;
+        let peak_reply_count = capacity.record_period(now, period.reply_count);
+        let is_sustained = self.late_period_count >= MIN_LATE_PERIOD_COUNT
+            && (growth.submission_count >= peak_reply_count * TOLERATED_WORK_PERIOD_COUNT
+                || growth.period_count >= MAX_GROWTH_PERIOD_COUNT);
         let is_overloaded = match self.call_limit {
             // The last calls of an outage make the mean late, although the server has no queue any more.
-            None => self.late_period_count >= MIN_LATE_PERIOD_COUNT && is_growing && last_latency > max_delay,
+            None => is_sustained && is_growing && last_latency > max_delay,
             Some(_) => is_late || period.has_refused,
         };
         self.call_limit = is_overloaded.then_some(limit);
@@ -120,6 +190,7 @@ mod tests {
     #[derive(Default)]
     struct Model {
         control: AdmissionControl,
+        capacity: PeakCapacity,
         now: Instant,
         submission_times: VecDeque<Instant>,
         /// If present, the client always has this number of unfinished calls.
@@ -154,6 +225,7 @@ mod tests {
                         self.now,
                         latency,
                         client_count + self.refused_count,
+                        &mut self.capacity,
                         MAX_DELAY,
                     );
                 }
@@ -181,6 +253,27 @@ mod tests {
         model.run_for(8_000, 9, 0);
         assert_eq!(model.run_for(80_000, 9, 10), Duration::ZERO);
         assert_eq!(model.refused_count, 0);
+    }
+
+    #[test]
+    fn backlog_of_a_stall_with_few_replies_is_served() {
+        for (outage_ms, stall_ms, service_count) in
+            [(0, 700, 1), (0, 2_500, 1), (0, 2_500, 5), (6_000, 2_500, 3)]
+        {
+            let mut model = Model::default();
+            model.run_for(1_000, 9, 10);
+            model.run_for(outage_ms, 9, 0);
+            model.run_for(stall_ms, 9, service_count);
+            assert_eq!(model.run_for(80_000, 9, 10), Duration::ZERO);
+            assert_eq!(model.refused_count, 0, "stall of {stall_ms} ms with {service_count} replies per ms");
+        }
+    }
+
+    #[test]
+    fn server_that_stays_far_below_the_peak_capacity_is_limited() {
+        let mut model = Model::default();
+        model.run_for(1_000, 1_000, 1_000);
+        assert!(model.run_for(20_000, 3, 2) < MAX_DELAY * 11 / 10);
     }
 
     #[test]

@@ -50,6 +50,8 @@ pub(super) struct CallState {
     pub route_epoch: Epoch,
     pub retry_count: u32,
     pub deadline: Instant,
+    /// The number of calls that were submitted before this one.
+    pub submission_index: u64,
     /// Assigned when a write is first routed.
     pub envelope: Option<Envelope>,
 }
@@ -68,6 +70,7 @@ pub(super) struct CallTable<Token> {
     oldest: CallIndex,
     newest: CallIndex,
     request_bytes: usize,
+    submission_count: u64,
 }
 
 impl<Token> CallTable<Token> {
@@ -78,6 +81,7 @@ impl<Token> CallTable<Token> {
             oldest: NO_CALL,
             newest: NO_CALL,
             request_bytes: 0,
+            submission_count: 0,
         }
     }
 
@@ -108,8 +112,10 @@ impl<Token> CallTable<Token> {
             is_transaction: request.is_transaction,
             is_resp3: request.is_resp3,
             deadline,
+            submission_index: self.submission_count,
             ..CallState::default()
         };
+        self.submission_count += 1;
         (entry.token, entry.previous, entry.next) = (Some(token), self.newest, NO_CALL);
         match self.newest {
             NO_CALL => self.oldest = index,

@@ -1,6 +1,7 @@
 //! The client's state for one server: its connection, its send queue and its liveness.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use rushkv_resp::native::{self, Tag};
 use rushkv_types::driver::ConnectionId;
@@ -8,6 +9,7 @@ use rushkv_types::{Address, Duration, Instant, Random};
 
 use super::admission::AdmissionControl;
 use super::pacing::SendPacer;
+use super::window::SendWindow;
 use super::{ServerIndex, Transport, draw_backoff};
 use crate::ClientSettings;
 
@@ -46,13 +48,14 @@ pub(super) struct Link {
     pub primary_count: u32,
     /// The number of calls that await a reply on the current connection.
     pub sent_count: u32,
-    /// Calls that wait for the connection or for buffer space. May contain outdated tags.
-    pub queue: VecDeque<Tag>,
+    /// Calls that wait for the connection or its window, by submission index. May contain outdated tags.
+    pub queue: BinaryHeap<Reverse<(u64, Tag)>>,
     /// The incomplete last frame.
     pub input: Vec<u8>,
     pub output: Vec<u8>,
     output_offset: usize,
     pub pacer: SendPacer,
+    pub window: SendWindow,
     pub admission: AdmissionControl,
     pub reconnect_at: Instant,
     pub failure_count: u32,
@@ -73,7 +76,25 @@ impl Link {
     }
 
     pub fn can_send(&self) -> bool {
-        self.state == LinkState::Ready && self.output.len() - self.output_offset < MAX_OUTPUT_BYTES
+        self.state == LinkState::Ready
+            && self.output.len() - self.output_offset < MAX_OUTPUT_BYTES
+            && self.is_window_open()
+    }
+
+    fn is_window_open(&self) -> bool {
+        self.window.is_open(self.sent_count, self.admission.get_recent_reply_count())
+    }
+
+    /// Appends a ping if queued calls wait for the window, and no pong is expected that would open it.
+    pub fn probe_window(&mut self) {
+        if !self.queue.is_empty() && !self.is_window_open() && !self.window.has_unanswered_ping() {
+            self.write_ping();
+        }
+    }
+
+    fn write_ping(&mut self) {
+        native::write_ping(&mut self.output);
+        self.window.record_ping();
     }
 
     pub fn needs_connection(&self) -> bool {
@@ -115,7 +136,7 @@ impl Link {
     pub fn reset_connection(&mut self, now: Instant, random: &mut Random) {
         self.state = LinkState::Disconnected;
         self.generation = self.generation.wrapping_add(1);
-        self.pacer = SendPacer::default();
+        (self.pacer, self.window) = Default::default();
         (self.input, self.output, self.output_offset) = (Vec::new(), Vec::new(), 0);
         (self.is_blocked, self.sent_count, self.probe_started_at) = (false, 0, None);
         self.failure_count = self.failure_count.saturating_add(1);
@@ -155,7 +176,7 @@ impl Link {
         if !is_due || self.state != LinkState::Ready || self.probe_started_at.is_some() {
             return false;
         }
-        native::write_ping(&mut self.output);
+        self.write_ping();
         (self.last_ping_at, self.probe_started_at) = (now, Some(now));
         true
     }

@@ -10,7 +10,8 @@
 //! primary is still frozen, and re-sends the partition's unfinished calls in the same turn. A route is
 //! replaced only by one with a higher epoch. Redirects therefore cannot loop: one that brings no higher
 //! epoch is treated like `TRYAGAIN`, with exponential backoff. Calls for an unreachable server wait in
-//! that server's queue, and only the connection attempt is repeated.
+//! that server's queue, and only the connection attempt is repeated. A queue sends its oldest call first, so
+//! a retry does not wait for a backlog twice. While a partition refuses calls, few of them are repeated.
 //!
 //! # Exactly-once retry
 //!
@@ -31,6 +32,7 @@ mod pacing;
 mod receive;
 mod sessions;
 mod timers;
+mod window;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -41,7 +43,7 @@ use rushkv_types::{
     Address, Duration, Epoch, Instant, PartitionId, Random, Slot, Version, WallTime, get_partition,
 };
 
-use self::admission::Backlog;
+use self::admission::{Backlog, PeakCapacity};
 use self::calls::{CallIndex, CallTable, Phase};
 use self::link::Link;
 use self::sessions::{ClusterClock, SessionSlots};
@@ -53,6 +55,8 @@ pub type ServerIndex = u32;
 /// The largest encoded request. The remainder of a frame is reserved for the call's header.
 const MAX_REQUEST_BYTES: usize = native::MAX_CLIENT_FRAME_BYTES - 64;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The shortest interval between two retries of reads, or of writes, while their partition refuses them.
+const REFUSED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The connections that a driver offers. The core chooses the ids and never reuses one.
 pub trait Transport {
@@ -119,6 +123,8 @@ struct PartitionState {
     session_slots: SessionSlots,
     /// The partition's time at its latest `EXPIRED` reply. After a wall clock error it can be ahead of all clocks.
     time_floor: WallTime,
+    /// For reads and for writes: if the last answer was a refusal, the earliest time of the next retry.
+    next_retry_times: [Option<Instant>; 2],
 }
 
 /// The native client's state machine. `Token` is the caller's data for one call, returned on completion.
@@ -132,6 +138,7 @@ pub struct ClientCore<Token> {
     /// Empty until the first routes arrive.
     partitions: Vec<PartitionState>,
     links: Vec<Link>,
+    peak_capacity: PeakCapacity,
     server_indexes: BTreeMap<Address, ServerIndex>,
     /// The servers that count as route sources, oldest first.
     subscriptions: Vec<ServerIndex>,
@@ -161,6 +168,7 @@ impl<Token> ClientCore<Token> {
             calls: CallTable::new(),
             partitions: Vec::new(),
             links: Vec::new(),
+            peak_capacity: PeakCapacity::default(),
             server_indexes: BTreeMap::new(),
             subscriptions: Vec::new(),
             dirty_servers: Vec::new(),
@@ -293,11 +301,11 @@ impl<Token> ClientCore<Token> {
         }
         let server = partition.server;
         (call.phase, call.server, call.route_epoch) = (Phase::Queued, server, partition.epoch);
-        let link = &mut self.links[server as usize];
+        let (link, submission_index) = (&mut self.links[server as usize], call.submission_index);
         if link.queue.is_empty() && link.can_send() {
             self.encode_call(index);
         } else {
-            link.queue.push_back(self.calls.get_tag(index));
+            link.queue.push(Reverse((submission_index, self.calls.get_tag(index))));
         }
         self.mark_dirty(server);
     }
@@ -318,6 +326,7 @@ impl<Token> ClientCore<Token> {
         let link = &mut self.links[call.server as usize];
         call.phase = Phase::Sent(link.generation);
         link.sent_count += 1;
+        link.window.record_call();
         link.pacer.record_call(tag, call.is_write);
         let (watches, commands) = call.request.split_at(call.watch_bytes as usize);
         let frame = Call {
@@ -352,10 +361,32 @@ impl<Token> ClientCore<Token> {
             call.retry_count = 0;
             return self.route_call(index);
         }
+        self.delay_call(now, index);
+    }
+
+    fn delay_call(&mut self, now: Instant, index: CallIndex) {
+        let call = self.calls.get_call_mut(index);
         let delay = draw_backoff(call.retry_count, MAX_RETRY_DELAY, &mut self.random);
         call.retry_count += 1;
         call.phase = Phase::BackingOff;
         self.retry_timers.push(Reverse((now + delay, self.calls.get_tag(index))));
+    }
+
+    /// Repeats a call whose delay has ended, or delays it again if its partition still refuses other calls.
+    fn resume_call(&mut self, now: Instant, index: CallIndex) {
+        match self.get_next_retry_time(index) {
+            Some(time) if now < *time => return self.delay_call(now, index),
+            Some(time) => *time = now + REFUSED_RETRY_INTERVAL,
+            None => {}
+        }
+        self.route_call(index);
+    }
+
+    #[inline]
+    fn get_next_retry_time(&mut self, index: CallIndex) -> &mut Option<Instant> {
+        let call = self.calls.get_call(index);
+        let partition_index = self.get_partition_index(call.slot);
+        &mut self.partitions[partition_index].next_retry_times[usize::from(call.is_write)]
     }
 
     /// Removes a call that has no attempt in progress, and frees its session slot.

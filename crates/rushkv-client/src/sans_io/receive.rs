@@ -45,6 +45,9 @@ impl<Token> ClientCore<Token> {
                 let link = &mut self.links[server as usize];
                 link.input = buffer;
                 link.record_progress(now);
+                if !link.queue.is_empty() {
+                    self.mark_dirty(server);
+                }
             }
             Err(reason) => self.abort_connection(now, server, &reason),
         }
@@ -121,7 +124,10 @@ impl<Token> ClientCore<Token> {
                 ServerFrame::Routes { partition_count, routes } => {
                     self.handle_routes(partition_count, &routes)?
                 }
-                ServerFrame::Pong(wall_time) => self.clock.record_sample(now, server, wall_time),
+                ServerFrame::Pong(wall_time) => {
+                    self.links[server as usize].window.record_pong();
+                    self.clock.record_sample(now, server, wall_time);
+                }
             }
         }
         Ok(offset)
@@ -177,9 +183,11 @@ impl<Token> ClientCore<Token> {
         // An error with a version is the logged result of the command. One without is a refusal.
         let Some(code) = get_error_code(reply).filter(|_| version == 0) else {
             self.end_attempt(index, true);
+            *self.get_next_retry_time(index) = None;
             let latency = now + self.settings.call_timeout - self.calls.get_call(index).deadline;
             let (client_count, max_delay) = (self.count_unserved_calls(), self.settings.max_queue_delay);
-            self.links[server as usize].admission.record_reply(now, latency, client_count, max_delay);
+            let admission = &mut self.links[server as usize].admission;
+            admission.record_reply(now, latency, client_count, &mut self.peak_capacity, max_delay);
             return complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
         };
         self.end_attempt(index, code != b"UNCERTAIN");
@@ -192,11 +200,13 @@ impl<Token> ClientCore<Token> {
         if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
             call.was_expired |= can_renew_expiry;
             self.last_obstacle = get_error_text(reply);
+            self.get_next_retry_time(index).get_or_insert(now);
             self.retry_call(now, index);
         } else if call.is_uncertain {
             // The refusal of this attempt says nothing about the earlier one.
             self.fail_call(index, Cause::Refused(get_error_text(reply)), complete);
         } else {
+            *self.get_next_retry_time(index) = None;
             complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
         }
     }
@@ -204,6 +214,7 @@ impl<Token> ClientCore<Token> {
     fn handle_redirect(&mut self, now: Instant, server: ServerIndex, tag: Tag, route: Route<'_>) {
         let Some(index) = self.find_sent_call(server, tag) else { return };
         self.counters.redirect_count += 1;
+        self.get_next_retry_time(index).get_or_insert(now);
         self.adopt_route(route);
         self.end_attempt(index, true);
         self.retry_call(now, index);
@@ -232,7 +243,7 @@ impl<Token> ClientCore<Token> {
         if state.epoch > 0 {
             self.links[state.server as usize].primary_count -= 1;
         }
-        (state.epoch, state.server) = (route.epoch, server);
+        (state.epoch, state.server, state.next_retry_times) = (route.epoch, server, [None; 2]);
         let link = &mut self.links[server as usize];
         link.primary_count += 1;
         // A server that was just appointed is up, whatever earlier connection attempts found.

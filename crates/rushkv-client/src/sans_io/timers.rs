@@ -28,6 +28,7 @@ impl<Token> ClientCore<Token> {
     ) -> Instant {
         self.expire_calls(now, complete);
         if now >= self.next_tick_at {
+            self.shed_queued_calls(complete);
             self.run_tick(now);
         }
         if std::mem::take(&mut self.needs_reroute) {
@@ -36,7 +37,7 @@ impl<Token> ClientCore<Token> {
         while let Some(&Reverse((_, tag))) = self.retry_timers.peek().filter(|timer| timer.0.0 <= now) {
             self.retry_timers.pop();
             if let Some(index) = self.calls.find_call(tag) {
-                self.route_call(index);
+                self.resume_call(now, index);
             }
         }
         for connection in self.connections_to_close.drain(..) {
@@ -72,6 +73,27 @@ impl<Token> ClientCore<Token> {
         }
     }
 
+    /// Fails the oldest of the calls that were queued while an overload was being proven.
+    fn shed_queued_calls(&mut self, complete: &mut impl FnMut(Token, CallResult<'_>)) {
+        for server in 0..self.links.len() {
+            let Some(limit) = self.links[server].admission.call_limit else { continue };
+            let mut uncertain_entries = Vec::new();
+            while self.links[server].queue.len() as u64 > limit
+                && let Some(entry @ Reverse((_, tag))) = self.links[server].queue.pop()
+            {
+                match self.calls.find_call(tag) {
+                    Some(index) if self.calls.get_call(index).is_uncertain => uncertain_entries.push(entry),
+                    Some(index) => {
+                        self.counters.shed_count += 1;
+                        self.fail_call(index, Cause::Overloaded, complete);
+                    }
+                    None => {}
+                }
+            }
+            self.links[server].queue.extend(uncertain_entries);
+        }
+    }
+
     /// Restarts every call whose primary has changed or whose connection is gone.
     fn reroute_calls(&mut self, now: Instant) {
         let mut cursor = self.calls.get_oldest_call();
@@ -103,12 +125,12 @@ impl<Token> ClientCore<Token> {
         self.maintain_subscriptions(now);
         for server in 0..self.links.len() as ServerIndex {
             let link = &mut self.links[server as usize];
-            while link.queue.front().is_some_and(|&tag| self.calls.find_call(tag).is_none()) {
-                link.queue.pop_front();
+            while link.queue.peek().is_some_and(|&Reverse((_, tag))| self.calls.find_call(tag).is_none()) {
+                link.queue.pop();
             }
             if link.check_timeout(now, self.settings.connection_timeout) {
                 self.abort_connection(now, server, "the server does not answer");
-            } else if link.write_due_ping(now) || link.needs_connection() {
+            } else if link.write_due_ping(now) || link.needs_connection() || !link.queue.is_empty() {
                 self.mark_dirty(server);
             }
         }
@@ -171,13 +193,14 @@ impl<Token> ClientCore<Token> {
         }
         loop {
             while self.links[server as usize].can_send()
-                && let Some(tag) = self.links[server as usize].queue.pop_front()
+                && let Some(Reverse((_, tag))) = self.links[server as usize].queue.pop()
             {
                 if let Some(index) = self.calls.find_call(tag) {
                     self.encode_call(index);
                 }
             }
             let link = &mut self.links[server as usize];
+            link.probe_window();
             link.flush_output(server, transport);
             link.pacer.record_flush(now);
             if link.queue.is_empty() || !link.can_send() {

@@ -21,6 +21,10 @@ pub struct Server {
     pub loses_output: bool,
     /// It receives no new routes.
     pub is_isolated: bool,
+    /// It reads the calls for this partition, and never answers them.
+    pub held_partition: Option<usize>,
+    /// It reads one frame per connection and millisecond.
+    pub is_slow: bool,
     pub clock_offset_ms: i64,
     pub handshake_error: Option<&'static str>,
     pub call_error: Option<&'static str>,
@@ -209,6 +213,9 @@ impl Cluster {
                 }
             }
             connection.input.drain(..size);
+            if self.servers[server_index].is_slow {
+                break;
+            }
         }
         connection.output.extend(output);
     }
@@ -221,6 +228,9 @@ impl Cluster {
         let (partition, wall_time) = (usize::from(call.commands[0] - b'0'), self.get_wall_time());
         let (server, state) = (&mut self.servers[server_index], &mut self.partitions[partition]);
         server.call_count += 1;
+        if server.held_partition == Some(partition) {
+            return;
+        }
         let (epoch, primary_index) = server.routes[partition];
         if primary_index != server_index {
             let route = Route { partition: partition as u32, epoch, address: ADDRESSES[primary_index] };

@@ -170,6 +170,42 @@ fn calls_for_an_overloaded_server_are_shed_and_not_applied() {
 }
 
 #[test]
+fn rerouted_call_overtakes_the_younger_backlog_of_its_new_primary() {
+    let mut cluster = Cluster::start_connected();
+    (cluster.servers[3].is_frozen, cluster.servers[4].is_slow) = (true, true);
+    let call = cluster.submit_call(3, true);
+    (0..5_000).for_each(|_| _ = cluster.submit_call(4, false));
+    cluster.advance_time(100);
+    cluster.move_primary(3, 4);
+    cluster.advance_time(600);
+    assert_reply(&cluster, call, ":1");
+}
+
+#[test]
+fn held_calls_do_not_close_the_window_for_other_partitions() {
+    let mut cluster = Cluster::start_connected();
+    cluster.move_primary(3, 4);
+    cluster.servers[4].held_partition = Some(3);
+    cluster.advance_time(10);
+    (0..4_000).for_each(|_| _ = cluster.submit_call(3, true));
+    let call = cluster.submit_call(4, true);
+    cluster.advance_time(20);
+    assert_reply(&cluster, call, ":1");
+}
+
+#[test]
+fn backlog_of_a_refusing_partition_is_not_retried_until_it_serves() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].call_error = Some("-TRYAGAIN busy\r\n");
+    (0..1_000).for_each(|_| _ = cluster.submit_call(3, true));
+    cluster.advance_time(3_000);
+    assert!(cluster.servers[3].call_count < 2_000, "{} attempts", cluster.servers[3].call_count);
+    cluster.servers[3].call_error = None;
+    cluster.advance_time(270);
+    assert_eq!(cluster.partitions[3].log.len(), 1_000);
+}
+
+#[test]
 fn full_queue_refuses_calls_until_earlier_ones_finish() {
     let mut cluster = Cluster::new(1, |settings| settings.max_call_count = 2);
     let calls = [0, 1, 2].map(|partition| cluster.submit_call(partition, true));

@@ -33,6 +33,9 @@ use self::worker::{Schedule, Worker};
 const RATE_PER_THREAD: u64 = 150_000;
 /// The same without pipelining, where each request costs two system calls and a wake-up of the server.
 const UNPIPELINED_RATE_PER_THREAD: u64 = 15_000;
+/// The default of `--max-waiting` holds the arrivals of a stall of this length, and has a lower bound.
+const TOLERATED_STALL_S: u64 = 3;
+const MIN_DEFAULT_MAX_WAITING: u64 = 500_000;
 /// The time that worker threads get to start before the first arrival.
 const START_DELAY: Duration = Duration::from_millis(50);
 
@@ -69,9 +72,9 @@ pub struct BenchArguments {
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 100)]
     batch_interval: u16,
     /// The most unfinished requests, at least 2,048 per thread. Further arrivals fail at once, which bounds the
-    /// backlog under overload.
-    #[arg(long, value_name = "N", default_value = "500000")]
-    max_waiting: NonZeroUsize,
+    /// backlog under overload [default: the arrivals of 3 s, and at least 500,000].
+    #[arg(long, value_name = "N")]
+    max_waiting: Option<NonZeroUsize>,
     /// Overrides the seed of the workload file.
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -173,8 +176,9 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
         workload,
         rate,
     };
-    let max_call_count =
-        arguments.max_waiting.get().div_ceil(run.thread_count).max(worker::MAX_PRELOAD_CALLS);
+    let default_max_waiting = rate.saturating_mul(TOLERATED_STALL_S).max(MIN_DEFAULT_MAX_WAITING) as usize;
+    let max_waiting = arguments.max_waiting.map_or(default_max_waiting, NonZeroUsize::get);
+    let max_call_count = max_waiting.div_ceil(run.thread_count).max(worker::MAX_PRELOAD_CALLS);
     let settings = ClientSettings { max_call_count, ..run.config.settings.clone() };
     let result = if arguments.stock.stock {
         run.execute_phases(|| StockClient::new(settings.clone(), &arguments.stock, run.thread_count))?
