@@ -12,7 +12,7 @@ use crate::copy_pacing::CopyScheduler;
 use crate::copy_receiver::PieceQueue;
 use crate::disk_health::DiskHealth;
 use crate::jobs::Completion;
-use crate::link_health::LinkHealth;
+use crate::link_health::{LinkHealth, MAX_SLACK};
 use crate::manager_link::ManagerLink;
 use crate::peers::{PeerIndex, Peers};
 use crate::saturation::SaturationDetector;
@@ -118,6 +118,12 @@ impl Context {
     /// Returns whether `peer` may be silent only because the initial placement has not reached it.
     pub fn is_awaiting_placement(&self, peer: PeerIndex) -> bool {
         self.get_run_time() < self.health.placement_pending_until && !self.peers[peer].has_sent_frame()
+    }
+
+    /// Returns the slack for a peer that has yet to receive its map, to connect, and to send its first frame.
+    pub fn get_initial_slack(&self) -> Duration {
+        let announced = self.peers.linked.iter().map(|&index| self.peers[index].network_slack_ms);
+        self.health.link.get_network_slack(announced.max().unwrap_or(0)).min(MAX_SLACK)
     }
 
     pub fn count_event(&mut self, name: &'static str) {

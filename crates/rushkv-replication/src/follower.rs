@@ -17,6 +17,7 @@ pub(crate) struct Follower {
     /// The log equals the primary's up to this version. While it is `None`, nothing has been
     /// acknowledged to this primary, and so no lease has been granted for this partition.
     pub matched_version: Option<Version>,
+    /// The time of the primary's appointment, plus the slack for its first frame.
     pub following_since: RunTime,
     /// No further prepare is rejected before this time, so a gap causes one retransmission.
     pub next_rejection_at: RunTime,

@@ -102,6 +102,12 @@ impl LinkHealth {
         self.slack.max(Duration::from_millis(peer_slack_ms.into()))
     }
 
+    /// Returns the slack for peers that have just started. If this server `has_restarted` and has no measurement
+    /// either, probably all servers have restarted, and the clients' backlog is about to saturate them.
+    pub fn get_announced_slack(&self, has_restarted: bool) -> Duration {
+        if has_restarted && self.measured_period_count < LEVEL_COUNT { MAX_SLACK } else { self.slack }
+    }
+
     /// Returns the slack of a link whose latest round trip took `round_trip`. Two idle servers halve their
     /// beacons, which are all the work that they do.
     #[inline]

@@ -79,7 +79,7 @@ pub(crate) struct Peer {
     answered_at: RunTime,
     /// The slack of the latest lease from the peer.
     held_slack: Duration,
-    network_slack_ms: u16,
+    pub network_slack_ms: u16,
     round_trip: Duration,
     pub link_sample: LinkSample,
 

@@ -293,7 +293,7 @@ impl Replicator {
             disk_latency_ms: context.health.disk.get_announced_latency_ms(),
             is_saturated: context.health.saturation.is_saturated(now),
             is_backlogged: context.checkpoint.is_backlogged(&context.settings),
-            network_slack: context.health.link.slack,
+            network_slack: context.health.link.get_announced_slack(context.member.incarnation > 1),
             is_idle: context.health.link.is_idle(),
             is_impaired: context.health.link.is_impaired,
             is_isolated: is_cut_off || context.health.link.is_degraded,

@@ -59,7 +59,7 @@ impl Replicator {
         let context = &mut self.context;
         // A new link needs time for the peer's map to arrive and for a connection.
         let first_answer_at =
-            context.get_run_time() + context.settings.grace_period + context.health.link.slack;
+            context.get_run_time() + context.settings.grace_period + context.get_initial_slack();
         context.peers.set_links(linked, &context.map, first_answer_at);
     }
 }
@@ -205,7 +205,8 @@ impl Replica {
         if matches!(self.role, Role::Detached) {
             let now = context.get_run_time();
             let primary = context.peers.ensure_peer(configuration.primary, &context.map, now);
-            self.role = Role::Follower(Follower::new(primary, now));
+            let following_since = now + context.get_initial_slack();
+            self.role = Role::Follower(Follower { following_since, ..Follower::new(primary, now) });
         }
         let follower = self.role.expect_follower();
         follower.succession_index = configuration.backups.iter().position(|&member| member == context.member);

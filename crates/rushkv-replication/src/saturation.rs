@@ -18,6 +18,7 @@ pub(crate) struct SaturationDetector {
     turn_ended_at: RunTime,
     window_started_at: RunTime,
     backlog_duration: Duration,
+    had_backlog: bool,
     saturated_until: RunTime,
 }
 
@@ -25,10 +26,13 @@ impl SaturationDetector {
     #[inline]
     pub fn record_turn(&mut self, has_backlog: bool, now: RunTime) {
         let duration = now - std::mem::replace(&mut self.turn_ended_at, now);
+        let had_backlog = std::mem::replace(&mut self.had_backlog, has_backlog);
         if !has_backlog {
             return;
         }
-        if now - self.window_started_at > WINDOW {
+        // A window holds too few long turns to decide, so it lasts for as long as each of them has a backlog.
+        let is_undecided = had_backlog && self.backlog_duration < WINDOW / 2;
+        if now - self.window_started_at > WINDOW && !is_undecided {
             (self.window_started_at, self.backlog_duration) = (now, Duration::ZERO);
         }
         // One long request, or one burst after an idle period, is not saturation.
@@ -66,5 +70,15 @@ mod tests {
         }
         assert!(detector.is_saturated(now));
         assert!(!detector.is_saturated(now + HOLD_PERIOD));
+    }
+
+    #[test]
+    fn consecutive_long_turns_are_saturation() {
+        let (mut detector, mut now) = (SaturationDetector::default(), RunTime::default());
+        for _ in 0..5 {
+            now = now + Duration::from_millis(40);
+            detector.record_turn(true, now);
+        }
+        assert!(detector.is_saturated(now));
     }
 }

@@ -12,7 +12,7 @@ use crate::write_ring::WriteRing;
 use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
-use rushkv_types::{Duration, Instant, WallTime};
+use rushkv_types::{Duration, Instant, TurnShare, WallTime};
 
 use crate::affinity::LoopCpu;
 use crate::clients::Clients;
@@ -156,6 +156,7 @@ pub struct Driver {
     messages: Vec<Message>,
     peer_buffers: ReadBuffers,
     client_buffers: ReadBuffers,
+    client_share: TurnShare,
     host: RuntimeHost,
     loop_cpu: Option<LoopCpu>,
     shutdown_deadline: Instant,
@@ -207,6 +208,7 @@ impl Driver {
             messages: Vec::new(),
             peer_buffers: ReadBuffers::new(PEER_READ_BYTES),
             client_buffers: ReadBuffers::new(CLIENT_READ_BYTES),
+            client_share: TurnShare::default(),
             host,
             loop_cpu: settings.loop_cpu,
             shutdown_deadline: Instant::NEVER,
@@ -234,7 +236,7 @@ impl Driver {
             let start_time = read_clock();
             self.handle_messages(node, describe_node);
             self.serve_peers(node, start_time);
-            self.serve_clients(node);
+            let client_duration = self.serve_clients(node);
             // A log write that finished meanwhile is acknowledged, and followed by the next, in this turn.
             self.handle_messages(node, describe_node);
             self.host.should_flush_peers_first = true;
@@ -242,6 +244,7 @@ impl Driver {
             self.host.should_flush_peers_first = false;
             self.host.peers.flush_connections(&mut self.host.counters);
             let duration = read_clock() - start_time;
+            self.client_share.record_turn(duration.saturating_sub(client_duration), CLIENT_TIME_PER_TURN);
             self.record_turn(duration);
             delay_logger.iter_mut().for_each(|logger| logger.record_work("turn", duration));
             if let Some(outcome) = self.host.outcome.take() {
@@ -340,15 +343,18 @@ impl Driver {
         }
     }
 
-    fn serve_clients(&mut self, node: &mut impl Node) {
-        let host = &mut self.host;
+    /// Accepts and reads clients within the turn's budget, and returns the time until the end of the last read.
+    fn serve_clients(&mut self, node: &mut impl Node) -> Duration {
+        let (host, factor) = (&mut self.host, self.client_share.get_factor());
         let start_time = read_clock();
         host.clients.run_timers(start_time);
         for _ in 0..CLIENT_ACCEPTS_PER_TURN {
             let Some((id, address)) = host.clients.accept_client(&mut host.counters) else { break };
             node.handle_event(host, Event::ClientConnected(id, &address));
         }
-        let mut byte_count = 0;
+        let (max_byte_count, max_duration) =
+            (CLIENT_BYTES_PER_TURN * factor as usize, CLIENT_TIME_PER_TURN * factor);
+        let (mut byte_count, mut duration) = (0, Duration::ZERO);
         for _ in 0..host.clients.get_ready_count() {
             if let Some(event) = host.clients.poll_client(&mut self.client_buffers, &mut host.counters) {
                 if let Event::ClientData(_, bytes) = event {
@@ -356,9 +362,11 @@ impl Driver {
                 }
                 node.handle_event(host, event);
             }
-            if byte_count >= CLIENT_BYTES_PER_TURN || read_clock() - start_time >= CLIENT_TIME_PER_TURN {
+            duration = read_clock() - start_time;
+            if byte_count >= max_byte_count || duration >= max_duration {
                 break;
             }
         }
+        duration
     }
 }

@@ -17,6 +17,7 @@ use crate::execution::Submission;
 use crate::local::{CommandResult, needs_earlier_replies, needs_map};
 use crate::request::{Destination, Operation, Origin, visit_commands};
 use crate::server::Phase;
+use crate::waiting::WOKEN_SHARE_DIVISOR;
 
 /// The number of requests that one connection executes while other connections wait for their share.
 const REQUESTS_PER_ROUND: usize = 128;
@@ -69,13 +70,14 @@ impl Server {
 
     /// Gives each woken request and each connection with a backlog its share, until the turn's budget ends.
     pub(crate) fn run_scheduled_connections(&mut self, host: &mut dyn Host) {
-        self.resume_woken_requests(host);
+        self.resume_woken_requests(host, WOKEN_SHARE_DIVISOR);
         while self.has_turn_budget()
             && let Some(id) = self.clients.pop_scheduled()
         {
             self.execute_buffered_input(host, id);
             self.clients.schedule_connection(id);
         }
+        self.resume_woken_requests(host, 1);
     }
 
     fn execute_buffered_input(&mut self, host: &mut dyn Host, id: ConnectionId) {

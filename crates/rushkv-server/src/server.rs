@@ -6,7 +6,7 @@ use rushkv_replication::{EntryRange, Notification, Replicator};
 use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
 use rushkv_types::driver::{Event, Host, JobOutput, Node};
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, Random, ReplicaId, Version};
+use rushkv_types::{Duration, Instant, PartitionId, Random, ReplicaId, TurnShare, Version};
 
 use crate::clients::Clients;
 use crate::commits::UncommittedReplies;
@@ -17,7 +17,7 @@ use crate::local::CommandResult;
 use crate::request::Origin;
 use crate::slow_log::SlowLog;
 use crate::topology::Topology;
-use crate::waiting::{Wait, WaitingRequests};
+use crate::waiting::{WOKEN_SHARE_DIVISOR, Wait, WaitingRequests};
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -69,6 +69,7 @@ pub struct Server {
     pub(crate) started_at: Option<Instant>,
     pub(crate) phase: Phase,
     turn: TurnUsage,
+    turn_share: TurnShare,
     next_sweep: Instant,
 }
 
@@ -103,6 +104,7 @@ impl Server {
             started_at: None,
             phase: Phase::AwaitingMap,
             turn: TurnUsage::default(),
+            turn_share: TurnShare::default(),
             next_sweep: Instant::ZERO,
             settings,
         })
@@ -164,8 +166,16 @@ impl Server {
     /// Returns whether this turn may execute another request.
     #[inline]
     pub(crate) fn has_turn_budget(&self) -> bool {
-        self.turn.request_count < self.settings.max_requests_per_turn
-            && self.turn.duration <= self.settings.max_turn_duration
+        self.has_budget_share(1)
+    }
+
+    /// Returns whether this turn has used less than its budget divided by `divisor`.
+    #[inline]
+    pub(crate) fn has_budget_share(&self, divisor: u32) -> bool {
+        let (settings, factor) = (&self.settings, self.turn_share.get_factor());
+        self.turn.request_count * (divisor as usize) < settings.max_requests_per_turn * factor as usize
+            && self.turn.duration.as_nanos() * u128::from(divisor)
+                <= settings.max_turn_duration.as_nanos() * u128::from(factor)
     }
 
     /// Charges one request that ran from `start` to the latest clock reading.
@@ -343,7 +353,7 @@ impl Node for Server {
                 // Notifications wait until a request could observe them, so that commits form larger batches.
                 self.process_notifications(host);
                 // Held requests run before any new input, so that they get the write capacity that was just freed.
-                self.resume_woken_requests(host);
+                self.resume_woken_requests(host, WOKEN_SHARE_DIVISOR);
                 self.handle_client_data(host, id, bytes)
             }
             Event::Frame(frame) => self.replicator.handle_frame(host, frame),
@@ -384,11 +394,13 @@ impl Node for Server {
         let departure_deadline = self.announce_departures();
         self.flush_clients(host);
 
+        let turn_duration = host.read_clock() - started_at;
         // Frames and large replies can saturate a server whose execution stays within its budget.
         let has_backlog = !self.has_turn_budget()
-            || self.turn.request_count > 0
-                && host.read_clock() - started_at > self.settings.max_turn_duration * 4;
+            || self.turn.request_count > 0 && turn_duration > self.settings.max_turn_duration * 4;
         self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
+        self.turn_share
+            .record_turn(turn_duration.saturating_sub(self.turn.duration), self.settings.max_turn_duration);
         self.turn = TurnUsage::default();
         if has_late_notifications
             || has_due_fragments

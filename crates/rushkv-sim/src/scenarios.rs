@@ -48,6 +48,10 @@ pub enum Scenario {
     FlappingServer,
     /// A third of the servers lose power for 65 to 70 s.
     ZoneLoss,
+    /// All servers and managers lose power for 2 to 4 s.
+    PowerLoss,
+    /// One host restarts every second, before the previous one has returned.
+    OverlappingRestarts,
     /// 1,000 servers and 16,384 partitions, with one server failure.
     #[value(name = "fleet-1000")]
     #[serde(rename = "fleet-1000")]

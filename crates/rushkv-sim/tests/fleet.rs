@@ -47,6 +47,8 @@ define_scenario_tests! {
     steady_load_causes_no_failover: Endurance, "write_p99_ms" > 0.0;
     unreliable_server_stops_causing_stalls: FlappingServer, "flapping_stalled_seconds_of_40" > 0.0;
     zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 150.0;
+    backlog_of_a_power_loss_is_served: PowerLoss, "write_outage_ms" > 2_000.0;
+    overlapping_restarts_fail_no_request: OverlappingRestarts, "eviction_count" > 0.0;
     larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 150.0;
 }
 
@@ -54,6 +56,16 @@ define_scenario_tests! {
 fn report_of_the_peak_load_has_an_html_form() {
     let html = run_passing_scenario(Scenario::Fleet).format_html("peak");
     assert!(["<svg", "write_p99_ms", "server-11"].iter().all(|text| html.contains(text)));
+}
+
+#[test]
+fn clients_keep_their_share_of_long_turns() {
+    let mut plan = create_small_plan(Scenario::Fleet);
+    let benchmark = plan.benchmark.as_mut().unwrap();
+    (benchmark.client_count, benchmark.duration_s, plan.hardware.event_cost_ns) = (90, Some(2), 300_000);
+    let report = run_plan(&plan).benchmark.unwrap();
+    // A fixed budget per turn gives 168 ms.
+    assert!(report.measurement.compute_summary().reads.latency.p99_ms < 140.0, "{report}");
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub(super) fn run_reset(server: &mut Server, call: &mut Invocation<'_>) -> Comma
 }
 
 pub(super) fn run_native_handshake(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    // A client keeps its calls queued until the handshake succeeds. It would otherwise retry each of them.
+    server.get_partition_count()?;
     let wall_time = server.replicator.get_wall_time(server.now);
     let is_native = native::write_handshake_reply(call.writer.buffer, call.arguments[1], wall_time);
     server.get_caller(call).is_native = is_native;

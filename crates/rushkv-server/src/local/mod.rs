@@ -75,7 +75,9 @@ fn covers_all_partitions(command: Command<'_>) -> bool {
 
 /// Returns whether the reply of `command` depends on the cluster map.
 pub(crate) fn needs_map(command: Command<'_>) -> bool {
-    covers_all_partitions(command) || command.spec.name == "cluster" || !command.get_keys().is_empty()
+    covers_all_partitions(command)
+        || matches!(command.spec.name, "cluster" | "rkv.native")
+        || !command.get_keys().is_empty()
 }
 
 /// Returns whether `command` may run only when all earlier requests of its connection have their replies.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rushkv_types::driver::{ConnectionId, JobOutput};
-use rushkv_types::{Address, Instant, Random};
+use rushkv_types::{Address, Instant, Random, TurnShare};
 
 use super::bandwidth::BandwidthQueue;
 use super::jobs::JobQueues;
@@ -52,6 +52,7 @@ pub(super) struct Process {
     pub deadline: Instant,
     /// The number of consecutive turns that had no input and no idle time before them.
     pub spin_count: u32,
+    pub client_share: TurnShare,
     /// The time of the earliest queued [`Action::WakeMachine`].
     wake_time: Time,
 }
@@ -148,6 +149,7 @@ impl World {
             frozen_until: 0,
             deadline: Instant::ZERO,
             spin_count: 0,
+            client_share: TurnShare::default(),
             wake_time: Time::MAX,
         });
         self.schedule_wake(index);

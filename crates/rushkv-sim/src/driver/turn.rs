@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
-use rushkv_types::{Instant, WallTime, prefetch_value};
+use rushkv_types::{Duration, Instant, WallTime, prefetch_value};
 
 use super::machine::Input;
 use super::stream::Sockets;
@@ -49,6 +49,9 @@ pub struct Turn {
     bulk_scale: u64,
     deadline: Instant,
     effects: Vec<(Time, Effect)>,
+    /// The time that the turn has spent on reading from clients, and its limit.
+    client_time: Time,
+    max_client_time: Time,
     has_client_data: bool,
     was_frozen: bool,
     trace: Trace,
@@ -77,7 +80,8 @@ impl World {
         (turn.machine, turn.start_time, turn.cursor) = (index, self.now, self.now);
         (turn.input_count, turn.inbox_bytes) = (input_count, process.inbox_bytes);
         (turn.clock, turn.clock_freeze) = (self.clocks[index].clone(), machine.clock_freeze);
-        (turn.has_client_data, turn.was_frozen) = (false, false);
+        turn.max_client_time = CLIENT_TIME_PER_TURN * Time::from(process.client_share.get_factor());
+        (turn.client_time, turn.has_client_data, turn.was_frozen) = (0, false, false);
         turn.bulk_scale = machine.device.padding.map_or(1, |padding| padding.scale);
         turn
     }
@@ -118,6 +122,8 @@ impl World {
         std::mem::swap(&mut turn.sockets, &mut process.sockets);
         let is_spinning = turn.input_count == 0 && process.busy_until == turn.start_time;
         process.spin_count = if is_spinning { process.spin_count + 1 } else { 0 };
+        let other_duration = Duration::from_nanos(turn.cursor - turn.start_time - turn.client_time);
+        process.client_share.record_turn(other_duration, Duration::from_nanos(CLIENT_TIME_PER_TURN));
         (process.busy_until, process.deadline) = (turn.cursor, turn.deadline);
         (process.inbox_bytes, machine.clock_freeze) = (turn.inbox_bytes, turn.clock_freeze);
         self.trace.join_events(&mut turn.trace);
@@ -192,6 +198,8 @@ impl Turn {
             bulk_scale: 1,
             deadline: Instant::ZERO,
             effects: Vec::new(),
+            client_time: 0,
+            max_client_time: 0,
             has_client_data: false,
             was_frozen: false,
             trace: world.trace.create_branch(),
@@ -209,18 +217,19 @@ impl Turn {
         // With hundreds of nodes, none is in the CPU cache when its turn starts.
         prefetch_value(node);
         self.trace.enter_endpoint(self.cursor, self.machine);
-        let client_time = if self.hardware.calibration.is_some() { CLIENT_TIME_PER_TURN } else { Time::MAX };
-        let mut client_deadline = Time::MAX;
+        let client_time = if self.hardware.calibration.is_some() { self.max_client_time } else { Time::MAX };
+        let mut client_start_time = self.cursor;
         for _ in 0..self.input_count {
             let Some(input) = self.inbox.pop_front() else { break };
             if !self.has_client_data {
-                client_deadline = self.cursor.saturating_add(client_time);
+                client_start_time = self.cursor;
             }
             self.deliver_input(node, input);
-            if self.was_frozen || self.cursor >= client_deadline && self.has_client_data {
+            if self.was_frozen || self.cursor - client_start_time >= client_time && self.has_client_data {
                 break;
             }
         }
+        self.client_time = if self.has_client_data { self.cursor - client_start_time } else { 0 };
         self.charge_cpu(0);
         // After a freeze, the runtime reads sockets that have filled in the meantime before it finishes the
         // turn. The next call continues this turn in the same way.

@@ -6,11 +6,11 @@ use crate::clients::WindowResult;
 use crate::driver::{MILLISECOND, SECOND};
 use crate::plan::{FaultKind, StopKind, Target};
 
-const POWER_LOSS: FaultKind = FaultKind::Stop(StopKind::PowerLoss);
+pub(super) const POWER_LOSS: FaultKind = FaultKind::Stop(StopKind::PowerLoss);
 /// A wait that is shorter than this is ordinary latency, not a pause.
 const PAUSE_THRESHOLD_MS: f64 = 10.0;
 /// The outage that a reconfiguration may cause under promise P5.
-const MAX_OUTAGE_MS: f64 = 10_000.0;
+pub(super) const MAX_OUTAGE_MS: f64 = 10_000.0;
 
 impl Fleet<'_> {
     pub(super) fn run_frozen_backup(&mut self) -> ScriptResult {

@@ -11,6 +11,7 @@ mod copies;
 mod failures;
 mod profiles;
 mod report;
+mod restarts;
 mod steady;
 mod trials;
 
@@ -133,6 +134,8 @@ impl Fleet<'_> {
             Scenario::Endurance => self.run_endurance(),
             Scenario::FlappingServer => self.run_flapping_server(),
             Scenario::ZoneLoss => self.run_zone_loss(),
+            Scenario::PowerLoss => self.run_power_loss(),
+            Scenario::OverlappingRestarts => self.run_overlapping_restarts(),
             Scenario::Fleet1000 => self.run_large_fleet(),
         }
     }

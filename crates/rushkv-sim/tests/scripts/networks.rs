@@ -70,3 +70,19 @@ fn idle_servers_extend_their_lease_until_the_next_request() {
         assert!((1..=150).contains(&measure_lease_ms(script)));
     });
 }
+
+#[test]
+fn first_frame_of_a_new_primary_has_the_slack_of_the_network() {
+    run_script(|script| {
+        let machines = list_machines(script);
+        script.impair_link(&machines, &machines, LinkEffect::DelayMs(30), 9_000);
+        script.run_load(5_000);
+        let [primary, first, second] = script.get_members();
+        let failover_count = script.count_probe("replication_failover_proposed");
+        script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+        script.wait_until(|script| script.get_primary() != primary);
+        script.cut_link(&[first], &[second], 400);
+        script.run_for(1_500);
+        assert_eq!(script.count_probe("replication_failover_proposed"), failover_count);
+    });
+}

@@ -139,3 +139,18 @@ fn stopping_primary_answers_every_write_with_its_result_or_a_redirect() {
     let (acknowledged_count, new_primary) = writer.join().unwrap();
     assert_eq!(execute_with_retries(&new_primary, "GET key"), acknowledged_count.to_string());
 }
+
+#[test]
+fn native_handshake_waits_for_the_first_map() {
+    let mut cluster = start_single_partition_cluster(&[]);
+    let (address, managers) = (find_primary(&cluster), cluster.list_nodes(Role::Manager));
+    let server = [cluster.find_node(&address).unwrap()];
+    cluster.kill_nodes(&[&managers[..], &server].concat()).unwrap();
+    cluster.restart_nodes(&server).unwrap();
+    wait_until(TIMEOUT, || Ok(std::net::TcpStream::connect(&address)?)).unwrap();
+    let mut client = PlainClient::connect(&address);
+    client.assert_replies(&[("RKV.NATIVE 1", "-CLUSTERDOWN")]);
+    cluster.restart_nodes(&managers).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    client.execute_command("RKV.NATIVE 1").parse::<u64>().unwrap();
+}
