@@ -72,6 +72,8 @@ struct Period {
 #[derive(Default)]
 struct Growth {
     initial_backlog: Backlog,
+    /// The peak capacity at that time. An overload raises it, because replies then form larger batches.
+    peak_reply_count: u64,
     max_server_count: u64,
     period_count: u32,
     /// A period that an outage has lengthened counts only the submissions of a normal length.
@@ -145,13 +147,14 @@ impl AdmissionControl {
         self.previous_reply_count = period.reply_count;
         let is_late = Duration::from_micros(period.total_latency_us / period.reply_count) > max_delay;
         self.late_period_count = if is_late { self.late_period_count.saturating_add(1) } else { 0 };
+        let peak_reply_count = capacity.record_period(now, period.reply_count);
         let (peak, growth) = (period.peak_backlog, &mut self.growth);
         // A period without a submission has not observed the backlog.
         if self.late_period_count <= 1
             || growth.initial_backlog.client_count == 0
             || peak.server_count < growth.initial_backlog.server_count
         {
-            *growth = Growth { initial_backlog: peak, ..Growth::default() };
+            *growth = Growth { initial_backlog: peak, peak_reply_count, ..Growth::default() };
         } else {
             let length_factor = (now - period.started_at).as_nanos() / max_delay.as_nanos().max(1);
             growth.submission_count += period.submission_count / (length_factor as u64).max(1);
@@ -165,9 +168,8 @@ impl AdmissionControl {
             && peak.server_count >= growth.initial_backlog.server_count + limit
             && peak.client_count >= growth.initial_backlog.client_count + min_client_growth
             && period.submission_count > period.reply_count;
-        let peak_reply_count = capacity.record_period(now, period.reply_count);
         let is_sustained = self.late_period_count >= MIN_LATE_PERIOD_COUNT
-            && (growth.submission_count >= peak_reply_count * TOLERATED_WORK_PERIOD_COUNT
+            && (growth.submission_count >= growth.peak_reply_count * TOLERATED_WORK_PERIOD_COUNT
                 || growth.period_count >= MAX_GROWTH_PERIOD_COUNT);
         let is_overloaded = match self.call_limit {
             // The last calls of an outage make the mean late, although the server has no queue any more.
