@@ -154,4 +154,5 @@ An audit named three changes that had made the swarm less strict.
 | The operator removed a quarantined server at any moment of the convergence check | In the plan, the two members restart after the availability check, and one finds a damaged table. The design forbids a recovery from one log unless the other store is gone. Without the step, 193 of 200 latency seeds never converge | The step comes once, after the 120 s have passed unaided, so it can hide nothing that would have ended or changed by itself. Runs that were in this state earlier used to skip convergence and the final reads, and now get both: at least 13 of 5,000 seeds |
 | Table damage took a quarter of the failed syncs and reads | It was added as a variant of their class | They have their class to themselves again. Damage is added to a burst instead of replacing a fault |
 
-The stricter checks found no product bug. They found that the simulated operator sent requests through quarantined servers.
+The stricter checks found no product bug. They found that the simulated operator sent requests through quarantined servers. The
+second row also showed that a graceful restart can outlast the availability check, so that check is now repeated after it.

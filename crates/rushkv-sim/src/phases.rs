@@ -84,7 +84,13 @@ impl Simulation {
         for _ in self.cluster.get_servers() {
             self.end_forgotten_drain()?;
         }
-        let is_complete = self.check_service(plan.topology.partition_count)?;
+        let mut is_complete = self.check_service(plan.topology.partition_count)?;
+        // A graceful restart can outlast that check, because the server keeps serving until it exits.
+        if self.injector.has_pending_shutdown() {
+            let deadline = self.world.now + SERVICE_DEADLINE;
+            self.wait_until(deadline, |simulation| !simulation.injector.has_pending_shutdown())?;
+            is_complete = self.check_service(plan.topology.partition_count)? || is_complete;
+        }
         self.clients.set_load_enabled(&mut self.world, false);
         if self.check_convergence(plan.topology.partition_count, is_complete)? {
             self.read_all_keys()?;

@@ -108,6 +108,11 @@ impl Injector {
         !managers.contains(&machine) || managers.clone().filter(is_stable_voter).count() > managers.len() / 2
     }
 
+    /// Returns whether a node has been asked to shut down and has not exited yet.
+    pub fn has_pending_shutdown(&self) -> bool {
+        self.machines.iter().any(|state| state.is_stopping)
+    }
+
     /// Returns whether `partition` must serve while the current outages last.
     pub fn is_recoverable(&self, scope: &Scope<'_>, partition: PartitionId) -> bool {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
