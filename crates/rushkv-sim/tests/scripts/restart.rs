@@ -132,7 +132,6 @@ fn recovery_with_data_loss_waits_for_an_unsynced_log_of_its_partition() {
         );
     });
 }
-}
 
 #[test]
 fn servers_that_restart_together_have_slack_until_they_have_measured_the_network() {
