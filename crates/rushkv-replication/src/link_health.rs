@@ -5,8 +5,8 @@
 //! measurement, or on two servers agreeing about one.
 //!
 //! A server is **degraded**, and so unfit, while most of its links stay slow or keep missing beacons, although most of its peers
-//! report good links of their own. A network that is bad everywhere therefore makes nobody unfit. See
-//! `journal/gray-failures.md`.
+//! report good links of their own. A network that is bad everywhere therefore makes nobody unfit, as long as a lease
+//! can cover its round trips. See `journal/gray-failures.md`.
 
 use rushkv_types::Duration;
 
@@ -162,7 +162,11 @@ impl LinkHealth {
         let (report_count, impaired_count) = (reports.clone().count(), reports.filter(|&flag| flag).count());
         let is_outlier = if report_count == 0 { self.is_degraded } else { impaired_count * 2 < report_count };
         self.is_impaired = self.score > 0 || is_manager_bad;
-        self.is_degraded = self.score >= DEGRADED_SCORE && is_outlier;
+        // No lease covers such round trips, so this server cannot serve wherever the fault is.
+        let max_round_trip = settings.lease_period + MAX_SLACK - settings.beacon_interval;
+        let exceeds_lease = |link: &LinkSample| link.get_shortest_round_trip() > Some(max_round_trip);
+        let is_beyond_lease = peers.iter().chain([&manager]).all(exceeds_lease);
+        self.is_degraded = self.score >= DEGRADED_SCORE && (is_outlier || is_beyond_lease);
     }
 }
 
