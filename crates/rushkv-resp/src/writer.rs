@@ -144,11 +144,6 @@ impl<'a> ReplyWriter<'a> {
         self.write_length(if self.is_resp3() { b'~' } else { b'*' }, length);
     }
 
-    /// Starts an out-of-band message of `length` values, which is an array in RESP2.
-    pub fn write_push_header(&mut self, length: usize) {
-        self.write_length(if self.is_resp3() { b'>' } else { b'*' }, length);
-    }
-
     /// Inserts the header of an array of `length` values that were written from buffer index `offset` on.
     pub fn insert_array_header(&mut self, offset: usize, length: usize) {
         let end = self.buffer.len();

@@ -107,10 +107,6 @@ pub type CallResult<'a> = Result<CallReply<'a>, CallError>;
 pub struct ClientCounters {
     /// Attempts after the first.
     pub retry_count: u64,
-    /// Redirects received for unfinished calls.
-    pub redirect_count: u64,
-    /// Connections that failed or timed out.
-    pub connection_failure_count: u64,
     /// Calls that were refused with [`Cause::Overloaded`].
     pub shed_count: u64,
 }

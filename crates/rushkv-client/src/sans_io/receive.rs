@@ -68,7 +68,6 @@ impl<Token> ClientCore<Token> {
         let Some(server) = self.find_server(connection) else { return };
         let link = &mut self.links[server as usize];
         self.needs_reroute |= link.sent_count > 0;
-        self.counters.connection_failure_count += 1;
         self.last_obstacle = format!("connection to {}: {reason}", link.address);
         link.reset_connection(now, &mut self.random);
         self.next_tick_at = self.next_tick_at.min(link.reconnect_at);
@@ -213,7 +212,6 @@ impl<Token> ClientCore<Token> {
 
     fn handle_redirect(&mut self, now: Instant, server: ServerIndex, tag: Tag, route: Route<'_>) {
         let Some(index) = self.find_sent_call(server, tag) else { return };
-        self.counters.redirect_count += 1;
         self.get_next_retry_time(index).get_or_insert(now);
         self.adopt_route(route);
         self.end_attempt(index, true);
