@@ -97,7 +97,8 @@ pub(crate) fn quote_argument(argument: &[u8]) -> Cow<'_, str> {
     String::from_utf8_lossy(&argument[..length])
 }
 
-pub(crate) const SYNTAX_ERROR: &str = "ERR syntax error";
+/// The reply to a command with an invalid combination of arguments.
+pub const SYNTAX_ERROR: &str = "ERR syntax error";
 pub(crate) const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";
 pub(crate) const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 pub(crate) const NOT_A_FLOAT: &str = "ERR value is not a valid float";

@@ -29,7 +29,7 @@ mod view;
 
 pub use command::{Command, resolve_command};
 pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
-pub use error::CommandError;
+pub use error::{CommandError, SYNTAX_ERROR};
 pub use execute::{Outcome, Request, RequestBody, Watch, execute_keyless_command, execute_request};
 pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
 pub use glob::match_glob;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_types::{ClusterMap, Configuration, EntryId, StoreId, StoreRecord};
+use rushkv_types::{ClusterMap, Configuration, EntryId, REPLICA_COUNT, StoreId, StoreRecord};
 
 use crate::model::{Model, Partition, StoreList};
-use crate::{Availability, PlanInput, REPLICA_COUNT, plan_moves};
+use crate::{Availability, PlanInput, plan_moves};
 
 /// The bound on the planner runs that refine the greedy placement.
 const MAX_REFINEMENT_COUNT: usize = 16;

@@ -32,9 +32,6 @@ use serde::{Deserialize, Serialize};
 pub use initial::{build_first_configuration, place_partitions};
 use model::Model;
 
-/// The number of members of a healthy partition.
-pub const REPLICA_COUNT: usize = 3;
-
 /// How far the manager relies on a store, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Availability {

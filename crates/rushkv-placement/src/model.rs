@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_types::{Configuration, Epoch, PartitionId, Random, StoreId, StoreState};
+use rushkv_types::{Configuration, Epoch, PartitionId, REPLICA_COUNT, Random, StoreId, StoreState};
 use smallvec::SmallVec;
 
-use crate::{Availability, Move, MoveReason, Plan, PlanInput, REPLICA_COUNT};
+use crate::{Availability, Move, MoveReason, Plan, PlanInput};
 
 /// A store takes part in several copies only while they total at most this size. They share its rate limit, so
 /// large ones would all finish later than in sequence.

@@ -6,10 +6,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use rushkv_types::StoreState;
+use rushkv_types::{REPLICA_COUNT, StoreState};
 
 use crate::model::{Model, StoreList};
-use crate::{Availability, MoveReason, REPLICA_COUNT};
+use crate::{Availability, MoveReason};
 
 const MAX_TARGET_COUNT: usize = 5;
 

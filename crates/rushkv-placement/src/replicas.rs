@@ -3,9 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use rushkv_types::REPLICA_COUNT;
+
+use crate::MoveReason;
 use crate::model::{Model, Store, StoreList};
 use crate::repair::choose_preferred;
-use crate::{MoveReason, REPLICA_COUNT};
 
 /// The bound on the replicas that the count pass examines in one plan.
 const MAX_EXAMINED_COUNT: usize = 2_000_000;

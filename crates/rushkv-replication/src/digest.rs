@@ -16,7 +16,8 @@ use crate::replica::{Replica, Role};
 use crate::{Notification, Verification};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
+/// The time that a primary allows for a comparison of digests.
+pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A replica's own part in a comparison.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -65,6 +65,7 @@ mod wall_clock;
 mod withdrawal;
 
 pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};
+pub use digest::COMPARISON_TIMEOUT;
 pub use entries::EntryRange;
 pub use quarantine::{DAMAGED_MARKER, Quarantine, RELEASED_MARKER, has_marker, mark_damage};
 pub use recovery::{RecoveredStore, read_store};

@@ -1,7 +1,7 @@
 //! The primary's decisions about its configuration: eviction, admission, role swap and handover.
 
 use rushkv_types::control::{ChangeReason, Proposal};
-use rushkv_types::{Configuration, Duration, Instant, Member};
+use rushkv_types::{Configuration, Duration, Instant, Member, REPLICA_COUNT};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -9,9 +9,6 @@ use crate::peers::{PeerIndex, TimedEntry};
 use crate::primary::{Lag, Progress, Standing, Stream};
 use crate::replica::{Replica, Role};
 use crate::succession::{HANDOVER_PREPARATION_TIMEOUT, SWAP_PREPARATION_TIMEOUT};
-
-/// The number of members that a partition should have.
-pub(crate) const REPLICA_COUNT: usize = 3;
 
 type PeerList = SmallVec<[PeerIndex; 4]>;
 

@@ -1,11 +1,10 @@
 //! Role changes: bringing each replica in line with the configuration in the map.
 
-use rushkv_types::{Configuration, EntryId, Instant, Member, PartitionId, Version};
+use rushkv_types::{Configuration, EntryId, Instant, Member, PartitionId, REPLICA_COUNT, Version};
 
 use crate::context::Context;
 use crate::digest::DigestState;
 use crate::follower::Follower;
-use crate::membership::REPLICA_COUNT;
 use crate::primary::{Primary, Progress, Standing};
 use crate::replica::{Replica, Role};
 use crate::shared_log::LogRecord;

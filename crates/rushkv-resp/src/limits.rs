@@ -12,6 +12,12 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// The maximum size of an inline command.
 pub const MAX_INLINE_BYTES: usize = 64 << 10;
 
+/// The maximum size of a request, and of the unsent replies, of a connection that has not authenticated.
+pub const MAX_UNAUTHENTICATED_BYTES: usize = 4 << 10;
+
+/// The maximum size of a client name, a library name or a library version.
+pub const MAX_CLIENT_NAME_BYTES: usize = 256;
+
 /// A size that is over its limit. It displays as an error reply, without the `ERR` prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{subject} size of {actual_bytes} bytes exceeds the limit of {limit_bytes} bytes")]

@@ -12,7 +12,7 @@ use crate::write_ring::WriteRing;
 use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
-use rushkv_types::{Duration, Instant, TurnShare, WallTime};
+use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, TurnShare, WallTime};
 
 use crate::affinity::LoopCpu;
 use crate::clients::Clients;
@@ -32,7 +32,6 @@ const MAX_POLL_EVENTS: usize = 4096;
 const PEER_READ_BYTES: usize = 256 << 10;
 const CLIENT_READ_BYTES: usize = 32 << 10;
 const CLIENT_BYTES_PER_TURN: usize = 256 << 10;
-const CLIENT_TIME_PER_TURN: Duration = Duration::from_millis(1);
 const CLIENT_ACCEPTS_PER_TURN: usize = 32;
 /// Covers a typical turn, and is shorter than the slices of background threads.
 const TIME_SLICE: Duration = Duration::from_micros(600);

@@ -9,13 +9,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
 use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant};
 
-use crate::connection::{
-    Admission, Barrier, Connection, ConnectionLimits, Identity, MAX_UNAUTHENTICATED_BYTES,
-};
+use crate::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
 use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request, or the reply of a read, needs spare memory.

@@ -1,6 +1,6 @@
 //! The state of one client connection, and its limits.
 
-use rushkv_resp::limits::MAX_VALUE_BYTES;
+use rushkv_resp::limits::{MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
 use rushkv_resp::{Protocol, RequestParser};
 use rushkv_types::Instant;
 
@@ -10,9 +10,6 @@ use crate::transaction::Transaction;
 
 /// The size of parked requests at which a connection gets backpressure.
 const MAX_PARKED_BYTES: usize = 8 << 20;
-
-/// The largest request, and the most unsent output, of a connection that has not authenticated.
-pub(crate) const MAX_UNAUTHENTICATED_BYTES: usize = 4 << 10;
 
 /// The limits that currently apply to every connection.
 #[derive(Clone, Copy, Debug)]

@@ -43,6 +43,7 @@ mod transaction;
 mod users;
 mod waiting;
 
+pub use local::{REDIS_VERSION, write_hello_reply};
 pub use server::Server;
 pub use settings::ServerSettings;
 pub use statistics::{LatencyHistogram, Metric, ServerCounters, ServerStatistics};

@@ -7,7 +7,7 @@
 //! A SCAN cursor is a slot and a position within it, so it stays valid when primaries change. As in Redis
 //! Cluster, a scan of all servers misses a partition that moves to a server whose scan has passed it.
 
-use rushkv_commands::{Command, MAX_REPLY_BYTES, ScanOptions, resolve_command};
+use rushkv_commands::{Command, MAX_REPLY_BYTES, SYNTAX_ERROR, ScanOptions, resolve_command};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request, parse_integer, parse_reply};
 use rushkv_store::KeyPage;
@@ -17,7 +17,7 @@ use rushkv_types::{PartitionId, SLOT_COUNT, Slot, get_partition, get_slot_range}
 use crate::Server;
 use crate::connection::Barrier;
 use crate::execution::Submission;
-use crate::local::{CommandResult, Invocation, SYNTAX_ERROR};
+use crate::local::{CommandResult, Invocation};
 use crate::request::{Destination, Operation, Origin, Request, visit_commands};
 
 /// The position of the slot in a SCAN cursor.

@@ -13,9 +13,9 @@ mod time;
 mod turn_share;
 
 pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId, StoreId, Version};
-pub use map::{ClusterMap, Configuration, MapDelta, StoreInfo, StoreRecord, StoreState};
+pub use map::{ClusterMap, Configuration, MapDelta, REPLICA_COUNT, StoreInfo, StoreRecord, StoreState};
 pub use prefetch::prefetch_value;
 pub use random::Random;
 pub use slot::{SLOT_COUNT, Slot, compute_slot, get_hash_key, get_partition, get_slot_range};
 pub use time::{Duration, Instant, WallTime};
-pub use turn_share::TurnShare;
+pub use turn_share::{CLIENT_TIME_PER_TURN, TurnShare};

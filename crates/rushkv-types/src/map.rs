@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, EntryId, Epoch, Member, PartitionId, StoreId};
 
+/// The number of members of a healthy partition.
+pub const REPLICA_COUNT: usize = 3;
+
 /// What a server reports about itself when it registers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreInfo {

@@ -6,6 +6,8 @@
 
 use crate::Duration;
 
+/// The usual limit on the time for which one turn of a driver reads from clients.
+pub const CLIENT_TIME_PER_TURN: Duration = Duration::from_millis(1);
 /// A budget is extended to this fraction of the time that a turn spends otherwise.
 const SHARE_DIVISOR: u32 = 3;
 const MAX_FACTOR: u32 = 32;

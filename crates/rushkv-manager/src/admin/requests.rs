@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_placement::REPLICA_COUNT;
 use rushkv_types::control::ManagerReply;
 use rushkv_types::driver::{FrameLane, Host};
-use rushkv_types::{Address, Duration, Instant, PartitionId, StoreRecord, StoreState};
+use rushkv_types::{Address, Duration, Instant, PartitionId, REPLICA_COUNT, StoreRecord, StoreState};
 
 use super::status::{build_plan, build_status};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_placement::{Move, Plan, REPLICA_COUNT};
-use rushkv_types::{Address, PartitionId, StoreId, StoreState};
+use rushkv_placement::{Move, Plan};
+use rushkv_types::{Address, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,

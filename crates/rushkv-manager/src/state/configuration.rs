@@ -1,8 +1,8 @@
 //! Changes to partition configurations: placement, proposals, planned moves and recovery.
 
-use rushkv_placement::{Move, REPLICA_COUNT, build_first_configuration};
+use rushkv_placement::{Move, build_first_configuration};
 use rushkv_types::control::{ChangeReason, Proposal};
-use rushkv_types::{Configuration, EntryId, Epoch, Member, PartitionId, StoreId};
+use rushkv_types::{Configuration, EntryId, Epoch, Member, PartitionId, REPLICA_COUNT, StoreId};
 
 use super::{ClusterState, Effects, Recovery};
 use crate::admin::PartitionRecovery;

@@ -2,17 +2,16 @@
 
 use std::fmt::Write;
 
-use rushkv_resp::{Protocol, native, parse_integer};
+use rushkv_commands::SYNTAX_ERROR;
+use rushkv_resp::limits::MAX_CLIENT_NAME_BYTES;
+use rushkv_resp::{Protocol, ReplyWriter, native, parse_integer};
 use rushkv_types::driver::ConnectionId;
 
 use super::information::REDIS_VERSION;
-use super::{CommandResult, Invocation, SYNTAX_ERROR, format_argument, parse_integer_argument};
+use super::{CommandResult, Invocation, format_argument, parse_integer_argument};
 use crate::connection::{Barrier, Connection, Identity};
 use crate::users::authenticate_user;
 use crate::{DEFAULT_USER_NAME, Server, UserRole};
-
-/// The longest client name, library name or library version.
-const MAX_NAME_BYTES: usize = 256;
 
 pub(super) fn run_quit(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     server.get_caller(call).barrier = Barrier::Closing;
@@ -106,17 +105,18 @@ pub(super) fn run_hello(server: &mut Server, call: &mut Invocation<'_>) -> Comma
         connection.description.name = name;
     }
     (connection.protocol, call.writer.protocol) = (protocol, protocol);
-    write_hello_reply(call);
+    write_hello_reply(&mut call.writer, call.connection, "cluster");
     Ok(())
 }
 
-fn write_hello_reply(Invocation { writer, connection, .. }: &mut Invocation<'_>) {
+/// Writes the reply to `HELLO`. `mode` is `cluster` or `standalone`.
+pub fn write_hello_reply(writer: &mut ReplyWriter<'_>, connection: ConnectionId, mode: &str) {
     writer.write_map_header(7);
     ["server", "rushkv", "version", REDIS_VERSION, "proto"].iter().for_each(|text| writer.write_bulk(text));
     writer.write_unsigned(if writer.is_resp3() { 3 } else { 2 });
     writer.write_bulk("id");
-    writer.write_unsigned(*connection);
-    ["mode", "cluster", "role", "master", "modules"].iter().for_each(|text| writer.write_bulk(text));
+    writer.write_unsigned(connection);
+    ["mode", mode, "role", "master", "modules"].iter().for_each(|text| writer.write_bulk(text));
     writer.write_array_header(0);
 }
 
@@ -124,10 +124,12 @@ fn parse_name(subject: &str, name: &[u8]) -> CommandResult<String> {
     if !name.iter().all(u8::is_ascii_graphic) {
         return Err(format!("ERR {subject} cannot contain spaces, newlines or special characters.").into());
     }
-    if name.len() > MAX_NAME_BYTES {
-        return Err(
-            format!("ERR name of {} bytes exceeds the limit of {MAX_NAME_BYTES} bytes", name.len()).into()
-        );
+    if name.len() > MAX_CLIENT_NAME_BYTES {
+        return Err(format!(
+            "ERR name of {} bytes exceeds the limit of {MAX_CLIENT_NAME_BYTES} bytes",
+            name.len()
+        )
+        .into());
     }
     Ok(String::from_utf8_lossy(name).into_owned())
 }

@@ -11,7 +11,7 @@ use crate::topology::{format_node_id, split_address};
 use crate::{Server, ServerStatistics};
 
 /// The Redis version whose commands the server implements. Clients select features by it.
-pub(super) const REDIS_VERSION: &str = "7.2.4";
+pub const REDIS_VERSION: &str = "7.2.4";
 
 /// The number of entries that SLOWLOG GET and RKV.HOT return by default.
 const DEFAULT_ENTRY_COUNT: usize = 10;

@@ -12,6 +12,8 @@ use rushkv_commands::{Command, CommandError, execute_keyless_command};
 use rushkv_resp::{ReplyWriter, parse_integer};
 use rushkv_types::driver::{ConnectionId, Host};
 
+pub use self::client::write_hello_reply;
+pub use self::information::REDIS_VERSION;
 use crate::connection::Connection;
 use crate::input::Caller;
 use crate::request::Origin;
@@ -19,8 +21,6 @@ use crate::{Server, exports, tasks, transaction};
 
 /// The result of a command. The error is the reply.
 pub(crate) type CommandResult<T = ()> = Result<T, CommandError>;
-
-pub(crate) const SYNTAX_ERROR: &str = "ERR syntax error";
 
 /// One execution of a local command.
 pub(crate) struct Invocation<'a> {

@@ -11,13 +11,13 @@ use rushkv_types::{Duration, Instant, WallTime, prefetch_value};
 
 use super::machine::Input;
 use super::stream::Sockets;
-use super::{Action, Addresses, Clock, ClockFreeze, Endpoint, Frame, Hardware, MILLISECOND, Time, World};
+use super::{Action, Addresses, Clock, ClockFreeze, Endpoint, Frame, Hardware, Time, World};
 use crate::trace::Trace;
 
 /// The most inputs that one turn delivers.
 const MAX_TURN_INPUT_COUNT: u64 = 64;
 /// The time for which a turn on calibrated hardware reads from clients, as in the runtime.
-const CLIENT_TIME_PER_TURN: Time = MILLISECOND;
+const CLIENT_TIME_PER_TURN: Time = rushkv_types::CLIENT_TIME_PER_TURN.as_nanos() as Time;
 const MAX_SPARE_BUFFER_COUNT: usize = 32;
 /// The CPU cost of copying and parsing.
 const BYTES_PER_NANOSECOND: u64 = 2;

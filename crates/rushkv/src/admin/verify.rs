@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use rushkv_replication::COMPARISON_TIMEOUT;
 use rushkv_resp::Reply;
 use rushkv_types::{Address, PartitionId, Version};
 use serde::{Deserialize, Serialize};
@@ -19,8 +20,6 @@ const MAX_CONCURRENCY: usize = 512;
 
 /// How long a partition that is reconfiguring is retried.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long a partition's digests are awaited. It equals the time that a primary allows for a comparison.
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The reply to `RKV.VERIFY`.

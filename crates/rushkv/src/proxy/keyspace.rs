@@ -4,7 +4,7 @@
 //! nor repeats a partition. None of them is a snapshot: each partition is visited at its own moment.
 
 use rushkv_client::{Client, Request};
-use rushkv_commands::{Command, ScanOptions};
+use rushkv_commands::{Command, SYNTAX_ERROR, ScanOptions};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
 use rushkv_types::{PartitionId, get_slot_range};
@@ -45,13 +45,13 @@ impl<'a> Keyspace<'a> {
             ("keys", arguments) => write_keys(&self.list_keys(arguments[1]).await?, writer),
             ("dbsize", _) => writer.write_integer(self.count_keys().await?),
             (_, [_, mode]) if !mode.eq_ignore_ascii_case(b"sync") && !mode.eq_ignore_ascii_case(b"async") => {
-                return Err("ERR syntax error".into());
+                return Err(SYNTAX_ERROR.into());
             }
             (_, [_] | [_, _]) => {
                 self.flush_partitions().await?;
                 writer.write_ok();
             }
-            _ => return Err("ERR syntax error".into()),
+            _ => return Err(SYNTAX_ERROR.into()),
         }
         Ok(())
     }

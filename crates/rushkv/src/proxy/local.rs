@@ -1,23 +1,19 @@
 //! The commands that the proxy answers itself, as a standalone Redis server would.
 
-use rushkv_commands::Command;
+use rushkv_commands::{Command, SYNTAX_ERROR};
 use rushkv_resp::Protocol;
-use rushkv_resp::limits::check_limit;
-use rushkv_server::DEFAULT_USER_NAME;
+use rushkv_resp::limits::{MAX_CLIENT_NAME_BYTES, check_limit};
+use rushkv_server::{DEFAULT_USER_NAME, REDIS_VERSION, write_hello_reply};
 
 use super::CommandResult;
 use super::session::Session;
-
-/// The Redis version whose commands the cluster implements. Clients select features by it.
-const REDIS_VERSION: &str = "7.2.4";
-const MAX_NAME_BYTES: usize = 256;
 
 impl Session {
     pub(super) async fn execute_auth(&mut self, arguments: &[&[u8]]) -> CommandResult {
         let (user, password) = match *arguments {
             [_, password] => (DEFAULT_USER_NAME.as_bytes(), password),
             [_, user, password] => (user, password),
-            _ => return Err("ERR syntax error".into()),
+            _ => return Err(SYNTAX_ERROR.into()),
         };
         self.client = Some(self.backends.authenticate_user(user, password).await?);
         self.create_writer().write_ok();
@@ -51,16 +47,7 @@ impl Session {
         name.map(|name| self.set_name(name)).transpose()?;
         (self.client, self.protocol) = (Some(client), protocol);
         let id = self.id;
-        let mut writer = self.create_writer();
-        writer.write_map_header(7);
-        ["server", "rushkv", "version", REDIS_VERSION, "proto"]
-            .iter()
-            .for_each(|text| writer.write_bulk(text));
-        writer.write_unsigned(if writer.is_resp3() { 3 } else { 2 });
-        writer.write_bulk("id");
-        writer.write_unsigned(id);
-        ["mode", "standalone", "role", "master", "modules"].iter().for_each(|text| writer.write_bulk(text));
-        writer.write_array_header(0);
+        write_hello_reply(&mut self.create_writer(), id, "standalone");
         Ok(())
     }
 
@@ -96,7 +83,7 @@ impl Session {
     }
 
     fn set_name(&mut self, name: &[u8]) -> CommandResult {
-        check_limit("client name", name.len(), MAX_NAME_BYTES)?;
+        check_limit("client name", name.len(), MAX_CLIENT_NAME_BYTES)?;
         if !name.iter().all(u8::is_ascii_graphic) {
             return Err("ERR Client names cannot contain spaces, newlines or special characters.".into());
         }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rushkv_resp::limits::MAX_REQUEST_BYTES;
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use rushkv_resp::{ParsedRequest, RequestParser};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -11,8 +11,6 @@ use super::session::Session;
 /// Requests wait while this many reply bytes are unsent. It is large because clients send a whole pipeline
 /// before they read.
 const MAX_OUTPUT_BYTES: usize = 64 << 20;
-/// The limit on a request, and on unsent replies, before authentication.
-const MAX_UNAUTHENTICATED_BYTES: usize = 4 << 10;
 const MIN_READ_BYTES: usize = 4 << 10;
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
