@@ -102,7 +102,7 @@ impl LoadTable {
             self.published_at = Some(now);
             self.estimators
                 .iter_mut()
-                .for_each(|estimator| estimator.published_rate = estimator.estimate / SCALE);
+                .for_each(|estimator| estimator.published_rate = (estimator.estimate + SCALE / 2) / SCALE);
         }
         let convert = |estimator: &Estimator| PartitionLoad {
             operation_rate: estimator.published_rate,

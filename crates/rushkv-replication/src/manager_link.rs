@@ -8,7 +8,7 @@ use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{Address, Duration, Instant};
 
 use crate::ReplicationSettings;
-use crate::clock::RunTime;
+use crate::clock::{Clock, RunTime};
 use crate::link_health::LinkSample;
 use crate::wall_clock::WallSample;
 
@@ -46,9 +46,9 @@ pub(crate) struct ManagerLink {
     base_round_trip: Duration,
     needs_contact: bool,
     needs_report: bool,
-    pub reported_at: RunTime,
+    reported_at: RunTime,
     /// `reported_at` on the monotonic clock. Requests also arrive while the run clock stands still.
-    pub sampled_at: Instant,
+    sampled_at: Instant,
     proposals: Vec<Proposal>,
     has_retransmission: bool,
     admin_requests: BTreeMap<u64, AdminRequest>,
@@ -61,6 +61,12 @@ fn compute_retry_interval(age: Duration) -> Duration {
 
 fn strip_port(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+/// Returns `count` per second of `interval`. Truncation would hide up to a tenth of the load of small partitions.
+pub(crate) fn compute_rate(interval: Duration, count: u64) -> u32 {
+    let milliseconds = interval.as_millis().max(1);
+    u32::try_from((u128::from(count) * 1000 + milliseconds / 2) / milliseconds).unwrap_or(u32::MAX)
 }
 
 impl ManagerLink {
@@ -121,6 +127,12 @@ impl ManagerLink {
         self.unanswered_since.get_or_insert(now);
         self.needs_contact = false;
         Some(std::mem::take(&mut self.needs_report) || now - self.reported_at >= REPORT_INTERVAL)
+    }
+
+    /// Returns the time since the previous report.
+    pub fn record_report(&mut self, clock: &Clock) -> Duration {
+        self.reported_at = clock.run_time;
+        clock.now - std::mem::replace(&mut self.sampled_at, clock.now)
     }
 
     pub fn open_proposal(&mut self, proposal: Proposal, now: RunTime) -> OpenProposal {
@@ -187,5 +199,15 @@ impl ManagerLink {
                 host.send_frame(address, FrameLane::Control, &frame);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slightly_late_report_does_not_lower_a_small_rate() {
+        assert_eq!(compute_rate(Duration::from_millis(1_005), 9), 9);
     }
 }

@@ -15,6 +15,7 @@ use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
 use crate::context::Context;
 use crate::link_health::{MAX_SLACK, compute_grace_slack};
+use crate::manager_link::compute_rate;
 use crate::primary::Stream;
 use crate::replica::Role;
 use crate::wall_clock::WallSample;
@@ -166,13 +167,7 @@ impl Replicator {
 
     fn build_report(&mut self) -> StoreReport {
         let context = &mut self.context;
-        context.manager.reported_at = context.get_run_time();
-        let now = context.clock.now;
-        let elapsed_milliseconds =
-            (now - std::mem::replace(&mut context.manager.sampled_at, now)).as_millis();
-        let compute_rate = |count: u64| {
-            u32::try_from(u128::from(count) * 1000 / elapsed_milliseconds.max(1)).unwrap_or(u32::MAX)
-        };
+        let interval = context.manager.record_report(&context.clock);
         let mut primaries = Vec::new();
         self.replicas.visit_all(|replica| {
             let is_serving = replica.has_lease(context, context.clock.now);
@@ -189,10 +184,11 @@ impl Replicator {
                 is_blocked,
                 copies: copies.collect(),
                 read_rate: compute_rate(
+                    interval,
                     replica.read_count
                         - std::mem::replace(&mut primary.reported_read_count, replica.read_count),
                 ),
-                write_rate: compute_rate(std::mem::take(&mut primary.write_count)),
+                write_rate: compute_rate(interval, std::mem::take(&mut primary.write_count)),
                 size_bytes: replica.size_bytes,
                 has_digest_mismatch: primary.has_digest_mismatch,
             });
