@@ -141,8 +141,11 @@ impl Peer {
             self.answered_at = self.answered_at.max(clock.run_time + slack);
             // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled.
             if echo_age < lease && self.is_linked {
+                // The peer's clock may measure the delay 11/9 times as long as the local one.
+                let max_age =
+                    echo_age.saturating_sub(Duration::from_micros(u64::from(header.echo_delay_us) * 9 / 11));
                 let previous =
-                    self.wall_sample.replace(WallSample::new(header.wall_time, echo_age, clock.now));
+                    self.wall_sample.replace(WallSample::new(header.wall_time, max_age, clock.now));
                 changes.needs_wall_clock_vote = clock.wall.is_vote_due(clock.now)
                     || previous.is_none_or(|previous| !previous.is_recent(clock.now));
             }

@@ -107,6 +107,8 @@ impl WallClock {
         let local = OffsetRange::from_offset(self.local_offset);
         let (mut lower, mut upper) =
             find_middle_clocks(samples.iter().map(|sample| sample.extrapolate_range(now)).chain([local]));
+        let limit = manager_sample
+            .map_or(i64::MAX, |sample| compute_limit(sample.extrapolate_range(now), lower, upper));
         let elapsed = now - std::mem::replace(&mut self.voted_at, now);
         if let Some(range) = self.range {
             // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
@@ -124,7 +126,6 @@ impl WallClock {
         let previous = self.range.unwrap_or(local);
         let earliest = lower.find_agreeing_offset(previous.earliest).unwrap_or(lower.earliest);
         let latest = upper.find_agreeing_offset(previous.latest).unwrap_or(upper.latest);
-        let limit = manager_sample.map_or(latest, |sample| sample.extrapolate_range(now).latest);
         self.range = Some(OffsetRange { earliest, latest: latest.min(limit).max(earliest) });
     }
 
@@ -151,6 +152,13 @@ fn find_middle_clocks(ranges: impl Iterator<Item = OffsetRange>) -> (OffsetRange
     latest.sort_unstable();
     let get_range = |index: usize| OffsetRange { earliest: earliest[index], latest: latest[index] };
     (get_range((earliest.len() - 1) / 2), get_range(earliest.len() / 2))
+}
+
+/// Returns the latest offset that the `manager` clock allows. If it confirms `lower` and refutes `upper`, then `lower`
+/// is a limit too, and its samples are more recent.
+fn compute_limit(manager: OffsetRange, lower: OffsetRange, upper: OffsetRange) -> i64 {
+    let agrees = |clock: OffsetRange| clock.is_within(manager, MAX_SKEW_MS + ROUNDING_ERROR_MS);
+    if agrees(lower) && !agrees(upper) { manager.latest.min(lower.latest) } else { manager.latest }
 }
 
 /// Returns the largest error of `duration` on a monotonic clock whose rate is within 10%, in milliseconds.
