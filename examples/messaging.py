@@ -1,6 +1,7 @@
 """The data layer of a messaging app, on the stock redis-py cluster client.
 
-    rushkv dev &
+    pip install redis
+    scripts/start    # then, in another terminal:
     python3 examples/messaging.py 127.0.0.1:7000
 
 All keys of a user share the hash tag `{user:ID}`, so one transaction can change several of them.
