@@ -52,3 +52,15 @@ gave 195 ms (215 ms) in every run. Retries stay random.
   active. State transitions are checked when they are applied.
 
 The cluster simulator found all three.
+
+## A survivor that no server lists
+
+Following `docs/operations.md` in order on real processes, a manager was replaced at a new address and then three of five were
+destroyed. `admin recover --managers` timed out. Only the survivor with the most recent log rebuilds the group, but servers send to
+the addresses that they were started with, and managers forwarded only to a leader.
+
+| Option | Outcome |
+|---|---|
+| Document that a server must first restart with the new list | Rejected. Without managers, a restarted server stops its partitions |
+| Forward every server frame to unlisted managers while there is no leader | Rejected. It fails once the forwarder has the new list and the servers do not |
+| Forward this request to the manager with the most recent log | Chosen. `operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list` fails without it |

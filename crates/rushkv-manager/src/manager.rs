@@ -60,7 +60,7 @@ impl Manager {
     fn handle_frame(&mut self, host: &mut dyn Host, frame: &[u8]) -> Result<(), FrameError> {
         match split_frame(frame)? {
             (FrameKind::ToManager, body) => {
-                self.consensus.forward_frame(host, frame);
+                self.consensus.forward_to_leader(host, frame);
                 self.handle_server_message(host, body)
             }
             (FrameKind::Consensus, body) => {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{ClusterId, Duration, Instant};
 
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
@@ -76,8 +77,11 @@ impl LeaderlessHandler {
                     .describe_foreign_server(now)
                     .unwrap_or_else(|| "the cluster is not initialized; run `rushkv admin init`".to_owned()),
             },
-            Ok(AdminRequest::RecoverManagers) => {
-                if is_stuck && consensus.has_latest_log(now) {
+            Ok(AdminRequest::RecoverManagers) if is_stuck => {
+                if let Some(address) = consensus.find_more_recent_manager(now) {
+                    // That manager may have joined at an address that the server was not started with.
+                    consensus.forward_frame(host, address, &encode_frame(FrameKind::ToManager, message));
+                } else if consensus.get_state().group.is_some() {
                     host.count_event("manager_group_rebuilt");
                     consensus.rebuild_group(request_id, self.seen_revision)?;
                 }

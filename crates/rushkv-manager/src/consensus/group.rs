@@ -70,14 +70,14 @@ impl Consensus {
         Ok(())
     }
 
-    /// Returns whether no manager that answers has a more recent log than this one.
-    pub fn has_latest_log(&self, now: Instant) -> bool {
+    /// Returns the answering manager with the most recent log, unless that is this one.
+    pub fn find_more_recent_manager(&self, now: Instant) -> Option<&Address> {
         let own_rank =
             (self.get_state().group.map(|group| group.generation), self.get_last_entry(), self.node.raft.id);
-        own_rank.0.is_some()
-            && self.peers.iter_announcements(now).all(|(_, peer)| {
-                (peer.group.map(|group| group.generation), peer.hello.last_entry, peer.id) < own_rank
-            })
+        let ranks = self.peers.iter_announcements(now).map(|(address, peer)| {
+            ((peer.group.map(|group| group.generation), peer.hello.last_entry, peer.id), address)
+        });
+        ranks.max().filter(|(rank, _)| *rank > own_rank).map(|(_, address)| address)
     }
 
     /// Returns how long this manager has known no leader, or zero if another manager knows one.
@@ -148,13 +148,18 @@ impl Consensus {
     }
 
     /// Forwards a server's frame if the leader joined at an address that servers were not started with.
-    pub fn forward_frame(&self, host: &mut dyn Host, frame: &[u8]) {
+    pub fn forward_to_leader(&self, host: &mut dyn Host, frame: &[u8]) {
         if let Some(leader) = self.get_state().managers.get(&self.node.raft.leader_id)
             && leader.address != self.settings.address
             && !self.settings.managers.contains(&leader.address)
         {
-            self.send_body(host, &leader.address, Body::Forward(frame.to_vec()));
+            self.forward_frame(host, &leader.address, frame);
         }
+    }
+
+    /// Forwards a server's frame to the manager at `address`.
+    pub fn forward_frame(&self, host: &mut dyn Host, address: &str, frame: &[u8]) {
+        self.send_body(host, address, Body::Forward(frame.to_vec()));
     }
 
     /// Starts to pass the leadership on, and returns whether there is a successor.

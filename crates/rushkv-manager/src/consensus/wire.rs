@@ -48,7 +48,7 @@ pub struct Envelope {
 pub enum Body {
     Hello(Hello),
     Raft(RaftMessage),
-    /// A server's frame, for a leader whose address the server may not know.
+    /// A server's frame, for a manager whose address the server may not know.
     Forward(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 

@@ -153,6 +153,21 @@ fn operator_rebuilds_a_group_that_lost_its_majority() {
 }
 
 #[test]
+fn operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list() {
+    let mut cluster = Cluster::create(12, 3, 3, 8);
+    cluster.managers.push(ManagerNode::default());
+    cluster.start_manager(3);
+    wait_for_voters(&mut cluster, 4);
+    let epoch = advance_epoch(&mut cluster);
+    cluster.run_for(100);
+    (0..3).for_each(|index| cluster.start_manager_with_disk(index, MemoryDisk::default()));
+    cluster.run_for(3_000);
+    assert!(matches!(cluster.run_admin(&AdminRequest::RecoverManagers), AdminReply::Done { .. }));
+    wait_for_voters(&mut cluster, 4);
+    assert_eq!(advance_epoch(&mut cluster), epoch + 1);
+}
+
+#[test]
 fn sole_manager_with_an_old_disk_does_not_act_until_overridden() {
     let mut cluster = Cluster::create(7, 1, 3, 8);
     let old_disk = cluster.managers[0].disk.clone();
