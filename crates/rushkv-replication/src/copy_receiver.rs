@@ -27,9 +27,8 @@ use crate::replica::{Replica, Role};
 const PIECE_CHUNKS: usize = 32;
 /// Every copy may have one import in progress. An urgent copy adds more until the server has this many.
 const MAX_IMPORT_COUNT: usize = 3;
-/// The write rate of a paced import, relative to `max_copy_rate`. A burst would delay the syncs of the log, and the
-/// excess leaves time for the ingestion of the table.
-const IMPORT_RATE_PERCENT: u64 = 130;
+/// An import occupies a thread of [`JobLane::Bulk`]. At this rate, it does so for at most 125 ms.
+const MIN_IMPORT_RATE: u64 = 64 << 20;
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
@@ -127,6 +126,12 @@ fn write_first_pieces(engine: &dyn Engine, mut pieces: Vec<Piece>) -> Completion
         intact_pieces.clone().try_for_each(|piece| piece.append_chunks(append_part))
     });
     Completion::PiecesWritten(outcomes, result)
+}
+
+/// Returns the write rate of a paced import. A burst would delay the syncs of the log, and the excess over
+/// `max_copy_rate` leaves time for the ingestion of the table.
+fn compute_import_rate(max_copy_rate: u64) -> u64 {
+    (max_copy_rate.saturating_mul(13) / 10).max(MIN_IMPORT_RATE)
 }
 
 /// Writes a later piece if its checksums match, and returns whether they did.
@@ -261,8 +266,7 @@ impl Replica {
         if is_importing {
             context.count_event("replication_concurrent_import_started");
         }
-        let max_rate = (!copy.offer.is_urgent)
-            .then_some(context.settings.max_copy_rate.saturating_mul(IMPORT_RATE_PERCENT) / 100);
+        let max_rate = (!copy.offer.is_urgent).then_some(compute_import_rate(context.settings.max_copy_rate));
         context.submit_job(JobLane::Bulk, move |storage| {
             let result = import_piece(storage.engine, &piece, max_rate);
             Completion::PieceImported { partition, replica, result }
@@ -358,5 +362,16 @@ impl Replicator {
         if let Some(error) = result.err().filter(|error| *error != StorageError::NoSpace) {
             self.context.fail_store(error);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn low_copy_rate_does_not_make_an_import_occupy_its_thread_for_long() {
+        let piece_bytes = 8 << 20;
+        assert!(piece_bytes * 1000 / compute_import_rate(1 << 20) <= 125);
     }
 }
