@@ -58,3 +58,25 @@ log. The repair adds a fourth target instead, and whichever is not needed is tri
 A plan takes 6 to 260 ms. It runs as a job on a shared, copy-on-write state, and its moves carry epochs. The
 event loop pays for one copy of the state when a command arrives during a job; the longest turn at 16,384
 partitions was 2.6 and 4.9 ms in two runs, with p99 under 0.31 ms.
+
+## 1.19 on real processes, 1.08 in the simulator
+
+`outages.py steady` found the busiest server at 1.19 times the bound in its worst sample, against a target of 1.15. The simulator
+counts requests at the clients over a long window. The benchmark takes the worst of 120 one-second rates that the servers report.
+Printing every sample with the sum of all rates, which should equal the offered rate, showed three causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A rate was divided by the run clock, which stops while the server is starved | On oversubscribed cores, 50,000 offered ops/s were reported as 54,900 on average (measured). A primary frozen for 60 ms of every 80 reported 1,109 for 406 (simulated) | The monotonic clock |
+| A rate was truncated, so an interval of 1,005 ms lost a read and a write per partition | In quiet seconds the sum was 47,200 (measured). We first looked for a command that is not counted | Rounding |
+| The planner accepted 1.07 x 1.04 = 1.113 | The worst of 110 one-second samples is 0.026 above the sustained ratio (measured), which left 0.01 for estimation error | 1.04 x 1.03 = 1.071 |
+
+| Limit and trigger (model cluster, 12 to 300 servers) | Worst busiest server | Swaps in 45 cases | Copies |
+|---|---|---|---|
+| 1.07, 1.04 | 1.11 | 1,934 | 0 |
+| 1.04, 1.03 | 1.08 | 2,448 | 0 |
+| 1.03, 1.03 | 1.08 | 2,493 | 0 |
+
+Afterwards, at 100,000 ops/s on 13 cores with the data in memory, the busiest server was at 1.049 over 110 s and at 1.075 in the
+worst second, with no move (measured, one run). The three changes were not measured separately on real processes. On cores with
+a load average of 50 to 100, single samples still exceed 2: a server that works off a backlog does serve that many requests.

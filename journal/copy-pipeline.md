@@ -1,0 +1,73 @@
+# The copy pipeline
+
+**Problem.** After two members of a 1.5 GB partition died, service returned in 8 to 12 s, against a promise of 10. A paced copy raised
+the client p99 1.31 to 1.38 times, against a target of 1.25.
+
+All figures are measured with 12 servers on 12 cores of a virtual machine whose other cores were busy (load average 25 to 110). The
+trials are those of `benchmarks/outages.py`, on a data directory that was kept between runs. The partition had 1.55 to 1.65 GB.
+
+## Limits
+
+| Stage | Limit |
+|---|---|
+| Device, direct writes of 1 MiB; of 256 KiB | 1,450 to 1,840 MB/s; 840 to 940 (for 1 s) |
+| Device through the page cache, 256 KiB in flight | 550 to 750 MB/s |
+| Scan and checksum on the primary | 2.4 CPU-seconds, or 650 MB/s per thread; 3.6 from the device |
+| Building tables on the learner, before | 7.8 CPU-seconds on one thread, or 200 MB/s |
+| The same without the page cache and without a batch for the whole piece | 3.9 CPU-seconds |
+| Event loop of the learner | 0.9 CPU-seconds |
+| Detection by the manager | 0.9 s before the copy starts |
+
+The learner's one writer thread was the limit. It copied each piece into a batch, RocksDB wrote the table into a file in memory, and
+the kernel copied that into the page cache.
+
+## An urgent copy
+
+| Change (100,000 ops/s, one trial each) | Serving after |
+|---|---|
+| None | 10.2 s |
+| Direct writes, a batch per chunk, and reads of 32 chunks | 7.4 s |
+| Three writers through the page cache instead | 5.8 s, with 6.5 CPU-seconds |
+| Three direct writers | 5.6 s, with 4.1 CPU-seconds |
+
+The single reader was then the limit, above all when its tables were not in the page cache. That is the normal state of a backup's
+data in production.
+
+| Readers (4,000 ops/s) | The copy alone, from the page cache | From the device |
+|---|---|---|
+| One | 3.4 s | 5.9 and 8.9 s |
+| Three | 2.6 and 2.5 s | 3.7 and 3.4 s |
+
+Independent streams for a few large key ranges would have changed the wire format. The primary instead bisects the key space by
+size estimates into segments of at most 4 MiB, reads the next three, and sends their chunks in order. Doubling the window changed
+nothing (2.6 against 2.5 s), so it stays at eight chunks. We did not find what keeps 640 MB/s below the device's limit. Sending table
+files as they are would avoid most of the CPU time, but keys contain the replica id, and a table may hold several replicas.
+
+Imports run outside the ordered write lane, so a replica whose copy is aborted is deleted only after its last import has ended.
+
+## A paced copy
+
+From one second to the next, the p99 varied by more than the effect of the copy, so whole trials could not rank the variants. A
+temporary build switched between variants every 400 ms of wall time within one copy, and one variant sent nothing. The table has
+the median ratio of a slot's p99 to that of the neighbouring idle slots, over about 40 slots per variant.
+
+| Variant | Reads | Writes |
+|---|---|---|
+| Each piece in a burst through the page cache, as before | 1.37 | 1.24 |
+| Direct writes of 256 KiB, evenly spaced (kept) | 1.23 | 1.15 |
+| The same, with reads of two chunks, and tokens added in every turn instead of every 5 ms | 1.23 | 1.14 |
+| Chunks of 64 KiB, and tokens in every turn | 1.25 | 1.18 |
+
+Three later runs gave the kept variant 1.15 to 1.30 for reads and 1.12 to 1.25 for writes. In the noisiest of them, the burst was no
+worse (1.12 and 1.13). We expected the event loop's work per chunk to matter. Chunks of 64 KiB looked better in two runs, and a run
+with twice the samples showed no difference. `SCHED_IDLE` for the workers gave 1.21 against 1.30 for reads, which is within that noise.
+The p90 rises by about a tenth too, so the remainder is probably the core that a copy takes from the shared twelve.
+
+At the device alone, with 12 log writers, the p99 of a sync was 1.10 ms without a copy. At 128 MB/s it was 1.32 with bursts of
+8 MiB, and with evenly spaced direct writes 1.74 (1 MiB), 1.18 (256 KiB) and 1.23 (64 KiB). These are means of four runs.
+
+## The trial that ended after 0.8 s
+
+A server counts as drained once it is neither a member nor a target. If it is evicted during the copy, `admin drain` returns while
+the copy continues. That follows from the code and fits the trial's write p99 of 139 ms; we did not reproduce it. The trial now also
+waits for the third member.
