@@ -75,8 +75,8 @@ The objections to threads assumed barriers and a divided world. Neither is neede
 | A pipeline of turns (chosen) | See below |
 
 A `Turn` takes the inbox, the sockets and the clock of its machine, and records effects instead of applying them. The main thread
-sends it to one of three workers and continues with other events. It applies the effects when the lookahead ends, or before an
-event for that machine. That point depends only on the events, so a run is the same on one thread and on four, and a test compares
+sends it to a worker and continues with other events. It applies the effects when the lookahead ends, or before an
+event for that machine. That point depends only on the events, so a run is the same on any number of threads, and a test compares
 them. Managers and the primaries of watched partitions stay on the main thread, because their checks read other nodes.
 
 The model changes in one way: a timer that falls within the lookahead of its own turn fires up to 13.5 µs late. `fleet --duration 3`

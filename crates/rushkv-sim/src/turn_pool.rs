@@ -12,7 +12,7 @@ use rushkv_server::Server;
 use crate::driver::Turn;
 
 /// With more workers, the calling thread is the limit.
-const MAX_WORKER_COUNT: usize = 3;
+const MAX_WORKER_COUNT: usize = 6;
 /// The time for which a thread spins before it blocks. A longer wait suggests that the other thread has no core.
 const SPIN_TIMEOUT: Duration = Duration::from_micros(500);
 /// The workers are suspended if the caller is blocked for half of this period.
@@ -54,7 +54,8 @@ fn spin_for_task(receiver: &Receiver<Task>) -> Option<Task> {
         if task.is_some() || start.get_or_insert_with(Instant::now).elapsed() > SPIN_TIMEOUT {
             return task;
         }
-        std::hint::spin_loop();
+        // The pauses leave the core to its other hardware thread.
+        (0..8).for_each(|_| std::hint::spin_loop());
     }
 }
 

@@ -11,6 +11,7 @@ use rushkv_types::storage::{
 
 use super::filesystem::Filesystem;
 use super::padding::{Padding, is_replica_end, remove_padding};
+use super::sparse::SparseBytes;
 
 /// The work that a job has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -115,6 +116,26 @@ impl Device {
         read(Storage { disk: &disk, engine: &self.engine })
     }
 
+    pub(super) fn write_sparse(&self, name: &str, offset: u64, bytes: SparseBytes) -> StorageResult<()> {
+        self.begin_modification()?;
+        self.add_usage(bytes.get_length(), 0);
+        let mut filesystem = self.filesystem.borrow_mut();
+        if self.is_full.get() {
+            let allocated_bytes = filesystem.get_contents(name).map_or(0, |contents| contents.len());
+            let writable_bytes = allocated_bytes.saturating_sub(offset as usize);
+            if writable_bytes < bytes.get_length() {
+                filesystem.write_at(
+                    name,
+                    offset.min(allocated_bytes as u64) as usize,
+                    &bytes.read_range(0..writable_bytes),
+                );
+                return self.inject_error(StorageError::NoSpace);
+            }
+        }
+        filesystem.write_sparse(name, offset as usize, bytes);
+        Ok(())
+    }
+
     fn begin_modification(&self) -> StorageResult<()> {
         match self.remaining_operation_count.get() {
             Some(0) => return Err(StorageError::Io("the process was killed".to_owned())),
@@ -176,23 +197,7 @@ impl Disk for Device {
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()> {
-        self.begin_modification()?;
-        self.add_usage(bytes.len(), 0);
-        let mut filesystem = self.filesystem.borrow_mut();
-        if self.is_full.get() {
-            let allocated_bytes = filesystem.get_contents(name).map_or(0, |contents| contents.len());
-            let writable_bytes = allocated_bytes.saturating_sub(offset as usize);
-            if writable_bytes < bytes.len() {
-                filesystem.write_at(
-                    name,
-                    offset.min(allocated_bytes as u64) as usize,
-                    &bytes[..writable_bytes],
-                );
-                return self.inject_error(StorageError::NoSpace);
-            }
-        }
-        filesystem.write_at(name, offset as usize, bytes);
-        Ok(())
+        self.write_sparse(name, offset, bytes.into())
     }
 
     fn sync_file(&self, name: &str) -> StorageResult<()> {

@@ -7,9 +7,11 @@
 use std::collections::VecDeque;
 
 use rushkv_types::Random;
-use rushkv_types::driver::{Job, JobLane, JobOutput};
+use rushkv_types::driver::{JobLane, JobOutput, SyncedWrite};
+use rushkv_types::storage::Disk;
 
 use super::machine::Input;
+use super::sparse::SparseBytes;
 use super::{Action, Device, Endpoint, MICROSECOND, Step, Time, World, draw_latency};
 
 const LANE_COUNT: usize = 4;
@@ -19,6 +21,25 @@ fn get_worker_count(lane: JobLane) -> usize {
         JobLane::Log | JobLane::EngineWrite => 1,
         JobLane::Read => 4,
         JobLane::Bulk => 2,
+    }
+}
+
+/// The storage work that a node has submitted.
+pub(super) enum Job {
+    Closure(rushkv_types::driver::Job),
+    /// A write with the pages of its bytes. Its turn creates them, which spares the main thread that work.
+    Write(SyncedWrite, SparseBytes),
+}
+
+impl Job {
+    fn run_on(self, device: &Device) -> JobOutput {
+        match self {
+            Self::Closure(job) => job(device.get_storage()),
+            Self::Write(SyncedWrite { file_name, offset, bytes, finish }, pages) => {
+                let result = device.write_sparse(&file_name, offset, pages);
+                finish(bytes, result.and_then(|()| device.sync_file(&file_name)))
+            }
+        }
     }
 }
 
@@ -45,7 +66,7 @@ impl JobQueues {
     pub fn interrupt_jobs(self, now: Time, device: &Device, random: &mut Random) {
         for started in self.started.into_iter().filter(|started| started.start_time <= now) {
             let operation_count = if random.draw_chance(1, 2) { 1 } else { random.draw_below(6) };
-            device.run_interrupted(operation_count, |storage| drop((started.job)(storage)));
+            device.run_interrupted(operation_count, |_| drop(started.job.run_on(device)));
         }
     }
 }
@@ -100,7 +121,7 @@ impl World {
         let StartedJob { lane, job, .. } = started.remove(position);
         self.trace.enter_endpoint(self.now, index);
         self.trace.record_event(self.now, index, "job", lane as u64, &[]);
-        let output = job(machine.device.get_storage());
+        let output = job.run_on(&machine.device);
         let mut completion_time =
             self.charge_usage(index, 1, matches!(lane, JobLane::EngineWrite | JobLane::Bulk));
         if lane == JobLane::Read {

@@ -4,7 +4,7 @@
 //! second, so dense cached and durable copies would grow by 3 GB per simulated second.
 
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 const PAGE_BYTES: usize = 4096;
 const TRIM_BYTES: usize = 128;
@@ -12,7 +12,7 @@ const TRIM_BYTES: usize = 128;
 /// A byte array. A page omits its trailing zeros, and is `None` if it has nothing else.
 #[derive(Clone, Default)]
 pub struct SparseBytes {
-    pages: Vec<Option<Rc<[u8]>>>,
+    pages: Vec<Option<Arc<[u8]>>>,
     length: usize,
 }
 
@@ -24,10 +24,16 @@ fn split_range(range: Range<usize>) -> impl Iterator<Item = (usize, Range<usize>
     })
 }
 
-fn create_page(bytes: &[u8]) -> Option<Rc<[u8]>> {
+fn create_page(bytes: &[u8]) -> Option<Arc<[u8]>> {
     let has_data = |block: &[u8]| block.iter().fold(0, |bits, byte| bits | byte) != 0;
     let block_count = bytes.chunks(TRIM_BYTES).rposition(has_data)? + 1;
     Some(bytes[..bytes.len().min(block_count * TRIM_BYTES)].into())
+}
+
+impl From<&[u8]> for SparseBytes {
+    fn from(bytes: &[u8]) -> Self {
+        Self { pages: bytes.chunks(PAGE_BYTES).map(create_page).collect(), length: bytes.len() }
+    }
 }
 
 impl SparseBytes {
@@ -73,6 +79,15 @@ impl SparseBytes {
                 create_page(&page)
             };
         }
+    }
+
+    /// Overwrites the bytes at `offset` with `source`, whose pages are moved if they are aligned.
+    pub fn write_sparse(&mut self, offset: usize, source: Self) {
+        if !offset.is_multiple_of(PAGE_BYTES) || !source.length.is_multiple_of(PAGE_BYTES) {
+            return self.write_at(offset, &source.read_all());
+        }
+        self.extend_to(offset + source.length);
+        self.pages[offset / PAGE_BYTES..].iter_mut().zip(source.pages).for_each(|(old, new)| *old = new);
     }
 
     /// Copies `range`, which must be within both lengths, from `source`.

@@ -6,9 +6,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
+use rushkv_types::driver::{
+    ConnectionId, Event, FrameLane, Host, JobLane, MAX_FRAME_BYTES, Node, SyncedWrite,
+};
 use rushkv_types::{Duration, Instant, WallTime, prefetch_value};
 
+use super::jobs::Job;
 use super::machine::Input;
 use super::stream::Sockets;
 use super::{Action, Addresses, Clock, ClockFreeze, Endpoint, Frame, Hardware, Time, World};
@@ -115,6 +118,9 @@ impl World {
     /// Applies the effects of a turn that has run. Returns the argument of `stop_node`, if the node called it; the
     /// caller must then end the process.
     pub fn finish_turn(&mut self, mut turn: Box<Turn>) -> Option<Result<(), String>> {
+        // Another core may have written the turn.
+        prefetch_value(&*turn);
+        prefetch_value(turn.effects.as_slice());
         let (index, machine) = (turn.machine, &mut self.machines[turn.machine]);
         self.deferred_turns.remove_turn(index);
         let process = machine.process.as_mut().expect("a process outlives its turn");
@@ -216,6 +222,7 @@ impl Turn {
     pub fn run_node(&mut self, node: &mut dyn Node) {
         // With hundreds of nodes, none is in the CPU cache when its turn starts.
         prefetch_value(node);
+        prefetch_value(self);
         self.trace.enter_endpoint(self.cursor, self.machine);
         let client_time = if self.hardware.calibration.is_some() { self.max_client_time } else { Time::MAX };
         let mut client_start_time = self.cursor;
@@ -371,9 +378,15 @@ impl Host for Turn {
         self.push_effect(Effect::SendFrame { destination, accounted_bytes, frame: Frame { bytes, lane } });
     }
 
-    fn submit_job(&mut self, lane: JobLane, job: Job) {
+    fn submit_job(&mut self, lane: JobLane, job: rushkv_types::driver::Job) {
         self.charge_cpu(0);
-        self.push_effect(Effect::SubmitJob(lane, job));
+        self.push_effect(Effect::SubmitJob(lane, Job::Closure(job)));
+    }
+
+    fn submit_write(&mut self, write: SyncedWrite) {
+        self.charge_cpu(0);
+        let pages = write.bytes.as_slice().into();
+        self.push_effect(Effect::SubmitJob(JobLane::Log, Job::Write(write, pages)));
     }
 
     fn write_client(&mut self, id: ConnectionId, bytes: &[u8]) -> usize {
