@@ -17,7 +17,6 @@ use crate::execution::Submission;
 use crate::local::{CommandResult, needs_earlier_replies, needs_map};
 use crate::request::{Destination, Operation, Origin, visit_commands};
 use crate::server::Phase;
-use crate::waiting::WOKEN_SHARE_DIVISOR;
 
 /// The number of requests that one connection executes while other connections wait for their share.
 const REQUESTS_PER_ROUND: usize = 128;
@@ -70,14 +69,16 @@ impl Server {
 
     /// Gives each woken request and each connection with a backlog its share, until the turn's budget ends.
     pub(crate) fn run_scheduled_connections(&mut self, host: &mut dyn Host) {
-        self.resume_woken_requests(host, WOKEN_SHARE_DIVISOR);
+        self.resume_woken_share(host);
         while self.has_turn_budget()
             && let Some(id) = self.clients.pop_scheduled()
         {
             self.execute_buffered_input(host, id);
             self.clients.schedule_connection(id);
         }
-        self.resume_woken_requests(host, 1);
+        while self.waiting.has_woken() && self.has_turn_budget() {
+            self.resume_woken_request(host);
+        }
     }
 
     fn execute_buffered_input(&mut self, host: &mut dyn Host, id: ConnectionId) {

@@ -17,7 +17,7 @@ use crate::local::CommandResult;
 use crate::request::Origin;
 use crate::slow_log::SlowLog;
 use crate::topology::Topology;
-use crate::waiting::{WOKEN_SHARE_DIVISOR, Wait, WaitingRequests};
+use crate::waiting::{Wait, WaitingRequests};
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -42,6 +42,9 @@ pub(crate) struct TurnUsage {
     started_at: Option<Instant>,
     request_count: usize,
     duration: Duration,
+    /// The part of both that woken requests have used.
+    woken_count: usize,
+    woken_duration: Duration,
 }
 
 /// The state machine of one storage server. See the [crate documentation](crate).
@@ -166,16 +169,28 @@ impl Server {
     /// Returns whether this turn may execute another request.
     #[inline]
     pub(crate) fn has_turn_budget(&self) -> bool {
-        self.has_budget_share(1)
+        self.is_within_budget(self.turn.request_count, self.turn.duration)
     }
 
-    /// Returns whether this turn has used less than its budget divided by `divisor`.
     #[inline]
-    pub(crate) fn has_budget_share(&self, divisor: u32) -> bool {
+    fn is_within_budget(&self, request_count: usize, duration: Duration) -> bool {
         let (settings, factor) = (&self.settings, self.turn_share.get_factor());
-        self.turn.request_count * (divisor as usize) < settings.max_requests_per_turn * factor as usize
-            && self.turn.duration.as_nanos() * u128::from(divisor)
-                <= settings.max_turn_duration.as_nanos() * u128::from(factor)
+        request_count < settings.max_requests_per_turn * factor as usize
+            && duration.as_nanos() <= settings.max_turn_duration.as_nanos() * u128::from(factor)
+    }
+
+    /// Retries woken requests until they have used half of the turn's budget. After an outage they can be seconds of
+    /// work, which must neither stop new input nor wait for it.
+    #[inline]
+    pub(crate) fn resume_woken_share(&mut self, host: &mut dyn Host) {
+        while self.waiting.has_woken()
+            && self.is_within_budget(self.turn.woken_count * 2, self.turn.woken_duration * 2)
+        {
+            let start = self.now;
+            self.resume_woken_request(host);
+            self.turn.woken_count += 1;
+            self.turn.woken_duration += self.now - start;
+        }
     }
 
     /// Charges one request that ran from `start` to the latest clock reading.
@@ -353,7 +368,7 @@ impl Node for Server {
                 // Notifications wait until a request could observe them, so that commits form larger batches.
                 self.process_notifications(host);
                 // Held requests run before any new input, so that they get the write capacity that was just freed.
-                self.resume_woken_requests(host, WOKEN_SHARE_DIVISOR);
+                self.resume_woken_share(host);
                 self.handle_client_data(host, id, bytes)
             }
             Event::Frame(frame) => self.replicator.handle_frame(host, frame),

@@ -18,10 +18,6 @@ use rushkv_types::{Duration, Instant, PartitionId};
 use crate::request::{Destination, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, create_hash_map};
 
-/// Woken requests precede new input for half of a turn's budget. After an outage they can be seconds of work, which
-/// must not stop the other partitions and connections.
-pub(crate) const WOKEN_SHARE_DIVISOR: u32 = 2;
-
 /// Why a request cannot execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Wait {
@@ -254,12 +250,9 @@ impl Server {
         self.now = host.read_clock();
     }
 
-    /// Retries woken requests until the turn has used its budget divided by `divisor`.
-    #[inline]
-    pub(crate) fn resume_woken_requests(&mut self, host: &mut dyn Host, divisor: u32) {
-        while self.has_budget_share(divisor)
-            && let Some((request, previous_wait)) = self.waiting.pop_woken_request()
-        {
+    /// Retries the next woken request, if there is one.
+    pub(crate) fn resume_woken_request(&mut self, host: &mut dyn Host) {
+        if let Some((request, previous_wait)) = self.waiting.pop_woken_request() {
             self.resume_request(host, request, previous_wait);
         }
     }
