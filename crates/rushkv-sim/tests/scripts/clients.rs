@@ -1,9 +1,9 @@
 //! Retries of the native client.
 
 use rushkv_sim::driver::LinkEffect;
-use rushkv_sim::plan::FaultKind;
+use rushkv_sim::plan::{FaultKind, Plan};
 
-use crate::harness::{CRASH, Script, run_script};
+use crate::harness::{CRASH, Script, run_adjusted_script, run_script};
 
 #[test]
 fn write_whose_reply_is_lost_in_a_failover_is_applied_once() {
@@ -46,4 +46,21 @@ fn native_writes_succeed_while_partition_time_is_an_hour_ahead() {
     script.inject_fault(&script.get_members(), CRASH, 12_000);
     script.run_for(13_000);
     assert_eq!(script.execute_command("INCR {s}:n"), "2");
+}
+
+#[test]
+fn new_request_does_not_wait_for_all_held_requests() {
+    let slow_down =
+        |plan: &mut Plan| (plan.tuning.max_requests_per_turn, plan.hardware.event_cost_ns) = (2, 50_000);
+    run_adjusted_script(slow_down, |script| {
+        let [primary, first, second] = script.get_members();
+        script.execute_command("SET {s}:a 1");
+        script.inject_fault(&[first, second], FaultKind::Freeze, 800);
+        script.wait_until(|script| !script.has_lease(primary));
+        let held_reads: Vec<_> = (0..400).map(|_| script.submit_command("GET {s}:a")).collect();
+        script.wait_for_reply(held_reads[0]);
+        script.execute_command("GET {s}:a");
+        assert!(!script.is_finished(held_reads[399]));
+        script.wait_for_reply(held_reads[399]);
+    });
 }

@@ -20,6 +20,8 @@ use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntrie
 /// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
 const LOAD_JOBS_PER_TURN: usize = 8;
 const MAX_LOADS_PER_JOB: usize = 32;
+/// Enough to occupy every thread of the read lane. Further loads wait in the store, which can still reorder them.
+const MAX_SUBMITTED_LOADS: usize = 512;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.
 const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -109,6 +111,7 @@ impl Store {
                 self.open_partition(host, promotion, cache, execution)
             }
             Ok(Ok(Completion::Loaded(results))) => {
+                self.submitted_load_count -= results.len();
                 results
                     .into_iter()
                     .for_each(|(promotion, load, loaded)| self.finish_load(promotion, load, loaded));
@@ -130,9 +133,11 @@ impl Store {
     }
 
     pub(super) fn submit_loads(&mut self, host: &mut dyn Host) {
-        let job_size = self.queued_loads.len().div_ceil(LOAD_JOBS_PER_TURN).min(MAX_LOADS_PER_JOB);
+        let load_count = self.queued_loads.len().min(MAX_SUBMITTED_LOADS - self.submitted_load_count);
+        self.submitted_load_count += load_count;
+        let job_size = load_count.div_ceil(LOAD_JOBS_PER_TURN).min(MAX_LOADS_PER_JOB);
         let whole_load_elements = self.settings.whole_load_elements;
-        let mut queued_loads = self.queued_loads.drain(..);
+        let mut queued_loads = self.queued_loads.drain(..load_count);
         while queued_loads.len() > 0 {
             let loads: Vec<_> = queued_loads.by_ref().take(job_size).collect();
             submit_job(host, JobLane::Read, move |engine| {

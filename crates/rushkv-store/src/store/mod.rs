@@ -41,8 +41,9 @@ pub struct Store {
     events: VecDeque<(PartitionId, StoreEvent)>,
     /// The tickets that end with this turn unless their requests wait again.
     ready_tickets: Vec<(PartitionId, Ticket)>,
-    /// The loads that the end of this turn submits.
-    queued_loads: Vec<(Promotion, Load)>,
+    /// The loads that have not been submitted, and the number of those that jobs are running.
+    queued_loads: VecDeque<(Promotion, Load)>,
+    submitted_load_count: usize,
     /// The caches that the end of this turn hands to jobs.
     queued_offloads: Vec<(Promotion, Box<Cache>, Offload)>,
     fragmented_writes: BTreeMap<PartitionId, fragmenting::FragmentedWrite>,
@@ -75,7 +76,8 @@ impl Store {
             last_ticket: 0,
             events: VecDeque::new(),
             ready_tickets: Vec::new(),
-            queued_loads: Vec::new(),
+            queued_loads: VecDeque::new(),
+            submitted_load_count: 0,
             queued_offloads: Vec::new(),
             fragmented_writes: BTreeMap::new(),
             last_fragment: Vec::new(),
@@ -344,10 +346,16 @@ impl Store {
         self.statistics.miss_count += 1;
         let ticket = self.begin_wait(call.partition, call.ticket, loads.len());
         let partition = get_partition_mut(&mut self.partitions, call.partition);
-        partition.waiters.entry(ticket).and_modify(|waiter| waiter.seed = Some(seed));
+        let waiter = partition.waiters.get_mut(&ticket).expect("the wait has begun");
+        waiter.seed = Some(seed);
+        // A request that needs several rounds of loads must not wait for a backlog in each of them.
+        let has_waited = waiter.attempt_count > 1;
         for load in loads {
             let tickets = partition.loads.entry(load).or_insert_with_key(|load| {
-                self.queued_loads.push((partition.promotion, load.clone()));
+                match has_waited {
+                    true => self.queued_loads.push_front((partition.promotion, load.clone())),
+                    false => self.queued_loads.push_back((partition.promotion, load.clone())),
+                }
                 Default::default()
             });
             tickets.push(ticket);
