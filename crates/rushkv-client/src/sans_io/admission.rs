@@ -23,6 +23,8 @@ const MIN_LATE_PERIOD_COUNT: u32 = 4;
 const TOLERATED_WORK_PERIOD_COUNT: u64 = 12;
 /// Growth for this many periods suffices whatever the peak capacity is, because a server may be slow for good.
 const MAX_GROWTH_PERIOD_COUNT: u32 = 32;
+/// For this many periods after a limit has ended, growth means that the overload continues.
+const RELAPSE_PERIOD_COUNT: u32 = 20;
 /// The peak capacity decays linearly to zero in this time.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
 /// Added to every limit. It lets the limit grow, and makes the shares of a server's clients converge.
@@ -87,6 +89,7 @@ pub(super) struct AdmissionControl {
     previous_reply_count: u64,
     late_period_count: u32,
     growth: Growth,
+    remaining_relapse_period_count: u32,
     /// The limit of the server's backlog, while it is overloaded.
     pub call_limit: Option<u64>,
 }
@@ -170,13 +173,19 @@ impl AdmissionControl {
             && period.submission_count > period.reply_count;
         let is_sustained = self.late_period_count >= MIN_LATE_PERIOD_COUNT
             && (growth.submission_count >= growth.peak_reply_count * TOLERATED_WORK_PERIOD_COUNT
-                || growth.period_count >= MAX_GROWTH_PERIOD_COUNT);
+                || growth.period_count >= MAX_GROWTH_PERIOD_COUNT
+                || self.remaining_relapse_period_count > 0);
         let is_overloaded = match self.call_limit {
             // The last calls of an outage make the mean late, although the server has no queue any more.
             None => is_sustained && is_growing && last_latency > max_delay,
             Some(_) => is_late || period.has_refused,
         };
         self.call_limit = is_overloaded.then_some(limit);
+        self.remaining_relapse_period_count = if is_overloaded {
+            RELAPSE_PERIOD_COUNT
+        } else {
+            self.remaining_relapse_period_count.saturating_sub(1)
+        };
     }
 }
 
@@ -276,6 +285,16 @@ mod tests {
         let mut model = Model::default();
         model.run_for(1_000, 1_000, 1_000);
         assert!(model.run_for(20_000, 3, 2) < MAX_DELAY * 11 / 10);
+    }
+
+    #[test]
+    fn overload_that_pauses_is_not_proven_again() {
+        let mut model = Model::default();
+        model.run_for(10_000, 15, 10);
+        model.run_for(2_000, 5, 10);
+        assert_eq!(model.control.call_limit, None);
+        model.run_for(2_000, 15, 10);
+        assert!(model.control.call_limit.is_some());
     }
 
     #[test]
