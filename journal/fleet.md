@@ -132,10 +132,6 @@ histories passed at 0.05.
 ## Not solved
 
 - Outages of up to 8 s in a rolling restart, and of 11.5 s after a power loss of all machines, with many failovers between running
-  servers. Both follow restarts under load on machines without spare CPU. The machine whose calls timed out used 2.8 to 3.0 of its
-  3 cores for 8 s while it worked off its backlog with cold caches, and one of its servers spent 2.3 of 12 s in turns over 20 ms.
-  That explains slowness, but not why the writes of single partitions stopped for longer than their reads. Restarting a fleet
-  under load with `--hardware small-machines` in the simulator is the next step.
-- The client sheds requests while a backlog drains after such an outage, which the first run completed late instead.
+  servers, and requests that the client shed while the backlog drained. They were [reproduced and fixed](restarts-under-load.md) later.
 - One machine in the first 110 needed a whole core for 4,000 packets per second. Its servers stayed without primaries, and
   were evicted and readmitted for as long as it ran. Nothing replaces such a machine automatically; we removed it.

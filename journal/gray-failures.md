@@ -144,3 +144,10 @@ round trip to the manager counts only if no peer has a fast one. Even a lossy pe
 | Require two serving reports to end a stall | 9 of 100 |
 | A slow leader steps down | Not built. It was our first guess, but cannot help if all managers are distant |
 | **Separate the manager's delay from loss** | 0 of 400. Also 0 of 1,400 with delays of 25 to 150 ms each way and losses of 60 to 90% |
+
+## A primary beyond the longest lease, with a slow manager
+
+Two of 4,000 fresh seeds delayed a primary's link by 336 or 439 ms each way, and the manager leader's by less. No lease covers that round trip.
+The primary should leave, but each backup had only two links, both slow, and reported itself as impaired, so the primary was no outlier.
+The shrunk plans failed in 6 and 5 of 40 runs. A server is now also degraded if all its round trips exceed the longest lease, since it cannot
+serve wherever the fault is. Both plans then passed 150 runs.

@@ -84,3 +84,31 @@ On 300 real servers, the preload of 16 of 81 load machines failed with `Overload
 open. The client's total was sampled only when a call was submitted to the server in question. With many servers, the first
 sample could fall into the filling of the window, and the full window then looked like growth. The total is now sampled at
 replies too, and must grow by an eighth. This explanation was reproduced in a unit test; the fleet was not run again.
+
+## A stall was shed
+
+A primary that froze at 700,000 ops/s once cost 75,818 requests, and a stall of 1.2 s at the peak rate 252,000. Their logs were gone.
+Reading the code gave three ways to fail a request in a stall, and a unit test reproduces the first two.
+
+- A server with a cold cache still answers a few calls, so its periods end, and it looks like a tenfold overload after one second.
+- Growth was measured against the first late period. A backlog that had peaked and was draining still counted as growing.
+- `bench` allowed 500,000 unfinished requests, which are the arrivals of 0.6 s at the peak rate. Its default is now 3 s of arrivals,
+  and the client's `max_call_count` is doubled.
+
+In a stall the server is offered what it handled before, and in an overload it is offered more. So the proof now takes 3 s of *work*: the
+calls offered during the growth, divided by the highest reply rate that the client has recently seen from any server. A threefold
+overload is proven as fast as before. The rate is that of any server, because one that has just restarted has no history.
+
+| Simulated `overload --size small` | Read p99 2 s after the second overload, relative to the baseline |
+|---|---|
+| 3 s of work | 4,586 (seed 1) |
+| 4 s, and the calls queued in the client are shed once the overload is proven | 1,086 (seed 1) |
+| The same with 3 s | 4,557 and 111; two more seeds passed |
+| The reply rate is taken from the start of the growth | All four seeds passed |
+
+The first guess was that the backlog of the longer proof drained too slowly. A trace showed instead that one connection was never
+limited: other connections reached five times their earlier reply rate during the overload, and the threshold ran away. Shedding the
+queued calls stayed, because the recovery then no longer depends on the length of the proof.
+
+A client that shares overloaded servers with heavier ones can now take 8 s for its proof. With real processes it did so repeatedly, and
+its requests took up to 8.7 s. Within 5 s of a limit, one second of growth therefore suffices again.
