@@ -1,4 +1,7 @@
-"""Records clients while nodes fail, and checks the record against the promises. Exits 1 on a violation."""
+"""Records clients while nodes fail, and checks the record against the promises. Exits 1 on a violation.
+
+The episodes upgrade-one, upgrade-rolling and upgrade-killed move nodes from $RUSHKV to $RUSHKV_UPGRADE.
+"""
 
 import argparse
 import dataclasses
@@ -29,7 +32,8 @@ from recorder import (
 
 EPISODES = (
     "many,restart-all,wipe-two,few,long,many,drain,few,restart-all,many,no-managers,"
-    "swap+burst,damage-tables,many+burst,idle,restart-all+burst,drain+burst"
+    "swap+burst,damage-tables,many+burst,idle,restart-all+burst,drain+burst,"
+    "undecided+pipelines,copy,many+pipelines,undecided,restart-all+pipelines"
 )
 
 
@@ -57,9 +61,9 @@ class Audit:
 
     def run_faults(self, duration_seconds: float, episodes: list[str]) -> None:
         end_time = get_time() + duration_seconds
-        for kind in itertools.takewhile(lambda _: get_time() < end_time, itertools.cycle(episodes)):
-            self.recorder.is_bursting = kind.endswith("+burst")
-            self.injector.run_episode(kind.removesuffix("+burst"))
+        for episode in itertools.takewhile(lambda _: get_time() < end_time, itertools.cycle(episodes)):
+            kind, _, self.recorder.extra_load = episode.partition("+")
+            self.injector.run_episode(kind)
             self.cluster.verify_members()
         with ThreadPoolExecutor(1) as executor:
             backup = executor.submit(self.create_backup)
@@ -144,7 +148,9 @@ def parse_arguments() -> argparse.Namespace:
         "--seed", type=int, default=1, help="determines the faults, but not their interleaving"
     )
     parser.add_argument(
-        "--episodes", default=EPISODES, help="kinds of episodes, repeated; +burst adds large writes to one"
+        "--episodes",
+        default=EPISODES,
+        help="kinds of episodes, repeated; +burst or +pipelines adds load to one",
     )
     parser.add_argument("--servers", type=int, default=5, help="number of servers")
     parser.add_argument("--managers", type=int, default=5, help="number of managers")

@@ -37,6 +37,8 @@ class Operation:
     latest_tokens: list[str] = field(default_factory=list)
     version: int | None = None
     error: str = ""
+    # The id of the pipeline, if any. The history lists the operations of a pipeline in request order.
+    pipeline: str = ""
 
 
 @dataclass(slots=True)
@@ -104,6 +106,7 @@ def check_log(operations: list[Operation], log: list[str]) -> Iterator[str]:
                 )
             )
     versions = set()
+    pipeline_ranks: dict[str, int] = {}
     for operation in (each for each in operations if each.outcome == "ok"):
         count = operation.write_counts[0]
         if len(set(operation.write_counts)) > 1 or len(set(operation.latest_tokens)) > 1:
@@ -117,6 +120,11 @@ def check_log(operations: list[Operation], log: list[str]) -> Iterator[str]:
             yield f"linearizability: the final log lacks the state read by {operation}"
         else:
             ranked.append((2 * count + 1, operation))
+        if operation.pipeline:
+            rank = 2 * count + (not operation.is_write)
+            if rank < pipeline_ranks.get(operation.pipeline, 0):
+                yield f"order: {operation} took effect before an earlier command of its pipeline"
+            pipeline_ranks[operation.pipeline] = rank
         if operation.version is not None:
             versions.add((count, operation.version))
     for earlier, later in find_inversions(ranked):

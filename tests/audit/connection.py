@@ -53,8 +53,11 @@ class Connection:
             raise ConnectionError(f"the connection closed inside a bulk string of {number} bytes")
         return value[:-2]
 
-    def execute_pipeline(self, commands: Sequence[Command]) -> list[Any]:
+    def send_commands(self, commands: Sequence[Command]) -> None:
         self.socket.sendall(b"".join(map(encode_command, commands)))
+
+    def execute_pipeline(self, commands: Sequence[Command]) -> list[Any]:
+        self.send_commands(commands)
         return [self.read_reply() for _ in commands]
 
     def execute_command(self, *arguments: bytes | str | int) -> Any:

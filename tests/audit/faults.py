@@ -1,6 +1,7 @@
 """A `rushkv dev --faults` cluster with a proxy, and overlapping faults on its nodes."""
 
 import contextlib
+import glob
 import json
 import os
 import random
@@ -24,6 +25,16 @@ from recorder import Recorder, get_time
 # The last key expires within 3 s, and a server is idle 3 s after its last read or entry.
 IDLE_SECONDS = 7
 DISK_FAULTS = ("wipe", "roll-back", "damage-log")
+# Faults after which a server is still a member, and therefore needs no manager.
+RESUMABLE_FAULTS = (
+    "freeze",
+    "stall-disk",
+    "stall-disk",
+    "block *",
+    "block-send *",
+    "block-receive *",
+    "cut-link",
+)
 TRANSIENT_FAULTS = (
     "kill",
     "kill",
@@ -74,10 +85,19 @@ class Node:
         self.pidfd = os.pidfd_open(self.process.pid)
         self.start_count += 1
 
+    def upgrade_executable(self) -> None:
+        """Makes the next start use $RUSHKV_UPGRADE."""
+        self.command[0] = os.environ["RUSHKV_UPGRADE"]
+
     def sample_events(self) -> None:
         with urllib.request.urlopen(f"http://{self.metrics_address}/metrics", timeout=60) as response:
             for name, count in re.findall(r'events_total{event="(\w+)"} (\d+)', response.read().decode()):
                 self.event_counts[self.start_count, name] = int(count)
+
+    def is_ready(self) -> bool:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{self.metrics_address}/ready"):
+            return True
+        return False
 
     def damage_tables(self) -> None:
         """Overwrites a part of every table of a running server, which may delete them meanwhile."""
@@ -177,7 +197,7 @@ class FaultInjector:
             if fault == "roll-back" and not node.directory.with_suffix(".old").exists():
                 fault = "kill"
             self.log_fault(node, fault, seconds)
-            if fault in ("kill", "terminate", *DISK_FAULTS):
+            if fault in ("kill", "kill-during-copy", "terminate", *DISK_FAULTS):
                 node.send_signal(signal.SIGTERM if fault == "terminate" else signal.SIGKILL)
                 node.wait_for_exit()
                 if node.directory.exists():  # A process can be killed before it has created the directory.
@@ -216,7 +236,7 @@ class FaultInjector:
                 schedules[node] = [self.draw_fault(node, DISK_FAULTS, 0)]
         self.run_schedules(schedules)
 
-    def wipe_two_servers(self) -> None:
+    def wipe_two_servers(self) -> list[Node]:
         """Wipes them only if every partition has a member elsewhere, which is the limit of durability."""
         start, nodes = get_time(), self.random.sample(self.cluster.servers, 2)
         for node in nodes:
@@ -231,6 +251,63 @@ class FaultInjector:
             node.change_disk(fault)
             node.start_process()
         self.history.multiple_fault_intervals.append((start, get_time()))
+        return nodes
+
+    def interrupt_copies(self) -> None:
+        """Wipes two servers, and repeatedly kills any server while one of the two is importing a snapshot."""
+        receivers = self.wipe_two_servers()
+
+        def list_imports() -> set[str]:
+            paths = (path for node in receivers for path in glob.glob(f"{node.directory}/engine/*"))
+            return {path for path in paths if re.search(r"(import\.\d+|\.sst)$", path)}
+
+        for _ in range(4):
+            earlier_imports, deadline = list_imports(), get_time() + 3
+            while not list_imports() - earlier_imports:
+                if get_time() > deadline:
+                    return
+                time.sleep(0.002)
+            node = self.random.choice(self.cluster.servers)
+            start = get_time()
+            self.inject_faults(node, [(0, "kill-during-copy", self.random.uniform(0, 0.5))])
+            self.history.multiple_fault_intervals.append((start, get_time()))
+
+    def kill_managers_during_change(self) -> None:
+        """Kills all managers during role swaps, handovers or failovers. Every partition must resume."""
+        node, is_drain = self.random.choice(self.cluster.servers), self.random.random() < 0.4
+        schedules = {}
+        if is_drain:
+            assert self.cluster.run_admin("drain", node.address, "--no-wait").returncode == 0
+            self.log_fault(node, "drain", 0)
+        else:
+            fault = self.draw_fault(node, RESUMABLE_FAULTS, 0)[1]
+            schedules[node] = [(0.1, fault, self.random.uniform(0.2, 0.7))]
+        # Slow syncs keep proposals in flight, and leave them in the logs of only some managers.
+        slow_seconds = self.random.uniform(0.15, 0.6)
+        for manager in self.cluster.managers:
+            schedules[manager] = [
+                (0, f"delay-disk {self.random.choice((20, 40, 80))}", slow_seconds),
+                (self.random.uniform(0, 0.01), "kill", MAX_OUTAGE_SECONDS + 2),
+            ]
+        self.run_schedules(schedules)
+        self.history.multiple_fault_intervals.pop()
+        if is_drain:
+            self.cancel_drain(node)
+
+    def upgrade_nodes(self, count: int) -> None:
+        """Upgrades the next `count` nodes as docs/operations.md describes."""
+        nodes = self.cluster.managers + self.cluster.servers
+        for node in [each for each in nodes if each.command[0] != os.environ["RUSHKV_UPGRADE"]][:count]:
+            node.upgrade_executable()
+            self.run_schedules({node: [(0, "terminate", 0)]})
+            wait_until(node.is_ready, f"a ready {node.name}")
+            wait_until(self.cluster.is_healthy, "a healthy cluster")
+
+    def cancel_drain(self, node: Node) -> None:
+        wait_until(
+            lambda: self.cluster.run_admin("drain", node.address, "--cancel").returncode == 0,
+            "a cancelled drain",
+        )
 
     def drain_server(self) -> None:
         """Moves the replicas of one server while another fails, and then moves them back."""
@@ -238,10 +315,7 @@ class FaultInjector:
         if self.cluster.run_admin("drain", drained.address, "--no-wait").returncode == 0:
             self.log_fault(drained, "drain", 0)
         self.run_schedules({faulty: [self.draw_fault(faulty, TRANSIENT_FAULTS, 1) for _ in range(3)]})
-        wait_until(
-            lambda: self.cluster.run_admin("drain", drained.address, "--cancel").returncode == 0,
-            "a cancelled drain",
-        )
+        self.cancel_drain(drained)
 
     def swap_roles(self) -> None:
         """Starts and cancels drains. Each comparison logs an entry, which abandons a fragmented write."""
@@ -284,6 +358,16 @@ class FaultInjector:
             self.restart_all_nodes(has_disk_faults=True)
         elif kind == "wipe-two":
             self.wipe_two_servers()
+        elif kind == "copy":
+            self.interrupt_copies()
+        elif kind == "undecided":
+            self.kill_managers_during_change()
+        elif kind in ("upgrade-one", "upgrade-rolling"):
+            self.upgrade_nodes(1 if kind == "upgrade-one" else len(self.cluster.nodes))
+        elif kind == "upgrade-killed":
+            for node in self.cluster.nodes:
+                node.upgrade_executable()
+            self.restart_all_nodes(has_disk_faults=False)
         elif kind == "drain":
             self.drain_server()
         elif kind == "swap":

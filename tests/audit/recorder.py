@@ -1,5 +1,7 @@
 """Clients that generate load and record every attempt. checker.py explains the data model."""
 
+import contextlib
+import functools
 import itertools
 import random
 import threading
@@ -18,6 +20,7 @@ LARGE_HASH_KEYS = ("collection-0", "collection-1", "collection-renamed", "value-
 CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
 RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
 FAILOVER_SECONDS = 0.1
+PIPELINE_SLOT_COUNT = 128  # The number of commands that the proxy runs concurrently for one connection.
 CLOCK_OFFSET = time.time() - time.monotonic()
 
 
@@ -74,7 +77,7 @@ def parse_write(operation: Operation, reply: Any) -> None:
 
 def build_read(hash_key: str, is_log_only: bool) -> list[Command]:
     prefix = f"{{{hash_key}}}"
-    if is_log_only or hash_key.startswith("once"):
+    if is_log_only or hash_key.startswith(("once", "pipeline")):
         return [("GET", f"{prefix}log")]
     commands: list[Command] = [
         ("STRLEN", f"{prefix}log"),
@@ -114,6 +117,20 @@ def parse_read(operation: Operation, reply: Any) -> None:
             operation.latest_tokens.append(f"{sums[0]} members")
 
 
+def classify_error(reply: ErrorReply) -> Outcome:
+    assert reply.startswith((*RETRYABLE_ERRORS, "UNCERTAIN")), f"undocumented error: {reply}"
+    return "refused" if reply.startswith(RETRYABLE_ERRORS) else "unknown"
+
+
+@functools.cache
+def list_pipeline_hash_keys(period: int, partition_count: int) -> list[str]:
+    """Returns hash keys of one partition. Both change with `period`."""
+    candidates = (f"pipeline-{period}-{index}" for index in itertools.count())
+    partition = period % partition_count
+    matches = (each for each in candidates if compute_slot(each) * partition_count // 16384 == partition)
+    return list(itertools.islice(matches, PIPELINE_SLOT_COUNT))
+
+
 class Client:
     """`kind` is proxy, cluster (follows MOVED) or fixed (ignores MOVED, to find a deposed primary)."""
 
@@ -141,12 +158,11 @@ class Client:
         error_reply = next((each for each in replies if isinstance(each, ErrorReply)), None)
         if error_reply is None:
             return "ok", replies[-1]
-        assert error_reply.startswith((*RETRYABLE_ERRORS, "UNCERTAIN")), f"undocumented error: {error_reply}"
         if error_reply.startswith("MOVED") and self.kind == "cluster":
             self.routes[partition] = error_reply.split()[2]
         # A transaction that returns results after an error must not count as refused.
         assert isinstance(replies[-1], ErrorReply), f"EXEC succeeded after an error: {replies}"
-        return "refused" if error_reply.startswith(RETRYABLE_ERRORS) else "unknown", error_reply
+        return classify_error(error_reply), error_reply
 
 
 class Recorder:
@@ -157,7 +173,7 @@ class Recorder:
         self.is_stopping = threading.Event()
         self.is_running = threading.Event()
         self.is_running.set()
-        self.is_bursting = False
+        self.extra_load = ""  # Empty, "burst" or "pipelines".
         self.threads: list[threading.Thread] = []
         self.token_numbers = itertools.count()
         self.once_requests: list[tuple[str, str]] = []
@@ -224,8 +240,37 @@ class Recorder:
 
     def send_burst_requests(self, client: Client) -> None:
         """Writes large objects without a pause, so that faults interrupt them and checkpoints fall behind."""
-        while self.is_bursting:
+        while self.extra_load == "burst":
             self.record_operation(client, client.random.choice(LARGE_HASH_KEYS), self.create_token())
+
+    def send_pipeline(self, client: Client) -> None:
+        """Pipelines commands on many slots of one partition, so that the proxy fills a send window."""
+        if self.extra_load != "pipelines":
+            return
+        period = int(get_time() - self.start_time) // 4
+        hash_keys = list_pipeline_hash_keys(period, self.partition_count)
+        requests = [
+            (hash_key, self.create_token() if client.random.random() < 0.7 else "")
+            for hash_key in hash_keys + client.random.choices(hash_keys[-8:], k=32)
+        ]
+        commands: list[Command] = [
+            ("APPEND", f"{{{hash_key}}}log", token) if token else ("GET", f"{{{hash_key}}}log")
+            for hash_key, token in requests
+        ]
+        pipeline, start = self.create_token(), get_time()
+        with contextlib.closing(Connection(client.addresses[0])) as connection:
+            connection.send_commands(commands)
+            for hash_key, token in requests:
+                reply = connection.read_reply()
+                operation = Operation(
+                    hash_key, self.get_partition(hash_key), client.kind, bool(token), start, get_time(), "ok"
+                )
+                operation.token, operation.pipeline = token, pipeline
+                if isinstance(reply, ErrorReply):
+                    operation.outcome, operation.error = classify_error(reply), reply
+                else:
+                    (parse_write if token else parse_read)(operation, reply)
+                self.history.operations.append(operation)
 
     def send_expiry_request(self, client: Client) -> None:
         if not self.expiring_keys or client.random.random() < 0.1:
@@ -296,12 +341,14 @@ class Recorder:
             self.start_client(self.send_expiry_request, 0.003, kind, addresses, timeout_seconds)
             self.start_client(self.read_constant, 0.005, kind, addresses, timeout_seconds)
         self.start_client(self.scan_constants, 0.2, "proxy", [proxy])
+        for _ in range(8):
+            self.start_client(self.send_pipeline, 0.3, "proxy", [proxy])
         for _ in range(2):
             self.start_client(self.send_burst_requests, 0.05, "cluster", servers, 2)
             self.start_client(self.send_burst_requests, 0.05, "proxy", [proxy])
 
     def stop_clients(self) -> None:
-        self.is_bursting = False
+        self.extra_load = ""
         self.is_stopping.set()
         for thread in self.threads:
             thread.join()

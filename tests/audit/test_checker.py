@@ -80,6 +80,13 @@ class CheckerTest(unittest.TestCase):
         for self.other_write.version in (9, 10):
             self.assert_violations("order")
 
+    def test_pipeline_is_reordered(self) -> None:
+        self.early_read.end = self.late_read.end
+        self.early_read.pipeline = self.late_read.pipeline = "p"
+        self.assert_violations()
+        self.history.operations[2:4] = [self.late_read, self.early_read]
+        self.assert_violations("order")
+
     def test_wrong_expiry(self) -> None:
         for read in (
             ExpiryRead("e", 5, 5.02, 5.03, True),
