@@ -68,7 +68,7 @@ fn check_contract(engine: &dyn Engine) -> Model {
     let (mut random, mut model) = (Random::new(1), Model::new());
     for _ in 0..10 {
         let (snapshot, snapshot_model) = (engine.open_snapshot(), model.clone());
-        for index in 0..8 {
+        for index in 0..10 {
             let batch = draw_batch(&mut random, &mut model);
             if index % 4 == 3 {
                 engine.import_parts(&mut |append_part| append_part(&batch), None).unwrap();

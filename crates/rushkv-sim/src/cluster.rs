@@ -231,7 +231,10 @@ impl Cluster {
         settings.store.page_elements = tuning.page_elements;
         settings.store.max_inline_work = 16 * tuning.page_elements as u64;
         settings.store.fragment_count = 2 + tuning.page_elements % 5;
-        settings.store.fragment_window_bytes = 16 * tuning.page_elements;
+        // Half of the seeds keep the default window, in which all fragments of a write are uncommitted at once.
+        if tuning.chunk_bytes.is_multiple_of(2) {
+            settings.store.fragment_window_bytes = 16 * tuning.page_elements;
+        }
         settings.connection_output_bytes = tuning.connection_output_bytes;
         settings.max_waiting_requests = tuning.max_waiting_requests;
         settings.max_requests_per_turn = tuning.max_requests_per_turn;
