@@ -200,6 +200,13 @@ impl WaitingRequests {
                 let (origin, partition) = (request.header.origin, request.header.partition);
                 self.update_sequence(origin, partition, |sequence| sequence.followers.push_back(request));
             }
+            // A request that has already waited in the store keeps its position among later arrivals.
+            Wait::WriteCapacity(_) => {
+                let requests = &mut self.queues.entry(wait).or_default().requests;
+                let index =
+                    requests.partition_point(|other| other.header.received_at <= request.header.received_at);
+                requests.insert(index, request);
+            }
             _ => self.queues.entry(wait).or_default().requests.push_back(request),
         }
     }
@@ -382,5 +389,33 @@ impl Server {
         for (wait, request) in removed {
             self.expire_request(host, wait, &request);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::request::{Operation, RequestHeader};
+
+    #[test]
+    fn writes_wait_for_capacity_in_the_order_of_their_arrival() {
+        let mut waiting = WaitingRequests::new(1);
+        for arrival in [2, 3, 1] {
+            let header = RequestHeader {
+                origin: Origin::new_ordered(Default::default()),
+                operation: Operation::Clear,
+                partition: 0,
+                slot: 0,
+                protocol: rushkv_resp::Protocol::Resp2,
+                envelope: None,
+                received_at: Instant(arrival),
+                ticket: None,
+            };
+            let request = Request { header, watches: &[], frames: &[], commands: &[] };
+            waiting.enqueue_request(Wait::WriteCapacity(0), ParkedRequest::new(&request));
+        }
+        waiting.wake_partition(0);
+        let woken = std::iter::from_fn(|| waiting.pop_woken_request());
+        assert_eq!(woken.map(|(request, _)| request.header.received_at.0).collect::<Vec<_>>(), [1, 2, 3]);
     }
 }

@@ -3,7 +3,7 @@
 use rushkv_types::storage::{Engine, StorageError, WriteBatch};
 
 use super::harness::{Harness, PARTITION, REPLICA, dump_replica, with_request};
-use crate::{Call, MemoryEngine, Outcome, StoreEvent, StoreSettings, apply_payloads};
+use crate::{Call, MemoryEngine, Outcome, StoreEvent, StoreSettings, Ticket, apply_payloads};
 
 fn open_harness(memory_bytes: usize) -> Harness {
     let mut harness = Harness::new(StoreSettings { memory_bytes, ..StoreSettings::default() }, 1);
@@ -16,6 +16,15 @@ fn restart_cold(harness: &mut Harness) {
     harness.run_checkpoint();
     harness.promote_again();
     harness.run_turn();
+}
+
+/// Makes one attempt of a `command` that must wait, and returns its ticket.
+fn attempt_command(harness: &mut Harness, command: &str, ticket: Option<Ticket>) -> Ticket {
+    let call = harness.build_call(ticket);
+    match with_request(command, |request| harness.store.execute_request(call, request, &mut Vec::new())) {
+        Outcome::Waiting(ticket) => ticket,
+        outcome => panic!("{command} yielded {outcome:?}"),
+    }
 }
 
 fn get_used_bytes(harness: &Harness) -> usize {
@@ -138,13 +147,6 @@ fn a_write_that_waited_for_a_load_precedes_later_blocked_writes() {
     let mut harness = open_harness(1 << 20);
     harness.run_command("SET a 1");
     restart_cold(&mut harness);
-    let attempt_command = |harness: &mut Harness, command, ticket| {
-        let call = harness.build_call(ticket);
-        match with_request(command, |request| harness.store.execute_request(call, request, &mut Vec::new())) {
-            Outcome::Waiting(ticket) => ticket,
-            outcome => panic!("{command} yielded {outcome:?}"),
-        }
-    };
     let earlier_ticket = attempt_command(&mut harness, "INCR a", None);
     let Outcome::Write(payload) = harness.store.clear_partition(harness.build_call(None)) else { panic!() };
     harness.log.push(payload.to_vec());
@@ -153,6 +155,20 @@ fn a_write_that_waited_for_a_load_precedes_later_blocked_writes() {
     assert_eq!(attempt_command(&mut harness, "INCR a", Some(earlier_ticket)), earlier_ticket);
     harness.commit_version(harness.get_last_version());
     assert_eq!(harness.run_turn(), [earlier_ticket, later_ticket].map(StoreEvent::Ready));
+}
+
+#[test]
+fn a_long_request_waits_for_the_loads_of_older_requests_only() {
+    let mut harness = open_harness(1 << 30);
+    harness.run_command("MSET {k}a 1 {k}b 1");
+    restart_cold(&mut harness);
+    (0..20_000).for_each(|index| append_message(&mut harness, index));
+    let older_ticket = attempt_command(&mut harness, "GET {k}a", None);
+    let long_ticket = attempt_command(&mut harness, "ZCOUNT inbox 1 +inf", None);
+    assert_eq!(harness.run_turn(), [older_ticket, long_ticket].map(StoreEvent::Ready));
+    attempt_command(&mut harness, "GET {k}b", None);
+    attempt_command(&mut harness, "ZCOUNT inbox 1 +inf", Some(long_ticket));
+    assert_eq!(harness.store.get_key_count(PARTITION), None, "a job has the cache");
 }
 
 #[test]
