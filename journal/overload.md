@@ -112,3 +112,9 @@ queued calls stayed, because the recovery then no longer depends on the length o
 
 A client that shares overloaded servers with heavier ones can now take 8 s for its proof. With real processes it did so repeatedly, and
 its requests took up to 8.7 s. Within 5 s of a limit, one second of growth therefore suffices again.
+
+With real processes (8 servers on 4 cores of a busy machine, 30 s), the recovery was 2.8 and 6.2 s before these changes, and 3.7 to 6.7 s in four runs
+with them, at a goodput of 90 to 110%. In the traces the backlog was gone after 1 to 2 s. Requests there exceed the 10 ms that define the recovery
+even before the overload, so these runs cannot show the target. The first of them had many long turns and 81 evictions, for which we blamed the
+[scaled turn budget](restarts-under-load.md). A budget of an eighth instead of a third of the turn then had as many long turns (397 against 390, and
+439 without scaling), so the third stayed.
