@@ -66,6 +66,24 @@ The p90 rises by about a tenth too, so the remainder is probably the core that a
 At the device alone, with 12 log writers, the p99 of a sync was 1.10 ms without a copy. At 128 MB/s it was 1.32 with bursts of
 8 MiB, and with evenly spaced direct writes 1.74 (1 MiB), 1.18 (256 KiB) and 1.23 (64 KiB). These are means of four runs.
 
+## Whole trials
+
+The versions ran in this order, each with one `copy` and then one `two-members-kill`. The surviving member is therefore the replica
+that the copy has just created, which the new version reads from the device. The new build also has unrelated changes.
+
+| Version | Time that the cores waited for the host, per trial | Copy: MB/s; p99 ratio of reads, writes | Serving after; longest request |
+|---|---|---|---|
+| Old | Under 1 s | 107; 1.13, 1.72 | 8.6; 10.4 s |
+| New | Under 1 s | 119; 1.13, 1.89 | 4.8; 6.0 s |
+| New | 3 to 5 s | 121; 1.15, 1.06 | 6.6; 8.6 s |
+| Old | 1 to 5 s | 95; 1.64, 2.37 | 12.9; 15.0 s, and 2,855 requests failed |
+| New | 4 to 11 s | 117; 1.35, 1.24 | 9.5; 13.3 s |
+
+Three more copies of the new version at a load average of 26 ran at 108 to 124 MB/s, with ratios of 1.23 to 1.65 for reads and 1.16 to
+1.38 for writes, and a write p99 of 3.2 to 3.7 ms. In the first, compactions that had begun just before the copy took over half a core
+throughout it. The unmodified benchmark, at a load average of 94 to 143, served again after 6.6, 6.0 and 5.6 s. Its copies ran at
+50, 99 and 93 MB/s, with ratios of 1.04 to 1.52. **The target of 1.25 is thus not met in every trial.** No trial had an idle machine.
+
 ## The trial that ended after 0.8 s
 
 A server counts as drained once it is neither a member nor a target. If it is evicted during the copy, `admin drain` returns while
