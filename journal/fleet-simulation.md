@@ -217,3 +217,10 @@ not commit its first entry, and so answered nothing, until it had evicted the ba
 | The old primary commits an empty entry before it proposes the swap (chosen) | One more round trip per swap, during which it serves |
 
 Seeds 1 and 2 then had 1.8 and 1.1 ms. A disk that stalls in the few milliseconds between the two entries still causes the pause.
+
+## A second read pause of `frozen-backup`
+
+A rerun had a read outage of 138 ms, just after a freeze had ended. The woken backup was readmitted within 27 ms, and a role swap
+followed 3 ms later. The new primary then waited 140 ms to reconcile. The manager stops pushing maps to a server that has been silent
+for 1 s, and the heartbeat timer stands still during a freeze, so a woken server learned of no change for up to 200 ms. A heartbeat is
+now also due 900 ms of real time after the previous one. Pushing to silent servers instead would waste the leader's link in a zone loss.

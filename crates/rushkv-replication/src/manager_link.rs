@@ -17,6 +17,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(15);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A manager pushes no map to a server that has been silent for 1 s, so this bound also counts a freeze.
+const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(900);
 
 /// A proposal whose outcome is unknown.
 pub(crate) struct OpenProposal {
@@ -41,6 +43,7 @@ pub(crate) struct ManagerLink {
     /// The send time of the first heartbeat after the last answer.
     unanswered_since: Option<RunTime>,
     heartbeat_sent_at: Option<RunTime>,
+    heartbeat_deadline: Instant,
     pub link_sample: LinkSample,
     /// The shortest round trip of the last period that had any.
     base_round_trip: Duration,
@@ -114,16 +117,20 @@ impl ManagerLink {
     }
 
     /// Returns whether a heartbeat is due and, if so, whether it carries a report.
-    pub fn poll_heartbeat(&mut self, now: RunTime, settings: &ReplicationSettings) -> Option<bool> {
+    pub fn poll_heartbeat(&mut self, clock: &Clock, settings: &ReplicationSettings) -> Option<bool> {
+        let now = clock.run_time;
         let interval = match self.unanswered_since {
             _ if !self.needs_contact => settings.heartbeat_interval,
             Some(since) => compute_retry_interval(now - since),
             None => RETRY_INTERVAL,
         };
-        if self.heartbeat_sent_at.is_some_and(|sent_at| now - sent_at < interval) {
+        if self.heartbeat_sent_at.is_some_and(|sent_at| now - sent_at < interval)
+            && clock.now < self.heartbeat_deadline
+        {
             return None;
         }
         self.heartbeat_sent_at = Some(now);
+        self.heartbeat_deadline = clock.now + MAX_HEARTBEAT_GAP;
         self.unanswered_since.get_or_insert(now);
         self.needs_contact = false;
         Some(std::mem::take(&mut self.needs_report) || now - self.reported_at >= REPORT_INTERVAL)

@@ -116,11 +116,12 @@ impl Replicator {
     }
 
     pub(crate) fn send_heartbeat(&mut self, host: &mut dyn Host) {
-        let now = self.context.get_run_time();
         if !self.is_registered() {
             self.context.manager.request_contact();
         }
-        let Some(has_report) = self.context.manager.poll_heartbeat(now, &self.context.settings) else {
+        let Some(has_report) =
+            self.context.manager.poll_heartbeat(&self.context.clock, &self.context.settings)
+        else {
             return;
         };
         let collected = self.collect_positions();

@@ -215,3 +215,19 @@ fn role_swap_beside_a_stalled_backup_pauses_no_read() {
         },
     );
 }
+
+#[test]
+fn server_subscribes_to_the_map_as_soon_as_a_long_freeze_ends() {
+    run_script(|script| {
+        let [_, frozen, restarted] = script.get_members();
+        script.inject_fault(&[frozen], FaultKind::Freeze, 3_000);
+        script.run_for(2_000);
+        script.inject_fault(&[restarted], CRASH, 100);
+        script.run_for(1_000);
+        let revision = script.simulation.cluster.map.revision;
+        let delay_ms = script.wait_until(|script| {
+            script.simulation.cluster.get_replicator(frozen).unwrap().get_map().revision >= revision
+        });
+        assert!(delay_ms < 10, "the map arrived {delay_ms} ms after the freeze");
+    });
+}
