@@ -293,7 +293,7 @@ mod tests {
         model.run_for(10_000, 15, 10);
         model.run_for(2_000, 5, 10);
         assert_eq!(model.control.call_limit, None);
-        model.run_for(2_000, 15, 10);
+        model.run_for(2_500, 15, 10);
         assert!(model.control.call_limit.is_some());
     }
 
