@@ -107,6 +107,13 @@ impl Context {
         self.clock.run_time
     }
 
+    /// Returns whether this server needs a reconfiguration and receives no answer from a manager.
+    pub fn is_cut_off(&self) -> bool {
+        let (now, timeout) = (self.clock.run_time, self.settings.heartbeat_interval * 5);
+        !self.manager.has_answered_within(timeout, now)
+            && self.health.blocked_at.is_some_and(|blocked_at| now - blocked_at < timeout * 2)
+    }
+
     /// Returns an id above all others of this store. The tables of a snapshot then lie beyond all existing ones, and
     /// the engine adds them to its last level without a compaction (`journal/copy-pacing.md`). Each run registers at
     /// a new map revision, so the ids of deleted replicas are not used again either.

@@ -129,7 +129,8 @@ impl Replicator {
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
         let heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
-            is_unfit: self.context.health.unfit_since.is_some(),
+            // The manager cannot otherwise tell that a server with a current map receives nothing.
+            is_unfit: self.context.health.unfit_since.is_some() || self.context.is_cut_off(),
             report: has_report.then(|| self.build_report()),
             positions,
             positions_revision,

@@ -284,9 +284,6 @@ impl Replicator {
             context.log.file.flush_batch(host);
             deadline = context.log.file.get_deadline();
         }
-        let isolation_timeout = context.settings.heartbeat_interval * 5;
-        let is_cut_off = !context.manager.has_answered_within(isolation_timeout, now)
-            && context.health.blocked_at.is_some_and(|blocked_at| now - blocked_at < isolation_timeout * 2);
         let local = LocalState {
             member: context.member,
             is_unfit: context.health.unfit_since.is_some(),
@@ -296,7 +293,7 @@ impl Replicator {
             network_slack: context.health.link.get_announced_slack(context.member.incarnation > 1),
             is_idle: context.health.link.is_idle(),
             is_impaired: context.health.link.is_impaired,
-            is_isolated: is_cut_off || context.health.link.is_degraded,
+            is_isolated: context.is_cut_off() || context.health.link.is_degraded,
         };
         context.peers.flush_output(host, &context.clock, local);
         context.jobs.drain(..).for_each(|(lane, job)| host.submit_job(lane, job));
