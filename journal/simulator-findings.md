@@ -156,3 +156,10 @@ An audit named three changes that had made the swarm less strict.
 
 The stricter checks found no product bug. They found that the simulated operator sent requests through quarantined servers. The
 second row also showed that a graceful restart can outlast the availability check, so that check is now repeated after it.
+
+## The last verified member receives nothing
+
+Both backups restart while the primary is cut off from them, and then the primary stops receiving altogether. Its heartbeats arrive
+and its map is current, so the manager saw a working member and never started a recovery. An outdated map had been its only evidence
+of a receive failure. A server that is blocked and has had no answer from a manager for five heartbeats now reports itself as unfit.
+`last_verified_member_receives_nothing` failed 13 of 40 latency seeds before, and none of 60 after.

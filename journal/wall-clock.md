@@ -48,4 +48,9 @@ a clock now leaves its bound where it is (`ignored_clock_narrows_the_wall_time_r
 ## What remains
 
 A server that has never seen a majority can still be misled by two clocks that are wrong in the same direction within the delay of
-one frame. To that server they look like two clocks that agree. The swarm permits such schedules, and has not shown one.
+one frame. To that server they look like two clocks that agree. The swarm permits such schedules.
+
+Another 30,000 stress seeds on the final code showed one (`open/consecutive_jumps_mislead_a_restarted_server`). It fails 3 of 60 latency
+seeds with 69 ms between the two jumps, and none of 200 with 290 ms or with one jump. The rule that ignores a jumping clock probably
+prolongs the error, since it then ignores the correct one. Untried: apply that rule only to a range that is older than a sample can be.
+The same run had one history without a verdict, which is not diagnosed, and one outage (`last_verified_member_receives_nothing`).
