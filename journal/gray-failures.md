@@ -151,3 +151,15 @@ Two of 4,000 fresh seeds delayed a primary's link by 336 or 439 ms each way, and
 The primary should leave, but each backup had only two links, both slow, and reported itself as impaired, so the primary was no outlier.
 The shrunk plans failed in 6 and 5 of 40 runs. A server is now also degraded if all its round trips exceed the longest lease, since it cannot
 serve wherever the fault is. Both plans then passed 150 runs.
+
+## Three outages of partitions with two members
+
+114,000 seeds had passed when a reshuffle made 4 of the next 48,000 miss the 10 s deadline. Three of the shrunk plans also failed at
+3fe2f00, so a clean swarm of that size does not show that the rare cases are gone. Failures are per 100 latency seeds before the fix; after
+it, each plan passed 200.
+
+| Plan | Failures | Cause | Fix |
+|---|---|---|---|
+| `slow_primary_with_one_backup` (two seeds) | 66, 42 | With round trips of 2.8 s, frames still arrive regularly, so the backup saw no silence. The primary needed 6 s to find its own link degraded, and that news needed another 1.4 s | The backup refuses leases once the round trip exceeds its own to the manager by 1.5 times the longest lease. Without the subtraction, a slow backup would replace a healthy primary |
+| `slow_copy_prevents_another_target` | 46 | The only learner lost 47% of its frames. Each byte that it received restarted the 2 s after which the manager adds a target | Only 1 MiB per report counts. Ignoring progress altogether would start a competing copy during every urgent repair of a large partition |
+| `unfit_server_is_the_second_witness` | 1 | Both members restarted, one with a slow disk. The manager ignored the log of an unfit server, and one log proves nothing | Unfit servers count after 2 s, if the partition would otherwise wait. Among equal logs a fit server wins |

@@ -54,3 +54,14 @@ Another 30,000 stress seeds on the final code showed one (`open/consecutive_jump
 seeds with 69 ms between the two jumps, and none of 200 with 290 ms or with one jump. The rule that ignores a jumping clock probably
 prolongs the error, since it then ignores the correct one. Untried: apply that rule only to a range that is older than a sample can be.
 The same run had one history without a verdict, which is not diagnosed, and one outage (`last_verified_member_receives_nothing`).
+
+## A step before the first vote
+
+Both guesses about `consecutive_jumps_mislead_a_restarted_server` were wrong: the one above, and a second one that the clock had jumped to
+the far end of a wide range. A veto by the manager for that case changed nothing (51 of 1,000 seeds, and the same trace hash). Printing
+the votes showed that the step came *before the first vote*, so there was no range to contradict. The server now keeps its clock without
+steps from its start. If the manager confirms that time at the first vote, it becomes the range, and the step is disputed as usual. The plan
+then fails 0 of 1,000 seeds. Starting from the manager's time alone would let one wrong manager delay expiry after each restart.
+
+The plan without a verdict passes on three later builds. On the one nearest to the failed run, the check takes 74 s, and that run had
+shared its cores several times over. We cannot prove that it is the same history.

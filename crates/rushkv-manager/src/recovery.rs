@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use rushkv_types::control::ReplicaPosition;
 use rushkv_types::{Configuration, Duration, EntryId, Member, PartitionId, StoreId};
 
+use crate::liveness::StoreView;
 use crate::state::Recovery;
 use crate::view::ClusterView;
 
@@ -31,6 +32,22 @@ pub enum Assessment {
 
 /// Decides whether and how `partition` can be recovered without data loss.
 pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessment {
+    let assessment = assess_witnesses(view, partition, StoreView::find_position);
+    // An unfit store may be unable to serve, so its log counts only if the partition would otherwise wait.
+    if matches!(assessment, Assessment::WaitingFor(_))
+        && let Assessment::Possible { recovery, .. } =
+            assess_witnesses(view, partition, StoreView::find_reported_position)
+    {
+        return Assessment::Possible { recovery, delay: STARTING_WITNESS_TIMEOUT };
+    }
+    assessment
+}
+
+fn assess_witnesses(
+    view: &ClusterView,
+    partition: PartitionId,
+    find_position: fn(&StoreView, PartitionId) -> Option<&ReplicaPosition>,
+) -> Assessment {
     let map = &view.state.map;
     let configuration = &map.partitions[partition as usize];
     if configuration.iter_members().any(|member| view.is_working_member(member)) {
@@ -40,7 +57,7 @@ pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessmen
     let mut silent_stores = Vec::new();
     for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
         let Some(current) = map.get_current_member(member.store) else { continue };
-        match view.stores[&member.store].find_position(partition) {
+        match find_position(&view.stores[&member.store], partition) {
             Some(position) if position.epoch == configuration.epoch && current != member => {
                 witnesses.push((current, position));
             }
@@ -54,7 +71,8 @@ pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessmen
     // A damaged log is still a prefix of what its store held, so it may be chosen once all have answered.
     let candidates =
         witnesses.iter().filter(|(_, position)| !position.is_damaged || silent_stores.is_empty());
-    let best = candidates.max_by_key(|(member, position)| rank_position(configuration, *member, position));
+    let best =
+        candidates.max_by_key(|(member, position)| rank_position(view, configuration, *member, position));
     match best {
         Some(&(primary, position)) if intact_count > 0 && position.last_entry >= configuration.committed => {
             let get_delay = |store: &StoreId| match view.stores[store].is_up && !view.stores[store].is_unfit {
@@ -89,7 +107,8 @@ pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<Rec
         let positions = assigned_counts
             .keys()
             .filter_map(|member| Some((*member, view.stores[&member.store].find_position(partition)?)));
-        let best = positions.max_by_key(|(member, position)| rank_position(configuration, *member, position));
+        let best =
+            positions.max_by_key(|(member, position)| rank_position(view, configuration, *member, position));
         let (primary, last_entry) = match best {
             Some((member, position)) => (member, position.last_entry),
             None => (*assigned_counts.iter().min_by_key(|(_, count)| **count)?.0, EntryId::default()),
@@ -125,7 +144,14 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
     Ok(())
 }
 
-/// Ranks logs by their last entry. Ties go to the former primary, which keeps the cluster balanced.
-fn rank_position(configuration: &Configuration, member: Member, position: &ReplicaPosition) -> impl Ord {
-    (position.last_entry, !position.is_damaged, member.store == configuration.primary.store)
+/// Ranks logs by their last entry. Ties go to a fit store, and then to the former primary, which keeps the cluster
+/// balanced.
+fn rank_position(
+    view: &ClusterView,
+    configuration: &Configuration,
+    member: Member,
+    position: &ReplicaPosition,
+) -> impl Ord {
+    let is_fit = !view.stores[&member.store].is_unfit;
+    (position.last_entry, !position.is_damaged, is_fit, member.store == configuration.primary.store)
 }

@@ -14,6 +14,8 @@ use rushkv_types::{Duration, Instant, PartitionId};
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 const MAX_EXTRA_TARGET_COUNT: usize = 2;
+/// Reports are a second apart, so a slower unpaced copy has a faulty link or disk.
+const MIN_COPY_BYTES_PER_REPORT: u64 = 1 << 20;
 
 struct Outage {
     started_at: Instant,
@@ -42,10 +44,11 @@ impl StallDetector {
         let outage = self.record_outage(report.partition, now);
         let copied_bytes =
             report.copies.iter().map(|(_, byte_count)| *byte_count).reduce(u64::saturating_add);
-        if copied_bytes > std::mem::replace(&mut outage.copied_bytes, copied_bytes) {
+        let previous_bytes = std::mem::replace(&mut outage.copied_bytes, copied_bytes);
+        if copied_bytes > previous_bytes {
             outage.copying_until = now + STALL_TIMEOUT;
-            // A copy that advances explains the outage, and ends it without another target.
-            if copied_bytes > Some(0) {
+            // A fast copy explains the outage, and ends it without another target.
+            if copied_bytes.unwrap_or(0) - previous_bytes.unwrap_or(0) >= MIN_COPY_BYTES_PER_REPORT {
                 outage.started_at = now;
             }
         }

@@ -38,6 +38,8 @@ pub(crate) struct ManagerLink {
     /// The manager that last answered a heartbeat.
     leader: Option<Address>,
     answered_at: Option<RunTime>,
+    /// The round trip of the latest heartbeat that was answered.
+    pub round_trip: Duration,
     /// The wall clock of `leader`.
     pub wall_sample: Option<WallSample>,
     /// The send time of the first heartbeat after the last answer.
@@ -73,8 +75,10 @@ pub(crate) fn compute_rate(interval: Duration, count: u64) -> u32 {
 }
 
 impl ManagerLink {
-    pub fn record_answer(&mut self, leader: Address, now: RunTime) {
+    pub fn record_answer(&mut self, leader: Address, round_trip: Duration, now: RunTime) {
         self.leader = Some(leader);
+        self.round_trip = round_trip;
+        self.link_sample.record_round_trip(round_trip);
         self.answered_at = Some(now);
         self.unanswered_since = None;
     }

@@ -297,11 +297,23 @@ impl Peer {
     }
 
     /// Stops granting leases to a peer whose frames arrive but which cannot serve: it does not hear this
-    /// server, or it needs a manager that only this server reaches. Its backups then take over.
-    pub fn update_refusal(&mut self, now: RunTime, has_manager: bool, settings: &ReplicationSettings) {
-        let is_ineffective = self.is_isolated || self.get_silence(now) > settings.grace_period;
+    /// server, its leases expire long before they arrive, or it needs a manager that only this server reaches. Its
+    /// backups then take over. `manager_round_trip` is absent if no manager answers this server.
+    pub fn update_refusal(
+        &mut self,
+        now: RunTime,
+        manager_round_trip: Option<Duration>,
+        settings: &ReplicationSettings,
+    ) {
+        let is_ineffective = manager_round_trip.is_some_and(|manager_round_trip| {
+            // A delay on this server's own link is part of both round trips.
+            let peer_delay = self.round_trip.saturating_sub(manager_round_trip);
+            self.is_isolated
+                || self.get_silence(now) > settings.grace_period
+                || peer_delay > (settings.lease_period + MAX_SLACK) * 3 / 2
+        });
         let since = self.ineffective_since.unwrap_or(now);
-        self.ineffective_since = (is_ineffective && has_manager).then_some(since);
+        self.ineffective_since = is_ineffective.then_some(since);
         let is_refusing = self.ineffective_since.is_some() && now - since > settings.grace_period * 3;
         if self.is_refusing && !is_refusing {
             // The next frame grants a lease for a send time that was received during the refusal.

@@ -47,8 +47,7 @@ impl Replicator {
         match message.reply {
             ManagerReply::Heartbeat { sent_at, wall_time } if message.cluster.is_some() => {
                 let Context { manager, clock, .. } = &mut self.context;
-                manager.record_answer(message.sender, clock.run_time);
-                manager.link_sample.record_round_trip(clock.now - sent_at);
+                manager.record_answer(message.sender, clock.now - sent_at, clock.run_time);
                 manager.wall_sample =
                     wall_time.map(|time| WallSample::new(time, clock.now - sent_at, clock.now));
             }

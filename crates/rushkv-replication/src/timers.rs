@@ -144,12 +144,13 @@ impl Replicator {
         }
         // A few lost heartbeats must not restart the period before a refusal.
         let has_manager = context.manager.has_answered_within(settings.heartbeat_interval * 4, now);
+        let manager_round_trip = has_manager.then_some(context.manager.round_trip);
         let mut lapsing_count = 0;
         context.health.has_backlogged_peer = false;
         for position in 0..context.peers.linked.len() {
             let index = context.peers.linked[position];
             let peer = &mut context.peers[index];
-            peer.update_refusal(now, has_manager, settings);
+            peer.update_refusal(now, manager_round_trip, settings);
             if peer.is_refusal_pending(now, settings) {
                 context.manager.request_contact();
             }

@@ -75,6 +75,8 @@ pub(crate) struct WallClock {
     read_at: Instant,
     /// Absent until the first vote. The local clock applies meanwhile.
     range: Option<OffsetRange>,
+    /// The local clock without the steps that it has made since the start.
+    unstepped_offset: Option<i64>,
     voted_at: Instant,
     next_vote_at: Instant,
     /// Since when both middle clocks have contradicted `range`.
@@ -87,10 +89,10 @@ impl WallClock {
         let offset = compute_offset(wall_time, now);
         let change = offset - std::mem::replace(&mut self.local_offset, offset);
         let elapsed = now - std::mem::replace(&mut self.read_at, now);
-        if let Some(range) = &mut self.range
-            && change.abs() <= compute_max_drift(elapsed) + ROUNDING_ERROR_MS
-        {
-            *range = OffsetRange { earliest: range.earliest + change, latest: range.latest + change };
+        let drift = if change.abs() <= compute_max_drift(elapsed) + ROUNDING_ERROR_MS { change } else { 0 };
+        self.unstepped_offset = Some(self.unstepped_offset.map_or(offset, |unstepped| unstepped + drift));
+        if let Some(range) = &mut self.range {
+            *range = OffsetRange { earliest: range.earliest + drift, latest: range.latest + drift };
         }
     }
 
@@ -103,6 +105,13 @@ impl WallClock {
         self.next_vote_at = now + VOTE_INTERVAL;
         if samples.is_empty() {
             return;
+        }
+        // A step ahead before the first vote is disputed like a later one, if the manager confirms the former time.
+        if let (None, Some(offset), Some(sample)) = (self.range, self.unstepped_offset, manager_sample)
+            && self.local_offset > offset + MAX_SKEW_MS
+            && sample.extrapolate_range(now).find_agreeing_offset(offset).is_some()
+        {
+            (self.range, self.voted_at) = (Some(OffsetRange::from_offset(offset)), now);
         }
         let local = OffsetRange::from_offset(self.local_offset);
         let (mut lower, mut upper) =
