@@ -163,3 +163,10 @@ Both backups restart while the primary is cut off from them, and then the primar
 and its map is current, so the manager saw a working member and never started a recovery. An outdated map had been its only evidence
 of a receive failure. A server that is blocked and has had no answer from a manager for five heartbeats now reports itself as unfit.
 `last_verified_member_receives_nothing` failed 13 of 40 latency seeds before, and none of 60 after.
+
+## An optimization that removed coverage
+
+To build log pages off the main thread, 19e5083 gave the simulator its own copy of "write, then sync". Every trace hash was unchanged,
+and CI only checked that the planted bugs compile. The next full run missed `acknowledgement_before_sync` and `failed_sync_is_retried`
+in 20,000 seeds each, because the product's job no longer ran. That job runs again, and the device only reuses the prepared pages. CI now
+requires every planted bug to be caught, which adds under a minute.

@@ -49,6 +49,8 @@ pub struct Device {
     pub table_damage: Option<TableDamage>,
     /// The number of injected errors that the running process has received.
     pub error_count: Cell<u64>,
+    /// The address of a buffer that the running job will write, and its contents as pages.
+    pub(super) prepared_pages: RefCell<Option<(usize, SparseBytes)>>,
     remaining_operation_count: Cell<Option<u64>>,
     open_snapshots: RefCell<Vec<SnapshotId>>,
     usage: Cell<Usage>,
@@ -116,26 +118,6 @@ impl Device {
         read(Storage { disk: &disk, engine: &self.engine })
     }
 
-    pub(super) fn write_sparse(&self, name: &str, offset: u64, bytes: SparseBytes) -> StorageResult<()> {
-        self.begin_modification()?;
-        self.add_usage(bytes.get_length(), 0);
-        let mut filesystem = self.filesystem.borrow_mut();
-        if self.is_full.get() {
-            let allocated_bytes = filesystem.get_contents(name).map_or(0, |contents| contents.len());
-            let writable_bytes = allocated_bytes.saturating_sub(offset as usize);
-            if writable_bytes < bytes.get_length() {
-                filesystem.write_at(
-                    name,
-                    offset.min(allocated_bytes as u64) as usize,
-                    &bytes.read_range(0..writable_bytes),
-                );
-                return self.inject_error(StorageError::NoSpace);
-            }
-        }
-        filesystem.write_sparse(name, offset as usize, bytes);
-        Ok(())
-    }
-
     fn begin_modification(&self) -> StorageResult<()> {
         match self.remaining_operation_count.get() {
             Some(0) => return Err(StorageError::Io("the process was killed".to_owned())),
@@ -197,7 +179,31 @@ impl Disk for Device {
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()> {
-        self.write_sparse(name, offset, bytes.into())
+        let bytes = match self.prepared_pages.take() {
+            Some((address, pages))
+                if address == bytes.as_ptr().addr() && pages.get_length() == bytes.len() =>
+            {
+                pages
+            }
+            _ => bytes.into(),
+        };
+        self.begin_modification()?;
+        self.add_usage(bytes.get_length(), 0);
+        let mut filesystem = self.filesystem.borrow_mut();
+        if self.is_full.get() {
+            let allocated_bytes = filesystem.get_contents(name).map_or(0, |contents| contents.len());
+            let writable_bytes = allocated_bytes.saturating_sub(offset as usize);
+            if writable_bytes < bytes.get_length() {
+                filesystem.write_at(
+                    name,
+                    offset.min(allocated_bytes as u64) as usize,
+                    &bytes.read_range(0..writable_bytes),
+                );
+                return self.inject_error(StorageError::NoSpace);
+            }
+        }
+        filesystem.write_sparse(name, offset as usize, bytes);
+        Ok(())
     }
 
     fn sync_file(&self, name: &str) -> StorageResult<()> {

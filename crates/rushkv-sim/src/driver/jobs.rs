@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 
 use rushkv_types::Random;
 use rushkv_types::driver::{JobLane, JobOutput, SyncedWrite};
-use rushkv_types::storage::Disk;
 
 use super::machine::Input;
 use super::sparse::SparseBytes;
@@ -35,9 +34,12 @@ impl Job {
     fn run_on(self, device: &Device) -> JobOutput {
         match self {
             Self::Closure(job) => job(device.get_storage()),
-            Self::Write(SyncedWrite { file_name, offset, bytes, finish }, pages) => {
-                let result = device.write_sparse(&file_name, offset, pages);
-                finish(bytes, result.and_then(|()| device.sync_file(&file_name)))
+            // The product's own job must run, so that the simulation covers its sync and its error handling.
+            Self::Write(write, pages) => {
+                device.prepared_pages.replace(Some((write.bytes.as_ptr().addr(), pages)));
+                let output = write.into_job()(device.get_storage());
+                device.prepared_pages.take();
+                output
             }
         }
     }
