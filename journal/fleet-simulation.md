@@ -83,7 +83,22 @@ The model changes in one way: a timer that falls within the lookahead of its own
 has a p99 of 0.560 and 3.561 ms, against 0.558 and 3.555 before. Clusters below 100 servers defer nothing, and 200 swarm seeds had
 exactly the same number of events. Recording the effects costs the swarm about 5% (8.0 to 9.0 s against 7.5 to 8.1, three pairs).
 
-The main thread is now the limit: the event queue is 16% of its profile, the simulated files about 10%, waiting for workers 13%,
+Wall seconds per loaded simulated second; the target is 10. The load average was 50 to 100 throughout, and the same build varied by
+a factor of two or more, so no row is from a quiet machine.
+
+| Build | Threads | Difference of two durations | Span of the load in a profile |
+|---|---|---|---|
+| Before | 1 | 7.4, 12.8, 14.4, 18.0; just before the last row 21.8, 22.6, 24.9 | |
+| Deferred turns | 1 | 15.8, 16.3, 18.9 | |
+| Deferred turns | 4 | 6.8, 8.8, 13.3, 14.6 | 7.7, 10.0 |
+| Also building the pages of a log write in its turn | 4, then 7 | | 11.5, then 10.2 |
+| The same | 5 | 9.7, 9.7, 13.6 | |
+
+On one core, `--duration 4` took 82 to 88 s against 57 to 77 s at the same time, with other changes of the product in between. Moving the
+pages cut page clearing from 9.3 to 5.3% of the main thread. It also bypassed the product's write job, so that two planted bugs
+escaped until that was corrected.
+
+With four threads and before that change, the main thread was the limit: the event queue was 16% of its profile, the simulated files about 10%, waiting for workers 13%,
 and the clients most of the rest. The workers are idle for two thirds of their time, and spin, so a run uses more CPU time than
 before. A worker without a core would stall everything, so the main thread runs all turns itself for a while when it has been
 blocked for half of 100 ms.
