@@ -27,6 +27,10 @@ reader per server that ignores `MOVED`. A second one repeatedly reads the last w
 | `swap` | Three servers in turn start to drain during `admin verify`, and get SIGTERM. Successors prepare their caches |
 | `damage-tables` | Every table of a running server is overwritten in places, while another server fails. The audit restarts it twice, as a supervisor does |
 | `idle` | The clients pause until the leases have doubled, and resume just after a server is isolated |
+| `undecided` | The managers' syncs slow down while a server drains or has a short fault. All managers then die for 12 s, which counts as outage time. It needs four servers |
+| `copy` | As `wipe-two`. Then, up to four times, any server is killed as soon as a wiped one creates a table |
+| `upgrade-one`, `upgrade-rolling`, `upgrade-killed` | One node, each node in turn, or all nodes after a SIGKILL restart into `$RUSHKV_UPGRADE`. The proxy and `admin` stay at `$RUSHKV` |
+| `+pipelines` | Eight more proxy clients each pipeline 160 commands on 128 hash keys of one partition, which is sized to exceed the send window |
 | `+burst` | Four more clients write large objects without a pause, so that faults interrupt fragmented writes and checkpoints fall behind |
 
 The summary of a run lists the servers' event counters, which show the paths that it reached.
@@ -37,7 +41,7 @@ The summary of a run lists the servers' event counters, which show the paths tha
 |---|---|
 | P1 Durability | Every acknowledged token is in the final log, at the index of its reply |
 | P2 Linearizability | The indexes of reads and writes agree with real time, and each read names the token at its index |
-| P3 Order | A key's version grows with the index. A partition's write versions are unique and agree with real time |
+| P3 Order | A key's version grows with the index. A partition's write versions are unique and agree with real time. A proxy pipeline's commands on one hash key take effect in order |
 | P4 Atomicity | All keys of a hash key reflect the same writes, also a 1 MiB value and all 17,000 scores of a sorted set, through `ZUNIONSTORE`, `RENAME` and `ZREMRANGEBYRANK` |
 | P5 Availability; serving without managers | Every proxy request succeeds within 10 s. Time in episodes with several faulty nodes does not count |
 | Retryable errors | No token that only got `MOVED`, `TRYAGAIN` or `CLUSTERDOWN` is in a log. An undocumented error is a violation. `test_overload.py` checks the same for writes that the proxy's native client sheds |
@@ -53,12 +57,12 @@ authority against TLS; a node with foreign credentials; a locked data directory;
 running server; `init` with another partition count; an altered backup file; a data directory of the previous
 format and the reverse, both of which stop the server with both version numbers and mark no damage.
 
-Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full disk, `WATCH`, pipeline order, RESP3,
+Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full disk, `WATCH`, pipelines sent directly to a server, RESP3,
 `admin recover`, and the native client other than through the proxy.
 
 ## The checker can fail
 
-`test_checker.py` alters a correct history in 17 ways, and requires exactly the expected kind of violation for each. In a
+`test_checker.py` alters a correct history in 18 ways, and requires exactly the expected kind of violation for each. In a
 real run that rolled back all ten nodes together, which the assumptions exclude, the checker reported 3,916 lost writes,
 3,302 linearizability violations, 1,124 order violations and one early expiry.
 
@@ -136,6 +140,57 @@ Two new seeds ran once each for 300 s with the default episodes, at the same tim
 | 301 | Default | 327 | 234,009 | 826 | 818 | 8.30 | 0 |
 | 302 | `--io-uring`, `--pin-loops` | 360 | 258,819 | 880 | 767 | 13.33 | 8 requests over 10 s (finding 7) |
 
+## Withdrawals, send windows, parallel copies and the upgrade
+
+Each seed ran once, with data in memory-backed files. Seeds 401 to 406 shared 15 cores at a load average of 55 to 130. The
+others shared 7 cores with a second audit and one or two `rushkv chaos` runs. An upgrade starts from 3fe2f00. Every violation
+is a request of more than 10 s. No reply was wrong, and no acknowledged write was lost.
+
+| Seed | Commit | Servers, partitions; main episodes | Faults | Attempts | Outage, s | Violations |
+|---|---|---|---|---|---|---|
+| 401 | a86d7f4 | 5, 32; `undecided`, `+pipelines` | 192 | 449,928 | 13.34 | 4 (finding 8) |
+| 402 | a86d7f4 | 4, 2; `copy` | 143 | 140,671 | 11.28 | 3 (finding 8) |
+| 403 | a86d7f4 | 5, 32; `upgrade-killed` | 106 | 37,973 | 5.24 | 0 |
+| 404 | a86d7f4 | 5, 32; `upgrade-one` between other faults, with `undecided` | 127 | 139,219 | 13.67 | 2 (finding 6), 17 (finding 9) |
+| 405 | aee35f4 | 5, 32; `undecided`, three managers | 115 | 189,325 | 2.29 | 0 |
+| 406 | aee35f4 | 5, 32; `undecided` | 188 | 180,236 | 2.25 | 0 |
+| 501 | ff5e2a7 | 5, 32; default | 353 | 362,515 | 6.23 | 0 |
+| 502 | ff5e2a7 | 5, 32; default, io_uring | 323 | 355,500 | 6.81 | 0 |
+| 503 | ff5e2a7 | 4, 4; default | 272 | 300,019 | 3.05 | 0 |
+| 504 | ff5e2a7 | 5, 32; `upgrade-one` between other faults, without `undecided` | 233 | 232,015 | 3.75 | 0 |
+| 505 | ff5e2a7 | 5, 32; `upgrade-killed` | 166 | 137,755 | 2.51 | 0 |
+| 506 | ff5e2a7 | 4, 2; as 402 | 323 | 303,715 | 3.13 | 0 |
+| 507 | ff5e2a7 | 5, 32; as 401 | 288 | 741,862 | 3.52 | 0 |
+| 508 | ff5e2a7 | 5, 32; `upgrade-rolling+pipelines` | 66 | 131,299 | 1.06 | 0 |
+| 509 | ff5e2a7 | 6, 2,048; default | 141 | 306,487 | 9.74 | 0 |
+| 510 | ff5e2a7 | 5, 32; default | 456 | 624,452 | 8.59 | 0 |
+| 511 | 2c88bc7 | 5, 32; default | 323 | 324,418 | 4.79 | 0 |
+| 512 | 2c88bc7 | 4, 4; `undecided`, `copy`, `+pipelines` | 271 | 524,629 | 5.62 | 0 |
+| 513 | 2c88bc7 | 5, 32; `upgrade-killed` | 117 | 59,517 | 3.28 | 0 |
+| 514 | 2c88bc7 | 5, 32; `upgrade-rolling+pipelines` | 118 | 134,456 | 1.35 | 0 |
+
+Seeds 405 and 406 had 31 outages of all managers, with at least 70 withdrawals and 96 fences. Seed 506 had 140 kills during
+copies, and at least 862 concurrent imports. The outages of 509 and 510 are close to the limit and are not diagnosed, because a
+passing run keeps no history.
+
+## Changed checks since 3fe2f00
+
+| Change | Judgment |
+|---|---|
+| Final reads in one batch; table damage on top of the other faults | Restored. The socket buffer grows only to what the replies need |
+| The operator acts only after the convergence deadline | Restored, with a remainder: in a run that needs the step, the other partitions also get a second deadline |
+| `check_reads` lets a primary read after its successor's appointment | Looser only in an epoch with a confirmed withdrawal. There it forbids reads after the successor's first commit, which is what P2 needs |
+| Limited searches for a linearization | As strict: they use the same steps, and only a complete order counts |
+| A small fragment window in every swarm seed | **Weaker**: few writes had all fragments in flight. Half of the seeds have the default window again |
+| Imports replaced 2 of 8 writes in the engine's contract test | **Weaker.** They are now added to the 8 |
+| The simulator performed log writes itself instead of running the product's job | **Weaker**, and this review read the change and missed that. Two planted bugs that escaped showed it |
+| The small `partition-copy` scenario pauses the balancer | As strict: the sender keeps several copies. Without the pause it has one, and three seeds meet every target |
+| A new test of shedding waits 2.5 s instead of 2 s | It still fails without its fix |
+| Two unit tests of `clock.rs` are gone | The tests of `wall_clock.rs` cover their cases |
+| The plan `history_check_has_no_verdict` is gone | It passes now, but the history of the one run that timed out never got a verdict |
+| The planner's bound of 108% instead of 113%; the copy benchmark's baseline and end; a repeated availability check | Stricter |
+| `bench --max-waiting` defaults to 3 s of arrivals, and the client sheds later | Product changes. Requests that used to fail now wait, so compare latencies too, not only failure counts |
+
 ## Findings
 
 1. **`admin verify` failed on a healthy cluster.** It keeps up to 512 comparisons open, and digests run at a low priority. On
@@ -165,3 +220,22 @@ Two new seeds ran once each for 300 s with the default episodes, at the same tim
    on two of those partitions. The primary must not serve, since the swap may have been committed. It proposes up to 350 ms
    after the last answer of a manager, so we believed that the window could be narrowed, but not closed. That was
    [wrong](role-changes.md#managers-that-fail-during-a-change).
+8. **Later large writes still overtook a small write with cold keys.** Finding 5 ordered the blocked requests, but a large write
+   took the cache while an older request was loading, so each round of loads cost one large write. Write backpressure also put the
+   request behind later arrivals. After 4 s it was refused, and its retry started last. A first reproducer showed no overtaking,
+   because its keys stayed cached. The second has one partition, 128 MiB, six large writers, eight small clients and random reads
+   of 64 MiB, for 30 s on overloaded cores. The builds ran side by side.
+
+   | Build | Later large writes that precede a small one: mean, maximum | Longest small write, s |
+   |---|---|---|
+   | 3fe2f00 | 1.61, 9 | 12.0 |
+   | Before the fix | 2.28, 11 | 12.1 |
+   | A long request waits for the loads of older ones | 0.38, 3 | 8.1 |
+   | The backpressure queue also keeps the order of arrival | 0.04, 1 | 7.4 |
+   | Three more runs before the fix | 0.95 to 1.69, 7 | 6.7 to 7.5 |
+   | Three more with both changes | 0, 0 | 3.3 to 4.0 |
+
+   Finding 6 remains. The longest large write took 14.6 s in the fourth row, and 7.5 s in the second. With sets of 50,000 members the queue
+   always exceeds the hold timeout, and 15 to 26 requests failed in every build.
+9. **A mixed cluster keeps finding 7.** A server of 3fe2f00 neither withdraws a proposal nor confirms a withdrawal. In two of four
+   `undecided` episodes during an upgrade, some partitions waited 12 to 13 s, until the managers returned.
