@@ -59,11 +59,6 @@ pub(crate) struct ManagerLink {
     admin_requests: BTreeMap<u64, AdminRequest>,
 }
 
-/// Returns the interval between attempts of something that has been unanswered for `age`.
-fn compute_retry_interval(age: Duration) -> Duration {
-    (age / 16).clamp(RETRY_INTERVAL, MAX_RETRY_INTERVAL)
-}
-
 fn strip_port(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
@@ -75,6 +70,12 @@ pub(crate) fn compute_rate(interval: Duration, count: u64) -> u32 {
 }
 
 impl ManagerLink {
+    /// Returns the interval between attempts of something that has been unanswered for `age`. Retries within a round
+    /// trip would add to the load of a leader that is slow because all servers need it.
+    fn compute_retry_interval(&self, age: Duration) -> Duration {
+        (age / 16).max(self.round_trip * 2).clamp(RETRY_INTERVAL, MAX_RETRY_INTERVAL)
+    }
+
     pub fn record_answer(&mut self, leader: Address, round_trip: Duration, now: RunTime) {
         self.leader = Some(leader);
         self.round_trip = round_trip;
@@ -125,8 +126,8 @@ impl ManagerLink {
         let now = clock.run_time;
         let interval = match self.unanswered_since {
             _ if !self.needs_contact => settings.heartbeat_interval,
-            Some(since) => compute_retry_interval(now - since),
-            None => RETRY_INTERVAL,
+            Some(since) => self.compute_retry_interval(now - since),
+            None => self.compute_retry_interval(Duration::ZERO),
         };
         if self.heartbeat_sent_at.is_some_and(|sent_at| now - sent_at < interval)
             && clock.now < self.heartbeat_deadline
@@ -152,7 +153,7 @@ impl ManagerLink {
     }
 
     pub fn retransmit_proposal(&mut self, open: &mut OpenProposal, now: RunTime) {
-        if now - open.sent_at >= compute_retry_interval(now - open.opened_at) {
+        if now - open.sent_at >= self.compute_retry_interval(now - open.opened_at) {
             open.sent_at = now;
             self.proposals.push(open.proposal.clone());
             self.has_retransmission = true;
@@ -201,7 +202,9 @@ impl ManagerLink {
         now: RunTime,
     ) {
         let frame = encode_frame(FrameKind::ToManager, message);
-        let is_late = self.unanswered_since.is_some_and(|since| now - since >= RETRY_INTERVAL);
+        let is_late = self
+            .unanswered_since
+            .is_some_and(|since| now - since >= self.compute_retry_interval(Duration::ZERO));
         if let Some(leader) = &self.leader {
             host.send_frame(leader, FrameLane::Control, &frame);
         }
@@ -220,5 +223,20 @@ mod tests {
     #[test]
     fn slightly_late_report_does_not_lower_a_small_rate() {
         assert_eq!(compute_rate(Duration::from_millis(1_005), 9), 9);
+    }
+
+    #[test]
+    fn server_that_needs_a_slow_leader_sends_it_fewer_heartbeats() {
+        let settings = ReplicationSettings::new(Default::default(), Vec::new());
+        for (round_trip_ms, expected_count) in [(1, 40), (50, 10), (900, 5)] {
+            let (mut link, mut clock, start) = (ManagerLink::default(), Clock::default(), RunTime::default());
+            link.record_answer(Address::new(), Duration::from_millis(round_trip_ms), start);
+            let is_heartbeat_due = |&elapsed_ms: &u64| {
+                link.request_contact();
+                clock.run_time = start + Duration::from_millis(elapsed_ms);
+                link.poll_heartbeat(&clock, &settings).is_some()
+            };
+            assert_eq!((0..1_000).filter(is_heartbeat_due).count(), expected_count);
+        }
     }
 }
