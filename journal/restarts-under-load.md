@@ -64,3 +64,19 @@ The partitions serve again after 220 ms. A profile of the next 250 ms shows the 
 cache misses. The slowest request was one of the oldest, which suggested that a request waits for the backlog of loads once per round of loads.
 The store now submits at most 512 loads, and those of a request that has already waited go first. The gain is within the noise, and the target of
 300 ms is still missed. Only a [warm cache on the first backup](role-changes.md#preparing-the-successor) or more cores would remove the misses.
+
+On an idle machine at 700,000 ops/s, in three alternating runs of four trials, the worst trials of 3fe2f00 took 1,806, 1,662 and 1,143 ms, and 199,067
+requests failed in the last. Those of fadde0a took 685, 700 and 748 ms, with no failure. The first trials of each run did not improve.
+
+## The manager leader after a power loss
+
+With all these changes, 90 real servers at 850,000 ops/s had an outage of 9.0 s and no failed request. But `power-loss` with 300 simulated servers on
+`small-machines` still had 11.5 s, and also missed at a hundredth of the load, so the clients were not the cause. Every server that needed a manager
+sent heartbeats and proposals to all five every 25 ms, which saturated the leader. A retry now waits for two round trips, up to 200 ms.
+
+| Simulated, 300 servers, 8,500 ops/s | Longest outage in two seeds |
+|---|---|
+| Before | 10.5 and 12.4 s |
+| Retries follow the round trip | 6.2 and 6.6 s |
+
+A change that let the map publisher make up its idle link time was also tried, and not kept. The fix has not run at the full rate or on real machines.
