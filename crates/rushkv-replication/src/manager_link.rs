@@ -228,7 +228,7 @@ mod tests {
     #[test]
     fn server_that_needs_a_slow_leader_sends_it_fewer_heartbeats() {
         let settings = ReplicationSettings::new(Default::default(), Vec::new());
-        for (round_trip_ms, expected_count) in [(1, 40), (50, 10), (900, 5)] {
+        for (round_trip_ms, expected_count) in [(1, 16), (50, 4), (900, 2)] {
             let (mut link, mut clock, start) = (ManagerLink::default(), Clock::default(), RunTime::default());
             link.record_answer(Address::new(), Duration::from_millis(round_trip_ms), start);
             let is_heartbeat_due = |&elapsed_ms: &u64| {
@@ -236,7 +236,8 @@ mod tests {
                 clock.run_time = start + Duration::from_millis(elapsed_ms);
                 link.poll_heartbeat(&clock, &settings).is_some()
             };
-            assert_eq!((0..1_000).filter(is_heartbeat_due).count(), expected_count);
+            // After 400 ms without an answer, the age lengthens the interval too.
+            assert_eq!((0..400).filter(is_heartbeat_due).count(), expected_count);
         }
     }
 }
