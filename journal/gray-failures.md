@@ -163,3 +163,7 @@ it, each plan passed 200.
 | `slow_primary_with_one_backup` (two seeds) | 66, 42 | With round trips of 2.8 s, frames still arrive regularly, so the backup saw no silence. The primary needed 6 s to find its own link degraded, and that news needed another 1.4 s | The backup refuses leases once the round trip exceeds its own to the manager by 1.5 times the longest lease. Without the subtraction, a slow backup would replace a healthy primary |
 | `slow_copy_prevents_another_target` | 46 | The only learner lost 47% of its frames. Each byte that it received restarted the 2 s after which the manager adds a target | Only 1 MiB per report counts. Ignoring progress altogether would start a competing copy during every urgent repair of a large partition |
 | `unfit_server_is_the_second_witness` | 1 | Both members restarted, one with a slow disk. The manager ignored the log of an unfit server, and one log proves nothing | Unfit servers count after 2 s, if the partition would otherwise wait. Among equal logs a fit server wins |
+
+With these fixes, the 100,000 seeds from 40,000,000 passed. After the next change of timing (slower retries to a slow manager leader), the 100,000
+from 50,000,000 had the two outages in `tests/open`. The first fails 4 of 60 latency seeds with and without that change. The second fails 2 of 60
+with it and none without, so the change may contribute. Untried: let an urgent repair use a draining server when no other can take it.
