@@ -148,7 +148,7 @@ impl Leader {
             }
             ManagerRequest::Release { .. } => {}
             ManagerRequest::Admin { request_id, body } => {
-                self.handle_admin_request(host, consensus, request_id, reply_address, &body, now);
+                self.handle_admin_request(host, consensus, request_id, reply_address, body, now);
             }
         }
     }
@@ -214,7 +214,7 @@ impl Leader {
         effects.evicted_stores.iter().for_each(|store| self.liveness.record_eviction(*store, now));
         effects.event_names.iter().for_each(|name| host.count_event(name));
         effects.descriptions.iter().for_each(|description| tracing::info!("{description}"));
-        self.answer_applied_requests(host, consensus);
+        self.advance_requests(host, consensus, now);
         if !effects.involved_stores.is_empty() {
             self.supervisor.request_run();
         }

@@ -169,9 +169,10 @@ fn add_urgent_target(model: &mut Model, index: usize, targets: &mut StoreList) {
     }
     let receiver = model.choose_receiver(index, &working, true, |_, _| true);
     let holders = &model.partitions[index].holders;
-    // A draining store that still has the data is the last resort.
+    // A draining store is the last resort, preferably one that still has the data.
     let is_usable = |store: &usize| model.stores[*store].is_working() && !working.contains(store);
-    let Some(receiver) = receiver.or_else(|| holders.iter().copied().find(is_usable)) else { return };
+    let find_draining = || holders.iter().copied().chain(0..model.stores.len()).find(is_usable);
+    let Some(receiver) = receiver.or_else(find_draining) else { return };
     let absent = targets.iter().copied().filter(|store| !working.contains(store));
     if let Some(least_useful) =
         absent.max_by_key(|store| (!holders.contains(store), model.stores[*store].availability))

@@ -36,6 +36,11 @@ pub(crate) fn compute_grace_slack(slack: Duration) -> Duration {
     (slack * 11 + Duration::from_nanos(8)) / 9
 }
 
+/// Returns the length of the longest lease. No link with a longer round trip can carry one.
+pub(crate) fn compute_max_lease(settings: &ReplicationSettings) -> Duration {
+    settings.lease_period + MAX_SLACK
+}
+
 /// The measurements of one link in the current period.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LinkSample {
@@ -152,7 +157,12 @@ impl LinkHealth {
         let is_manager_bad = manager.is_lossy() || (manager.is_slow() && !has_fast_peer);
         let bad_peer_count = peers.iter().filter(|peer| peer.is_lossy() || peer.is_slow()).count();
         let bad_count = bad_peer_count + usize::from(is_manager_bad);
-        self.score = if !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
+        // No lease covers such round trips, so this server cannot serve wherever the fault is. It has usually lost its
+        // peers, and a new one takes seconds to answer, so the manager's link suffices until a peer refutes it.
+        let max_round_trip = compute_max_lease(settings) - settings.beacon_interval;
+        let is_beyond_lease = manager.get_shortest_round_trip() > Some(max_round_trip)
+            && peers.iter().filter_map(LinkSample::get_shortest_round_trip).all(|trip| trip > max_round_trip);
+        self.score = if is_beyond_lease || !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
             (self.score + 1).min(DEGRADED_SCORE + 1)
         } else {
             self.score.saturating_sub(1)
@@ -162,10 +172,6 @@ impl LinkHealth {
         let (report_count, impaired_count) = (reports.clone().count(), reports.filter(|&flag| flag).count());
         let is_outlier = if report_count == 0 { self.is_degraded } else { impaired_count * 2 < report_count };
         self.is_impaired = self.score > 0 || is_manager_bad;
-        // No lease covers such round trips, so this server cannot serve wherever the fault is.
-        let max_round_trip = settings.lease_period + MAX_SLACK - settings.beacon_interval;
-        let exceeds_lease = |link: &LinkSample| link.get_shortest_round_trip() > Some(max_round_trip);
-        let is_beyond_lease = peers.iter().chain([&manager]).all(exceeds_lease);
         self.is_degraded = self.score >= DEGRADED_SCORE && (is_outlier || is_beyond_lease);
     }
 }
@@ -211,6 +217,25 @@ mod tests {
             let mut health = LinkHealth::default();
             health.finish_period(&[peer], slow, &settings);
             assert_eq!(health.is_impaired, is_impaired);
+        }
+    }
+
+    #[test]
+    fn server_beyond_every_lease_stays_degraded_without_peers_until_one_is_fast() {
+        let settings = ReplicationSettings::new(StoreInfo::default(), Vec::new());
+        let (mut health, mut slow) = (LinkHealth::default(), LinkSample::default());
+        slow.record_round_trip(Duration::from_secs(2));
+        let fast = create_sample(1, 0, false);
+        let periods: [(&[LinkSample], bool); 5] = [
+            (&[slow], false),
+            (&[slow], true),
+            (&[], true),
+            (&[LinkSample::default()], true),
+            (&[fast], true),
+        ];
+        for (peers, is_degraded) in periods.into_iter().chain([([fast].as_slice(), false)]) {
+            health.finish_period(peers, slow, &settings);
+            assert_eq!(health.is_degraded, is_degraded, "{peers:?}");
         }
     }
 

@@ -15,7 +15,9 @@ use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, PartitionId, 
 
 use crate::ReplicationSettings;
 use crate::clock::{Clock, LatencyPeak, RunTime};
-use crate::link_health::{LinkHealth, LinkSample, MAX_SLACK, SLACK_PER_BEACON, compute_grace_slack};
+use crate::link_health::{
+    LinkHealth, LinkSample, MAX_SLACK, SLACK_PER_BEACON, compute_grace_slack, compute_max_lease,
+};
 use crate::messages::{Envelope, FrameHeader};
 use crate::wall_clock::WallSample;
 
@@ -258,7 +260,7 @@ impl Peer {
             || self.is_unfit
             || self.is_unreachable
             || self.late_entry.is_some()
-            || self.round_trip > settings.lease_period + MAX_SLACK
+            || self.round_trip > compute_max_lease(settings)
             || self.is_silent(now, settings);
         if is_suspect == self.is_suspect {
             return has_started_lapsing;
@@ -310,7 +312,7 @@ impl Peer {
             let peer_delay = self.round_trip.saturating_sub(manager_round_trip);
             self.is_isolated
                 || self.get_silence(now) > settings.grace_period
-                || peer_delay > (settings.lease_period + MAX_SLACK) * 3 / 2
+                || peer_delay > compute_max_lease(settings) * 3 / 2
         });
         let since = self.ineffective_since.unwrap_or(now);
         self.ineffective_since = is_ineffective.then_some(since);

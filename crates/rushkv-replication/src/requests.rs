@@ -136,6 +136,11 @@ impl Replicator {
         request_id
     }
 
+    /// Stops retransmitting a request. A manager that has already received it may still apply it.
+    pub fn cancel_admin_request(&mut self, request_id: u64) {
+        self.context.manager.finish_admin_request(request_id);
+    }
+
     /// Starts or joins a digest comparison of a partition whose route is [`Route::Serve`].
     /// [`Notification::Verified`] follows.
     pub fn start_verification(&mut self, partition: PartitionId) {

@@ -331,6 +331,7 @@ impl Server {
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
+        self.cancel_abandoned_admin_requests();
         while let Some((connected_at, id)) = self.clients.get_oldest_unauthenticated()
             && self.now - connected_at >= self.settings.authentication_timeout
         {

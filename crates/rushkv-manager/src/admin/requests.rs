@@ -22,18 +22,32 @@ const MIN_ABSENCE_BEFORE_DATA_LOSS: Duration = Duration::from_secs(3);
 
 struct PendingRequest {
     reply_address: Address,
-    /// The Raft index of the request's command. Absent while a job runs.
-    index: Option<u64>,
+    body: String,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// A job runs on the state at this Raft index.
+    Deciding(u64),
+    /// The decision ignored another request's command. It is repeated once this index is applied.
+    Outdated(u64),
+    /// The request's command has this index.
+    Proposed(u64),
 }
 
 /// The requests that wait for a job or for a Raft entry.
 #[derive(Default)]
-pub struct PendingRequests(BTreeMap<u64, PendingRequest>);
+pub struct PendingRequests {
+    by_id: BTreeMap<u64, PendingRequest>,
+    /// The Raft index of the latest command of any request.
+    last_command_index: u64,
+}
 
 impl PendingRequests {
     /// Ends a request with `frame`.
     pub fn send_reply(&mut self, host: &mut dyn Host, request_id: u64, frame: &[u8]) {
-        if let Some(request) = self.0.remove(&request_id) {
+        if let Some(request) = self.by_id.remove(&request_id) {
             host.send_frame(&request.reply_address, FrameLane::Control, frame);
         }
     }
@@ -53,20 +67,22 @@ impl Leader {
     pub fn handle_admin_request(
         &mut self,
         host: &mut dyn Host,
-        consensus: &mut Consensus,
+        consensus: &Consensus,
         request_id: u64,
         reply_address: Address,
-        body: &str,
+        body: String,
         now: Instant,
     ) {
-        if self.requests.0.contains_key(&request_id) || self.requests.0.len() >= MAX_PENDING_REQUEST_COUNT {
+        if self.requests.by_id.contains_key(&request_id)
+            || self.requests.by_id.len() >= MAX_PENDING_REQUEST_COUNT
+        {
             return;
         }
-        self.requests.0.insert(request_id, PendingRequest { reply_address, index: None });
+        let (request, stage) = (parse_request(&body), Stage::Deciding(consensus.get_applied_index()));
+        self.requests.by_id.insert(request_id, PendingRequest { reply_address, body, stage });
         if consensus.get_state().find_admin_reply(request_id).is_some() {
             return self.send_stored_reply(host, consensus.get_state(), request_id);
         }
-        let request = parse_request(body);
         let (address, managers) = (self.address.clone(), consensus.describe_managers(now));
         self.submit_job(host, consensus, now, move |view| {
             let decision = request.and_then(|request| match request {
@@ -105,7 +121,14 @@ impl Leader {
         request_id: u64,
         command: Option<Command>,
     ) {
-        // The job may have seen a manager that has been removed since.
+        let request = self.requests.by_id.get_mut(&request_id).expect("the request is pending");
+        // Two drains may each be permitted alone, but not together.
+        let last_index = self.requests.last_command_index;
+        if matches!(request.stage, Stage::Deciding(index) if index < last_index) {
+            request.stage = Stage::Outdated(last_index);
+            return;
+        }
+        // The job may have seen a manager that has been replaced since.
         let command = command.filter(|command| match command {
             Command::ChangeManagers(ManagerChange::Remove(id)) => {
                 consensus.get_state().managers.contains_key(id)
@@ -114,19 +137,28 @@ impl Leader {
         });
         match command.and_then(|command| consensus.propose_command(host, &command)) {
             Some(index) => {
-                self.requests.0.get_mut(&request_id).expect("the request is pending").index = Some(index)
+                (request.stage, self.requests.last_command_index) = (Stage::Proposed(index), index)
             }
-            None => drop(self.requests.0.remove(&request_id)),
+            None => drop(self.requests.by_id.remove(&request_id)),
         }
     }
 
-    /// Answers the requests whose commands have been applied.
-    pub fn answer_applied_requests(&mut self, host: &mut dyn Host, consensus: &Consensus) {
-        let is_applied = |request: &PendingRequest| {
-            request.index.is_some_and(|index| index <= consensus.get_applied_index())
+    /// Answers the requests whose commands have been applied, and repeats the outdated decisions.
+    pub fn advance_requests(&mut self, host: &mut dyn Host, consensus: &Consensus, now: Instant) {
+        let is_due = |request: &PendingRequest| match request.stage {
+            Stage::Deciding(_) => false,
+            Stage::Outdated(index) | Stage::Proposed(index) => index <= consensus.get_applied_index(),
         };
-        while let Some((&request_id, _)) = self.requests.0.iter().find(|(_, request)| is_applied(request)) {
-            self.send_stored_reply(host, consensus.get_state(), request_id);
+        while let Some((&request_id, request)) =
+            self.requests.by_id.iter().find(|(_, request)| is_due(request))
+        {
+            if matches!(request.stage, Stage::Proposed(_)) {
+                self.send_stored_reply(host, consensus.get_state(), request_id);
+            } else if let Some(PendingRequest { reply_address, body, .. }) =
+                self.requests.by_id.remove(&request_id)
+            {
+                self.handle_admin_request(host, consensus, request_id, reply_address, body, now);
+            }
         }
     }
 

@@ -226,17 +226,27 @@ impl Cluster {
 
     /// Retransmits `request` through a running server until it is answered.
     pub fn run_admin(&mut self, request: &AdminRequest) -> AdminReply {
-        let (request_id, body) = (self.random.draw_u64(), serde_json::to_string(request).unwrap());
+        self.run_concurrent_admin(std::slice::from_ref(request)).remove(0)
+    }
+
+    /// Sends all `requests` at the same instant, and returns their replies in order.
+    pub fn run_concurrent_admin(&mut self, requests: &[AdminRequest]) -> Vec<AdminReply> {
+        let request_ids: Vec<u64> = requests.iter().map(|_| self.random.draw_u64()).collect();
         let server =
             self.servers.iter().position(|server| !server.is_stopped && !server.is_receive_blocked).unwrap();
         for _ in 0..100 {
-            self.send_request(server, ManagerRequest::Admin { request_id, body: body.clone() });
+            for (&request_id, request) in request_ids.iter().zip(requests) {
+                if !self.admin_replies.contains_key(&request_id) {
+                    let body = serde_json::to_string(request).unwrap();
+                    self.send_request(server, ManagerRequest::Admin { request_id, body });
+                }
+            }
             self.run_for(50);
-            if let Some(reply) = self.admin_replies.remove(&request_id) {
-                return reply;
+            if request_ids.iter().all(|id| self.admin_replies.contains_key(id)) {
+                return request_ids.iter().filter_map(|id| self.admin_replies.remove(id)).collect();
             }
         }
-        panic!("no reply to {request:?}");
+        panic!("no reply to one of {requests:?}");
     }
 
     pub fn fetch_status(&mut self) -> ClusterStatus {

@@ -233,6 +233,15 @@ fn drain_swaps_the_primary_first_and_removal_waits_for_it() {
 }
 
 #[test]
+fn concurrent_drains_leave_three_servers() {
+    let (mut cluster, _) = create_cluster(10);
+    let drains = [0, 1, 2, 3].map(|server| AdminRequest::Drain { server: format!("client-{server}") });
+    let replies = cluster.run_concurrent_admin(&drains);
+    let accepted_count = replies.iter().filter(|reply| matches!(reply, AdminReply::Done { .. })).count();
+    assert_eq!(accepted_count, 1, "{replies:?}");
+}
+
+#[test]
 fn successors_of_one_primary_are_spread_over_its_peers() {
     let cluster = Cluster::create(11, 1, 6, 2048);
     let mut successor_counts = [0; 6];

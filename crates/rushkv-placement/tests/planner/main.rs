@@ -168,6 +168,19 @@ fn zone_loss_starts_no_copy_until_its_servers_are_removed() {
 }
 
 #[test]
+fn last_copy_is_repaired_on_a_draining_store_if_no_other_works() {
+    let mut fleet = Fleet::new(1, 4, 1, 1, 1);
+    let configuration = fleet.map.partitions[0].clone();
+    let spare_store = *fleet.stores.iter().find(|store| !configuration.contains_store(**store)).unwrap();
+    fleet.map.stores.get_mut(&spare_store).unwrap().state = StoreState::Draining;
+    for (availability, is_spare_used) in [(Availability::Absent, true), (Availability::Stable, false)] {
+        fleet.availability.extend(configuration.backups.iter().map(|backup| (backup.store, availability)));
+        fleet.run_until_settled();
+        assert_eq!(fleet.map.partitions[0].contains_store(spare_store), is_spare_used);
+    }
+}
+
+#[test]
 fn unstable_store_receives_no_primary() {
     let mut fleet = Fleet::new(1, 6, 600, 1, 1);
     let store = fleet.stores[0];

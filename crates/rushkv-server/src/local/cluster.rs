@@ -109,6 +109,16 @@ impl Server {
         }
     }
 
+    /// Stops forwarding the RKV.ADMIN commands of closed connections. An interrupted `drain` would otherwise take effect
+    /// once a manager leads, possibly after its cancellation.
+    pub(crate) fn cancel_abandoned_admin_requests(&mut self) {
+        let is_abandoned =
+            |_: &u64, origin: &mut Origin| self.clients.get_connection(origin.connection).is_none();
+        for (request_id, _) in self.admin_requests.extract_if(is_abandoned) {
+            self.replicator.cancel_admin_request(request_id);
+        }
+    }
+
     /// Answers the RKV.VERIFY commands for `partition`.
     pub(crate) fn finish_verification(
         &mut self,

@@ -1,8 +1,10 @@
 //! Changes that are in flight when all managers fail.
 
+use rushkv_manager::admin::AdminRequest;
 use rushkv_replication::ReplicaRole;
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
+use rushkv_types::StoreState;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
 
@@ -245,6 +247,27 @@ fn fence_passes_to_a_backup_that_takes_over_from_the_successor() {
             let commit_version = script.get_replica(backup).commit_version;
             script
                 .assert_throughout(150, |script| script.get_replica(backup).commit_version == commit_version);
+        },
+    );
+}
+
+#[test]
+fn drain_that_is_interrupted_without_managers_never_takes_effect() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            let gateway = script.get_primary();
+            script.inject_fault(&MANAGERS, CRASH, 500);
+            let (_, scope) = script.simulation.get_injector();
+            let request =
+                AdminRequest::Drain { server: scope.world.machines[gateway].client_address.clone() };
+            let ticket = scope.operator.send_request(scope.world, gateway, &request);
+            script.run_for(100);
+            let (_, scope) = script.simulation.get_injector();
+            assert!(scope.operator.take_result(scope.world, ticket).is_err());
+            script.assert_throughout(5_000, |script| {
+                script.simulation.cluster.map.stores.values().all(|record| record.state == StoreState::Active)
+            });
         },
     );
 }
