@@ -44,7 +44,6 @@ pub struct Cluster {
     tuning: Tuning,
     /// Present in a fleet scenario, which uses the default settings instead of `tuning`.
     padding: Option<Padding>,
-    servers_per_host: usize,
 }
 
 impl Cluster {
@@ -58,7 +57,6 @@ impl Cluster {
             topology: plan.topology.clone(),
             tuning: plan.tuning.clone(),
             padding: plan.benchmark.as_ref().map(|benchmark| benchmark.padding),
-            servers_per_host: plan.benchmark.as_ref().map_or(1, |benchmark| benchmark.servers_per_host),
         }
     }
 
@@ -66,13 +64,17 @@ impl Cluster {
     pub fn find_host(&self, endpoint: Endpoint) -> Endpoint {
         let servers = self.get_servers();
         endpoint
-            - if servers.contains(&endpoint) { (endpoint - servers.start) % self.servers_per_host } else { 0 }
+            - if servers.contains(&endpoint) {
+                (endpoint - servers.start) % self.topology.servers_per_host
+            } else {
+                0
+            }
     }
 
     /// Returns the zone of the server on `machine`.
     pub fn find_zone(&self, machine: Endpoint) -> usize {
         let first_server = self.get_servers().start;
-        (first_server + (machine - first_server) / self.servers_per_host) % self.topology.zone_count
+        (first_server + (machine - first_server) / self.topology.servers_per_host) % self.topology.zone_count
     }
 
     /// Returns the names of the machines.

@@ -51,12 +51,19 @@ pub struct Plan {
 pub struct Topology {
     /// The number of managers.
     pub manager_count: usize,
-    /// The number of servers, each on its own host.
+    /// The number of servers.
     pub server_count: usize,
-    /// The number of zones, over which the servers are spread in turn.
+    /// The number of consecutive servers that share a host label, a zone and a packet queue.
+    #[serde(default = "get_default_servers_per_host")]
+    pub servers_per_host: usize,
+    /// The number of zones, over which the hosts are spread in turn.
     pub zone_count: usize,
     /// The number of partitions.
     pub partition_count: u32,
+}
+
+fn get_default_servers_per_host() -> usize {
+    1
 }
 
 /// The settings of servers and managers. Each field sets the product setting of the same name.
@@ -101,6 +108,9 @@ pub struct Load {
     pub native_client_count: usize,
     /// The number of clients that use the Redis Cluster protocol.
     pub stock_client_count: usize,
+    /// The number of further stock clients, which send watched transactions and scans.
+    #[serde(default)]
+    pub sequential_client_count: usize,
     /// The mean interval between two bursts of one client.
     pub burst_interval_us: u64,
     /// The largest number of requests in a burst.
@@ -111,6 +121,16 @@ pub struct Load {
     pub call_timeout_ms: u64,
     /// The number of hash keys that requests use.
     pub hash_key_count: u32,
+    /// The size of the largest values. Zero keeps all values short.
+    #[serde(default)]
+    pub max_value_bytes: u64,
+}
+
+impl Load {
+    /// Returns the number of clients of all kinds.
+    pub fn count_clients(&self) -> usize {
+        self.native_client_count + self.stock_client_count + self.sequential_client_count
+    }
 }
 
 /// The parameters of a fleet scenario.
@@ -130,8 +150,6 @@ pub struct Benchmark {
     pub duration_s: Option<u64>,
     /// The number of native clients that share it.
     pub client_count: usize,
-    /// The number of consecutive servers that share a host label, a zone and a packet queue.
-    pub servers_per_host: usize,
     /// The number of servers that only the script starts.
     pub joining_server_count: usize,
 }
@@ -328,27 +346,29 @@ impl Plan {
     /// Parses and validates the JSON form.
     pub fn parse_json(text: &str) -> Result<Self, String> {
         let plan: Self = serde_json::from_str(text).map_err(|error| error.to_string())?;
-        let Topology { manager_count, server_count, zone_count, partition_count } = plan.topology;
+        let Topology { manager_count, server_count, servers_per_host, zone_count, partition_count } =
+            plan.topology;
         if plan.format_version != PLAN_FORMAT_VERSION {
             return Err(format!("format_version is {}; expected {PLAN_FORMAT_VERSION}", plan.format_version));
         }
-        if manager_count == 0 || server_count < 3 || zone_count == 0 || partition_count == 0 {
+        if [manager_count, servers_per_host, zone_count].contains(&0)
+            || server_count < 3
+            || partition_count == 0
+        {
             return Err(format!(
-                "{:?} needs a manager, three servers, a zone and a partition",
+                "{:?} needs a manager, three servers, a server per host, a zone and a partition",
                 plan.topology
             ));
         }
-        if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, servers_per_host, .. }) =
-            plan.benchmark
+        if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, .. }) = plan.benchmark
             && (scenario == Scenario::Swarm
                 || rate_ops_per_s == 0
                 || client_count == 0
-                || servers_per_host == 0
                 || !padding.scale.is_power_of_two()
                 || padding.scale > 1_024)
         {
             return Err(format!(
-                "{:?} needs a fleet scenario, a rate, a client, a server per host, and a scale that is a power of two of at most 1024",
+                "{:?} needs a fleet scenario, a rate, a client, and a scale that is a power of two of at most 1024",
                 plan.benchmark
             ));
         }

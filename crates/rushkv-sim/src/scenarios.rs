@@ -145,6 +145,9 @@ impl Scenario {
             topology: Topology {
                 manager_count,
                 server_count: server_count + joining_server_count,
+                servers_per_host: options
+                    .servers_per_host
+                    .map_or(options.hardware.get_servers_per_host(), usize::from),
                 zone_count: 3,
                 partition_count: options.partitions.unwrap_or(partition_count),
             },
@@ -153,11 +156,13 @@ impl Scenario {
             load: Load {
                 native_client_count: 2,
                 stock_client_count: 1,
+                sequential_client_count: 0,
                 burst_interval_us: 10_000,
                 max_burst_size: 1,
                 max_pending_count: 8,
                 call_timeout_ms: 15_000,
                 hash_key_count: 64,
+                max_value_bytes: 0,
             },
             benchmark: Some(Benchmark {
                 scenario: self,
@@ -165,9 +170,6 @@ impl Scenario {
                 rate_ops_per_s: options.rate.unwrap_or(rate),
                 duration_s: options.duration,
                 client_count: options.hardware.count_clients(server_count),
-                servers_per_host: options
-                    .servers_per_host
-                    .map_or(options.hardware.get_servers_per_host(), usize::from),
                 joining_server_count,
                 padding: Padding { replica_bytes, scale },
             }),

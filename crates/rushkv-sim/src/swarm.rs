@@ -75,6 +75,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     let topology = Topology {
         manager_count: choose_value(&mut random, &[1, 3, 3, 3, 3, 5]),
         server_count: choose_value(&mut random, &[3, 3, 4, 4, 4, 5, 5, 6]),
+        servers_per_host: 1,
         zone_count: choose_value(&mut random, &[1, 1, 3]),
         partition_count: choose_value(&mut random, &[1, 1, 2, 3, 4, 8]),
     };
@@ -170,11 +171,13 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
     Load {
         native_client_count: native_client_count as usize,
         stock_client_count: (client_count - native_client_count) as usize,
+        sequential_client_count: choose_value(random, &[0, 1, 2, 4]),
         burst_interval_us: 500_000 * client_count * (max_burst_size + 1) / request_rate,
         max_burst_size,
         max_pending_count: choose_value(random, &[2, 4, 8]),
         call_timeout_ms: choose_value(random, &[300, 2_000, 15_000]),
         hash_key_count: partition_count * choose_value(random, &[1, 2, 4]),
+        max_value_bytes: 0,
     }
 }
 
@@ -421,7 +424,7 @@ impl FaultGenerator<'_> {
     }
 
     fn draw_link_fault(&mut self, effects: &[LinkEffect]) -> FaultKind {
-        let client = Target::Client(self.random.draw_below(5) as usize);
+        let client = Target::Client(self.random.draw_below(self.plan.load.count_clients() as u64) as usize);
         let peers = match self.random.draw_below(10) {
             0..=2 => Target::Machines,
             3 | 4 => Target::Servers,

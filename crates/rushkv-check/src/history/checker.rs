@@ -7,7 +7,8 @@ use rushkv_types::{Duration, PartitionId, Version, get_hash_key, get_partition};
 use serde::Serialize;
 
 use super::model::Expected;
-use super::record::{History, Operation, Outcome, Timestamp};
+use super::record::{History, Operation, Outcome, Reply, Timestamp};
+use super::scans::{derive_observations, find_page};
 use super::search::{Search, Verdict};
 use super::state::{Call, State};
 
@@ -97,7 +98,6 @@ pub struct CheckReport {
 /// unique and agree with real time.
 pub fn check_history(history: &History, settings: &CheckSettings) -> CheckReport {
     let mut report = CheckReport::default();
-    let mut operations_by_hash_key: BTreeMap<&[u8], Vec<&Operation>> = BTreeMap::new();
     let mut writes = Vec::new();
     for operation in &history.operations {
         match operation.outcome {
@@ -105,8 +105,6 @@ pub fn check_history(history: &History, settings: &CheckSettings) -> CheckReport
             Outcome::Failed => report.failed_count += 1,
             Outcome::Uncertain => report.uncertain_count += 1,
         }
-        let hash_key = get_hash_key(operation.request.get_first_key().as_bytes());
-        operations_by_hash_key.entry(hash_key).or_default().push(operation);
         if let Some(version) = operation.get_write_version() {
             writes.push((settings.get_partition(operation), version, operation));
         }
@@ -114,6 +112,13 @@ pub fn check_history(history: &History, settings: &CheckSettings) -> CheckReport
     writes.sort_by_key(|&(partition, version, _)| (partition, version));
     for partition_writes in writes.chunk_by(|first, second| first.0 == second.0) {
         report.violations.extend(check_versions(partition_writes, settings));
+    }
+    let observations = derive_observations(history, settings.partition_count);
+    let mut operations_by_hash_key: BTreeMap<&[u8], Vec<&Operation>> = BTreeMap::new();
+    for operation in history.operations.iter().filter(|other| find_page(other).is_none()).chain(&observations)
+    {
+        let hash_key = get_hash_key(operation.request.get_first_key().as_bytes());
+        operations_by_hash_key.entry(hash_key).or_default().push(operation);
     }
     for operations in operations_by_hash_key.values() {
         report.hash_key_count += 1;
@@ -167,6 +172,7 @@ fn check_hash_key(
     let clock_error = settings.clock_error.as_nanos() as u64;
     let mut calls: Vec<_> =
         operations.iter().filter_map(|operation| Call::parse_operation(operation, clock_error)).collect();
+    remove_unused_watches(&mut calls);
     calls.sort_by_key(|call| (call.time.latest, call.reply.is_none()));
     let expiry_tolerance =
         (settings.expiry_tolerance + settings.clock_error + TIME_RESOLUTION).as_nanos() as u64;
@@ -192,6 +198,18 @@ fn check_hash_key(
         }
     };
     Some(Violation { kind, partition: settings.get_partition(operations[0]), time, description })
+}
+
+/// Removes each `WATCH` command whose transaction cannot have committed. It would only enlarge the search.
+fn remove_unused_watches(calls: &mut Vec<Call<'_>>) {
+    let used_watches: Vec<_> = (calls.iter())
+        .filter(|call| call.operation.request.is_transaction() && call.reply != Some(&Reply::Null))
+        .filter_map(|call| call.operation.request.get_connection_watch())
+        .collect();
+    calls.retain(|Call { operation: Operation { request, .. }, .. }| {
+        request.is_transaction()
+            || request.get_connection_watch().is_none_or(|watch| used_watches.contains(&watch))
+    });
 }
 
 /// Shows the call that cannot be linearized, a state that leads up to it, and the nearest related calls.

@@ -1,6 +1,6 @@
 //! The syntax of the commands that histories contain.
 
-const READ_COMMANDS: [&str; 22] = [
+const READ_COMMANDS: [&str; 28] = [
     "GET",
     "MGET",
     "STRLEN",
@@ -23,6 +23,12 @@ const READ_COMMANDS: [&str; 22] = [
     "ZRANGEBYSCORE",
     "RKV.VERSION",
     "WATCH",
+    "KEYS",
+    "RKV.PARTITION",
+    "HSCAN",
+    "SSCAN",
+    "ZSCAN",
+    "SCANNED",
 ];
 
 /// A command name and its arguments.

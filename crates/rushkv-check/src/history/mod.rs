@@ -12,15 +12,18 @@
 //! | Repeated write | An operation appears in the order at most once, and most writes are not idempotent |
 //! | Refused write that was applied | A failed operation is not in the order |
 //! | Early, late or undone expiry | A key leaves the model only within its deadline interval, and for good |
+//! | Commit despite a changed watch | A change of a key removes its watches from the model |
+//! | Scan that misses or repeats a name | Each finished scan becomes one read per name |
 //!
-//! Not checked: needless aborts after `WATCH`, scans, the order between different hash keys (except through versions), and the
-//! text of an error after its code.
+//! Not checked: needless aborts after `WATCH`, the values and scores in the pages of a scan, the order between different hash
+//! keys (except through versions), and the text of an error after its code.
 
 mod checker;
 mod command;
 mod generator;
 mod model;
 mod record;
+mod scans;
 mod search;
 mod state;
 #[cfg(test)]

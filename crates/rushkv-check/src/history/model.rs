@@ -160,11 +160,28 @@ impl<'a> Executor<'a, '_> {
                 self.execute_set_command(name, key, arguments)
             }
             "SET" | "SETNX" | "GETSET" => self.execute_assignment(name, key, arguments),
+            "SCANNED" => Ok(self.count_scanned_name(key, arguments.first().copied())),
+            // Pages are checked through `SCANNED`, so only a type error remains. `HSCAN` and `ZSCAN` end the same way.
+            "SSCAN" => self.read_set(key).and(Err(UNSUPPORTED)),
             _ if name.starts_with('H') => self.execute_hash_command(name, key, arguments),
             _ if name.starts_with('Z') => self.execute_sorted_set_command(name, key, arguments),
             _ => self.execute_string_command(name, key, arguments),
         };
         result.unwrap_or_else(|reply| reply)
+    }
+
+    fn count_scanned_name(&self, key: &str, element: Option<&str>) -> Expected {
+        let may_have_expired =
+            self.get_deadline(key).is_some_and(|deadline| deadline.earliest <= self.time.latest);
+        expect_integer(match (self.get_value(key), element) {
+            // A key scan omits an expired key without deleting it, so a primary with a slower clock may have it again.
+            (Some(_), None) if may_have_expired => return Expected::Range(0, 1),
+            (value, None) => value.is_some(),
+            (Some(Value::Hash(fields)), Some(field)) => fields.contains_key(field),
+            (Some(Value::SortedSet(scores)), Some(member)) => scores.contains_key(member),
+            (Some(Value::Set(members)), Some(member)) => members.contains(member),
+            (None | Some(Value::String(_)), Some(_)) => false,
+        })
     }
 
     fn execute_multi_key_command(&mut self, name: &str, arguments: &[&'a str]) -> Step {

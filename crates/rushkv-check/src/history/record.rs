@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::{self, BufRead, Write};
 use std::ops::Range;
 
-use rushkv_types::{Slot, Version, compute_slot};
+use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition};
 use serde::{Deserialize, Serialize};
 
 use super::command::Command;
@@ -28,7 +28,7 @@ pub enum Request {
     /// One command.
     Command(String),
     /// The commands between `MULTI` and `EXEC`. A first element `WATCH key version` is not a command: it
-    /// makes the transaction conditional (see [`Request::get_watch`]).
+    /// makes the transaction conditional (see [`Request::get_watch`] and [`Request::get_connection_watch`]).
     Transaction(Vec<String>),
 }
 
@@ -48,8 +48,18 @@ impl Request {
 
     /// Returns the key that the transaction watches, and the version that the key must have.
     pub fn get_watch(&self) -> Option<(&str, Version)> {
-        let (key, version) = self.get_commands().first()?.strip_prefix("WATCH ")?.split_once(' ')?;
+        let (key, version) = self.split_watch()?;
         Some((key, version.parse().ok()?))
+    }
+
+    /// Returns the arguments of `WATCH key id`, where `id` is unique in the history and is no number. As a command, it
+    /// stands for `WATCH key`. A transaction that starts with it must be the next one on the same connection.
+    pub fn get_connection_watch(&self) -> Option<(&str, &str)> {
+        self.split_watch().filter(|_| self.get_watch().is_none())
+    }
+
+    fn split_watch(&self) -> Option<(&str, &str)> {
+        self.get_commands().first()?.strip_prefix("WATCH ")?.split_once(' ')
     }
 
     /// Returns whether any command may modify data.
@@ -67,9 +77,17 @@ impl Request {
         compute_slot(self.get_first_key().as_bytes())
     }
 
+    /// Returns the partition whose primary must receive the request.
+    pub fn compute_partition(&self, partition_count: u32) -> PartitionId {
+        match (self, self.get_first_key().parse()) {
+            (Self::Command(command), Ok(partition)) if command.starts_with("RKV.PARTITION ") => partition,
+            _ => get_partition(self.compute_slot(), partition_count),
+        }
+    }
+
     /// Appends each command to `output` as a RESP array, without `WATCH`, `MULTI` and `EXEC`.
     pub fn encode_commands(&self, output: &mut Vec<u8>) {
-        for command in &self.get_commands()[usize::from(self.get_watch().is_some())..] {
+        for command in &self.get_commands()[usize::from(self.split_watch().is_some())..] {
             write_header(output, b'*', command.split(' ').count());
             command.split(' ').for_each(|argument| write_bulk(output, &[argument.as_bytes()]));
         }

@@ -163,7 +163,7 @@ impl<'a, 'b> Search<'a, 'b> {
         let mut successors = Vec::new();
         for index in candidates {
             for state in self.list_states(&node, index) {
-                if !self.calls[index].is_write && state.objects == node.state.objects {
+                if !self.calls[index].is_write && !state.has_changed_since(&node.state) {
                     return self.push_node(&node, index, state);
                 }
                 successors.push((index, state));
@@ -233,7 +233,7 @@ impl<'a, 'b> Search<'a, 'b> {
             uncertain_calls.push(index);
         }
         let has_changed =
-            index < self.completed_count && index > target && state.objects != parent.state.objects;
+            index < self.completed_count && index > target && state.has_changed_since(&parent.state);
         let changes = parent.early_changes.iter().copied().filter(|&change| change > target);
         let early_changes: Vec<_> = changes.chain(has_changed.then_some(index)).collect();
         if early_changes.len() > self.early_change_limit {

@@ -74,6 +74,8 @@ impl<'a> Call<'a> {
 #[derive(Clone, Debug, Default)]
 pub(super) struct State<'a> {
     pub objects: Objects<'a>,
+    /// The key and the id of each connection watch whose key has not changed, sorted.
+    watches: Vec<(&'a str, &'a str)>,
     /// The first reply to each (key, request id) of `RKV.ONCE`.
     first_replies: Rc<BTreeMap<(&'a str, &'a str), Expected>>,
     first_replies_digest: u64,
@@ -82,7 +84,12 @@ pub(super) struct State<'a> {
 impl<'a> State<'a> {
     /// Returns a hash of the state. A collision can cause a false alarm, but never a false pass.
     pub fn compute_digest(&self) -> u64 {
-        FixedState::default().hash_one((&self.objects, self.first_replies_digest))
+        FixedState::default().hash_one((&self.objects, &self.watches, self.first_replies_digest))
+    }
+
+    /// Returns whether the keys or the watches differ from those of `previous`.
+    pub fn has_changed_since(&self, previous: &Self) -> bool {
+        self.objects != previous.objects || self.watches != previous.watches
     }
 
     /// Returns every state and reply that can follow if `call` takes effect within `time`. There is one for
@@ -101,6 +108,7 @@ impl<'a> State<'a> {
                     if time.earliest <= deadline.latest { states.clone() } else { Vec::new() };
                 for state in &mut states {
                     state.objects.remove(key);
+                    state.watches.retain(|watch| watch.0 != *key);
                 }
                 states.extend(unexpired_states);
             }
@@ -136,6 +144,17 @@ impl<'a> Transition<'a, '_> {
         if let Some((key, version)) = self.call.operation.request.get_watch() {
             // A watch may fail without a change of the key, as in Redis. It must fail after one.
             if self.call.reply == Some(&Reply::Null) || !self.assume_version(key, version, false) {
+                return Expected::Exact(Reply::Null);
+            }
+            commands = &commands[1..];
+        } else if let Some(watch) = self.call.operation.request.get_connection_watch() {
+            let watches = &mut self.state.watches;
+            if !self.call.operation.request.is_transaction() {
+                watches.insert(watches.partition_point(|&other| other < watch), watch);
+                return Expected::Exact(Reply::Text("OK".into()));
+            }
+            let is_unchanged = watches.extract_if(.., |other| *other == watch).count() > 0;
+            if !is_unchanged || self.call.reply == Some(&Reply::Null) {
                 return Expected::Exact(Reply::Null);
             }
             commands = &commands[1..];
@@ -202,11 +221,11 @@ impl<'a> Transition<'a, '_> {
         let Self { time, expiry_tolerance, .. } = *self;
         let expected = execute(&mut Executor { objects: &mut self.state.objects, time, expiry_tolerance });
         for (key, previous) in written_keys.iter().zip(previous_objects) {
-            let Some(object) = self.state.objects.get(key) else { continue };
             let minimum = previous.as_ref().map_or(0, |previous| previous.version.minimum);
-            let is_changed = previous.is_none_or(|previous| {
-                previous.value != object.value || previous.deadline != object.deadline
-            });
+            let [old_contents, new_contents] = [previous.as_ref(), self.state.objects.get(key)]
+                .map(|object| object.map(|object| (&object.value, object.deadline)));
+            let is_changed = old_contents != new_contents;
+            self.state.watches.retain(|watch| !is_changed || watch.0 != *key);
             let version = match self.call.version {
                 Some(version) if is_changed => VersionBound { minimum: version, is_exact: true },
                 _ => VersionBound { minimum: minimum.saturating_add(is_changed.into()), is_exact: false },

@@ -110,6 +110,29 @@ fn detects_commit_despite_changed_watch() {
 }
 
 #[test]
+fn detects_commit_despite_changed_connection_watch() {
+    let script = "? WATCH k w -> \"OK\" \n 2 3 INCR k -> 1 \n 4 5 DEL k -> 1 \n 8 9 WATCH k w; INCR k -> [1]";
+    assert_nonlinearizable(script, "0 4", "0 3");
+    let script = "0 1 SET k x PX 50 -> \"OK\" \n ? WATCH k w -> \"OK\" \n 80 81 WATCH k w; INCR k -> [1]";
+    assert_nonlinearizable(script, "60 61", "40 41");
+}
+
+#[test]
+fn detects_scan_that_misses_repeats_or_invents_a_name() {
+    let key_scan = r#"0 1 MSET {k}a x {k}b x {k}c x -> "OK"
+        2 3 RKV.PARTITION 0 SCAN 0 MATCH * -> ["7",["{k}a"]]
+        4 5 DEL {k}c -> 1
+        6 7 RKV.PARTITION 0 SCAN 7 MATCH * -> ["0",[?]]"#;
+    let member_scan = r#"0 1 SADD s {k}a {k}b -> 2
+        2 3 SSCAN s 0 -> ["7",["{k}a"]]
+        6 7 SSCAN s 7 -> ["0",[?]]"#;
+    for invalid_text in ["", r#""{k}a","{k}b""#, r#""{k}b","{k}d""#] {
+        assert_nonlinearizable(key_scan, r#""{k}b""#, invalid_text);
+        assert_nonlinearizable(member_scan, r#""{k}b""#, invalid_text);
+    }
+}
+
+#[test]
 fn detects_reordered_pipeline() {
     let mut history = parse_script("0 1 INCR k -> 1 \n 0 1 GET k -> null");
     assert_eq!(list_violations(&history, &CheckSettings::default()), []);

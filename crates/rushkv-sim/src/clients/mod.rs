@@ -1,6 +1,7 @@
 //! The simulated clients, and the history that they record.
 //!
-//! Load clients send bursts of generated requests over the native or the stock protocol. One more native
+//! Load clients send bursts of generated requests over the native or the stock protocol. Sequential clients
+//! send watched transactions and scans over the stock protocol, one request at a time. One more native
 //! client, the auditor, sends the requests of the availability and final checks, and no fault targets it.
 
 mod native;
@@ -14,9 +15,9 @@ use std::collections::BTreeMap;
 use native::NativeClient;
 pub use open_loop::{OpenLoopLoad, WindowId};
 pub use operator::Operator;
-use rushkv_check::history::{GeneratorSettings, History, Outcome, Request, RequestGenerator};
+use rushkv_check::history::{GeneratorSettings, History, Outcome, Reply, Request, RequestGenerator};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Random, Slot, get_partition};
+use rushkv_types::{Duration, Random, Slot};
 use stock::StockClient;
 pub use window::WindowResult;
 
@@ -32,6 +33,8 @@ const MAX_UNRESOLVED_WRITE_COUNT: u32 = 8;
 /// The most unfinished requests of one client.
 const MAX_PENDING_COUNT: usize = 48;
 const ROTATION_PERIOD: Duration = Duration::from_secs(1);
+/// The longest pause of a sequential client. It lets a partition leave a server and return during one watch or scan.
+const MAX_SEQUENTIAL_PAUSE: Time = 2_000 * MILLISECOND;
 const AUDITOR_TIMEOUT_MS: u64 = 15_000;
 
 /// The index of an operation in the history, and its outcome.
@@ -84,7 +87,7 @@ pub struct Clients {
 impl Clients {
     /// Returns the number of endpoints that the clients of `plan` occupy.
     pub fn count_endpoints(plan: &Plan) -> usize {
-        plan.load.native_client_count + plan.load.stock_client_count + 1
+        plan.load.count_clients() + 1
     }
 
     /// Creates idle clients at the endpoints that follow the machines.
@@ -96,6 +99,7 @@ impl Clients {
             hash_key_count: plan.load.hash_key_count.into(),
             max_ttl: MAX_TTL,
             rotation_period: ROTATION_PERIOD,
+            max_value_bytes: plan.load.max_value_bytes,
             ..GeneratorSettings::default()
         };
         let create_client = |index: usize| {
@@ -200,25 +204,48 @@ impl Clients {
         world.trace.enter_endpoint(world.now, endpoint);
         client.wake_time = Time::MAX;
         if client.next_burst_time <= world.now {
-            let interval = client.random.draw_between(1, 2 * self.load.burst_interval_us * MICROSECOND);
-            client.next_burst_time = world.now + interval;
-            let burst_size = client.random.draw_between(1, self.load.max_burst_size) as usize;
-            for position in 0..burst_size.min(MAX_PENDING_COUNT.saturating_sub(client.pending_count)) {
-                let request = self.clients[index].generator.generate_request(world.now);
-                let unresolved_count = self.unresolved_write_counts.get(&request.compute_slot());
-                // Reads continue, so that a frozen primary wakes to reads that are newer than its successor's writes.
-                let is_saturated = self.clients[index].pending_count >= self.load.max_pending_count
-                    || unresolved_count >= Some(&MAX_UNRESOLVED_WRITE_COUNT);
-                if is_saturated && request.is_write() {
-                    continue;
-                }
-                let operation = self.submit_request(world, index, request);
-                // A stock client sends the requests of a burst for one partition on one connection.
-                let is_pipelined = index >= self.load.native_client_count && burst_size > 1;
-                self.history.operations[operation].pipeline_index = is_pipelined.then_some(position as u32);
+            match index < self.load.native_client_count + self.load.stock_client_count {
+                true => self.send_burst(world, index),
+                false => self.send_sequential_request(world, index),
             }
         }
         self.finish_turn(world, index);
+    }
+
+    fn send_sequential_request(&mut self, world: &mut World, index: usize) {
+        let client = &mut self.clients[index];
+        let max_pause = MAX_SEQUENTIAL_PAUSE >> client.random.draw_below(16);
+        client.next_burst_time = world.now + client.random.draw_between(1, max_pause);
+        if client.pending_count == 0 {
+            let request = client.generator.generate_sequential_request(world.now, self.partition_count);
+            if !(request.is_write() && self.has_max_unresolved_writes(&request)) {
+                self.submit_request(world, index, request);
+            }
+        }
+    }
+
+    fn has_max_unresolved_writes(&self, request: &Request) -> bool {
+        self.unresolved_write_counts.get(&request.compute_slot()) >= Some(&MAX_UNRESOLVED_WRITE_COUNT)
+    }
+
+    fn send_burst(&mut self, world: &mut World, index: usize) {
+        let client = &mut self.clients[index];
+        let interval = client.random.draw_between(1, 2 * self.load.burst_interval_us * MICROSECOND);
+        client.next_burst_time = world.now + interval;
+        let burst_size = client.random.draw_between(1, self.load.max_burst_size) as usize;
+        for position in 0..burst_size.min(MAX_PENDING_COUNT.saturating_sub(client.pending_count)) {
+            let request = self.clients[index].generator.generate_request(world.now);
+            // Reads continue, so that a frozen primary wakes to reads that are newer than its successor's writes.
+            let is_saturated = self.clients[index].pending_count >= self.load.max_pending_count
+                || self.has_max_unresolved_writes(&request);
+            if is_saturated && request.is_write() {
+                continue;
+            }
+            let operation = self.submit_request(world, index, request);
+            // A stock client sends the requests of a burst for one partition on one connection.
+            let is_pipelined = index >= self.load.native_client_count && burst_size > 1;
+            self.history.operations[operation].pipeline_index = is_pipelined.then_some(position as u32);
+        }
     }
 
     fn submit_request(&mut self, world: &mut World, index: usize, request: Request) -> usize {
@@ -245,16 +272,22 @@ impl Clients {
             self.completed_count += u64::from(matches!(outcome, Outcome::Completed { .. }));
             let operation = self.history.complete_operation(operation, outcome, world.now);
             client.generator.observe_outcome(operation);
+            // The history check accepts any abort, so only this probe notices a server that aborts every transaction.
+            if operation.request.get_connection_watch().is_some()
+                && matches!(operation.outcome, Outcome::Completed { reply: Reply::Array(_), .. })
+            {
+                *world.probe_counts.entry("sim_watched_transaction_committed").or_default() += 1;
+            }
             if operation.outcome != Outcome::Uncertain && operation.request.is_write() {
                 self.unresolved_write_counts
                     .entry(operation.request.compute_slot())
                     .and_modify(|count| *count -= 1);
             }
             if world.trace.has_timeline() {
-                let partition = get_partition(operation.request.compute_slot(), self.partition_count);
-                let (request, outcome) = (&operation.request, &operation.outcome);
+                let partition = operation.request.compute_partition(self.partition_count);
+                let (request, outcome) = (operation.request.to_string(), format!("{:?}", operation.outcome));
                 let latency_us = (world.now - operation.invoked_at) / MICROSECOND;
-                let text = format_args!("{request} -> {outcome:?} after {latency_us} us");
+                let text = format_args!("{request:.400} -> {outcome:.400} after {latency_us} us");
                 world.trace.add_note(world.now, Some(self.first_endpoint + index), Some(partition), text);
             }
         }

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use rushkv_check::history::{Outcome, Reply, Request};
 use rushkv_resp::{ReplyFramer, encode_request};
+use rushkv_types::Random;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Random, get_partition};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
@@ -19,7 +19,7 @@ struct PendingRequest {
     operation: usize,
     partition: usize,
     is_write: bool,
-    /// The number of replies to `MULTI` and to queued commands that precede the final reply.
+    /// The number of replies to `UNWATCH`, to `MULTI` and to queued commands that precede the final reply.
     preceding_reply_count: usize,
     /// The server refused a queued command, so `EXEC` must abort.
     is_refused: bool,
@@ -33,6 +33,8 @@ struct Link {
     framer: ReplyFramer,
     input: Vec<u8>,
     output: Vec<u8>,
+    /// The last `WATCH` command, until its transaction is sent.
+    watch: Option<String>,
 }
 
 pub(super) struct StockClient {
@@ -43,6 +45,8 @@ pub(super) struct StockClient {
     /// The assumed primary of each partition.
     routes: Vec<Option<Endpoint>>,
     links: BTreeMap<Endpoint, Link>,
+    /// The transactions of this turn that were not sent, because the connection of their watch has closed.
+    unsent_operations: Vec<usize>,
 }
 
 fn create_violation(message: String) -> Violation {
@@ -58,7 +62,15 @@ impl StockClient {
         random: Random,
     ) -> Self {
         let routes = vec![None; partition_count as usize];
-        Self { endpoint, servers, timeout, random, routes, links: BTreeMap::new() }
+        Self {
+            endpoint,
+            servers,
+            timeout,
+            random,
+            routes,
+            links: BTreeMap::new(),
+            unsent_operations: Vec::new(),
+        }
     }
 
     fn abandon_link(&mut self, server: Endpoint, completions: &mut Vec<Completion>) {
@@ -107,18 +119,33 @@ impl StockClient {
 
 impl Session for StockClient {
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request) {
-        let partition = get_partition(request.compute_slot(), self.routes.len() as u32) as usize;
-        let server = *self.routes[partition].get_or_insert_with(|| {
-            self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize
-        });
+        let partition = request.compute_partition(self.routes.len() as u32) as usize;
+        let watched_key = request.get_connection_watch().map(|(key, _)| key);
+        let watch = watched_key.map(|_| request.get_commands()[0].clone());
+        let server = if watch.is_some() && request.is_transaction() {
+            let found = self.links.iter().find(|(_, link)| link.watch == watch);
+            let Some((&server, _)) = found else { return self.unsent_operations.push(operation) };
+            server
+        } else {
+            *self.routes[partition].get_or_insert_with(|| {
+                self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize
+            })
+        };
         let open_link = || Link { id: world.open_connection(self.endpoint, server), ..Link::default() };
         let link = self.links.entry(server).or_insert_with(open_link);
         let mut preceding_reply_count = 0;
         if request.is_transaction() {
-            preceding_reply_count = 1 + request.get_commands().len();
+            preceding_reply_count = 1 + request.get_commands().len() - usize::from(watch.is_some());
             encode_request(&mut link.output, &["MULTI"]);
             request.encode_commands(&mut link.output);
             encode_request(&mut link.output, &["EXEC"]);
+            link.watch = None;
+        } else if let Some(key) = watched_key {
+            if std::mem::replace(&mut link.watch, watch).is_some() {
+                preceding_reply_count = 1;
+                encode_request(&mut link.output, &["UNWATCH"]);
+            }
+            encode_request(&mut link.output, &["WATCH", key]);
         } else {
             request.encode_commands(&mut link.output);
         }
@@ -154,6 +181,7 @@ impl Session for StockClient {
     }
 
     fn finish_turn(&mut self, world: &mut World, completions: &mut Vec<Completion>) -> Time {
+        completions.extend(self.unsent_operations.drain(..).map(|operation| (operation, Outcome::Failed)));
         let get_deadline = |link: &Link| link.pending.front().map_or(Time::MAX, |request| request.deadline);
         while let Some((&server, link)) = self.links.iter().find(|(_, link)| get_deadline(link) <= world.now)
         {

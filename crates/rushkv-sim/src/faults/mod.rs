@@ -88,7 +88,7 @@ impl Injector {
         let machine_count = plan.topology.manager_count + plan.topology.server_count;
         Self {
             faults: plan.faults.clone(),
-            load_client_count: plan.load.native_client_count + plan.load.stock_client_count,
+            load_client_count: plan.load.count_clients(),
             timers: Vec::new(),
             armed_faults: Vec::new(),
             machines: (0..machine_count).map(|_| MachineState::default()).collect(),

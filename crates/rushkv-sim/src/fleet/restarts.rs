@@ -43,7 +43,7 @@ impl Fleet<'_> {
 
     fn list_server_hosts(&self) -> Vec<Target> {
         let servers: Vec<_> = (0..self.plan.topology.server_count).map(Target::Server).collect();
-        servers.chunks(self.benchmark.servers_per_host).map(|host| Target::Union(host.to_vec())).collect()
+        servers.chunks(self.plan.topology.servers_per_host).map(|host| Target::Union(host.to_vec())).collect()
     }
 
     fn require_restart_outage(&mut self, window: WindowId, limit_ms: f64) -> ScriptResult {

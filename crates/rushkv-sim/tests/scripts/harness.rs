@@ -72,14 +72,21 @@ fn create_plan(seed: u64) -> Plan {
     let load = Load {
         native_client_count: 2,
         stock_client_count: 2,
+        sequential_client_count: 0,
         burst_interval_us: 10_000,
         max_burst_size: 1,
         max_pending_count: 2,
         call_timeout_ms: 15_000,
         hash_key_count: 4,
+        max_value_bytes: 0,
     };
-    let topology =
-        Topology { manager_count: MANAGERS.len(), server_count: 3, zone_count: 1, partition_count: 1 };
+    let topology = Topology {
+        manager_count: MANAGERS.len(),
+        server_count: 3,
+        servers_per_host: 1,
+        zone_count: 1,
+        partition_count: 1,
+    };
     // The oracles keep the payloads that `accept_data_loss` needs only if `lost_partition` is set.
     Plan {
         topology,

@@ -7,7 +7,9 @@
 //! hash key, which the cost of the check is exponential in, and it leaves final states behind that no later
 //! write hides. A small share of requests returns to retired hash keys, whose data has left the cache.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod sequences;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_types::{Duration, Random, Version, get_hash_key};
 
@@ -37,6 +39,8 @@ pub struct GeneratorSettings {
     pub has_extensions: bool,
     /// Whether transactions may watch a key. The clients must then send [`Request::get_watch`].
     pub has_watches: bool,
+    /// One value in 32 has up to this many bytes. Zero keeps all values short.
+    pub max_value_bytes: u64,
 }
 
 impl Default for GeneratorSettings {
@@ -49,6 +53,7 @@ impl Default for GeneratorSettings {
             max_ttl: Duration::from_secs(2),
             has_extensions: true,
             has_watches: false,
+            max_value_bytes: 0,
         }
     }
 }
@@ -66,6 +71,8 @@ pub struct RequestGenerator {
     observed_version: Option<(String, Version)>,
     /// The last `RKV.ONCE` command and the time of its first use.
     repeatable_command: Option<(String, Timestamp)>,
+    /// The requests that [`Self::generate_sequential_request`] returns next.
+    sequence: VecDeque<Request>,
 }
 
 impl RequestGenerator {
@@ -80,6 +87,7 @@ impl RequestGenerator {
             hash_tag: String::new(),
             observed_version: None,
             repeatable_command: None,
+            sequence: VecDeque::new(),
         }
     }
 
@@ -88,6 +96,11 @@ impl RequestGenerator {
         if let Some(request) = self.generate_dependent_request(now) {
             return request;
         }
+        self.draw_hash_tag(now);
+        self.generate_independent_request(now)
+    }
+
+    fn draw_hash_tag(&mut self, now: Timestamp) {
         let period = self.settings.rotation_period.as_nanos() as u64;
         let mut rotation = now.saturating_sub(self.settings.start_time) / period;
         if self.random.draw_chance(1, 16) {
@@ -95,7 +108,6 @@ impl RequestGenerator {
         }
         let index = self.random.draw_below(self.settings.hash_key_count);
         self.hash_tag = format!("{{{}.{rotation}.{index}}}", self.settings.namespace);
-        self.generate_independent_request(now)
     }
 
     /// Returns a further request for a pipeline that starts with `first`. It has the same hash key.
@@ -119,8 +131,7 @@ impl RequestGenerator {
             }
             20..25 if self.settings.has_extensions => {
                 let key = self.draw_key("n");
-                let command =
-                    format!("RKV.ONCE {key} {} {}", self.create_value(), self.generate_update(&key));
+                let command = format!("RKV.ONCE {key} {} {}", self.create_id(), self.generate_update(&key));
                 self.repeatable_command = Some((command.clone(), now));
                 Request::Command(command)
             }
@@ -128,8 +139,9 @@ impl RequestGenerator {
         }
     }
 
-    /// Tells the generator the outcome of one of its requests, so that `RKV.IFVERSION` can name real versions.
+    /// Tells the generator the outcome of one of its requests, so that later requests can name real versions and cursors.
     pub fn observe_outcome(&mut self, operation: &Operation) {
+        self.advance_sequence(operation);
         if let Request::Command(command) = &operation.request
             && let Some(key) = command.strip_prefix("RKV.VERSION ")
             && let Outcome::Completed { reply: Reply::Integer(version), .. } = operation.outcome
@@ -311,6 +323,15 @@ impl RequestGenerator {
 
     /// Returns a value that is unique in the history, so that a read identifies the write it saw.
     fn create_value(&mut self) -> String {
+        let id = self.create_id();
+        if self.settings.max_value_bytes == 0 || !self.random.draw_chance(1, 32) {
+            return id;
+        }
+        let byte_count = self.random.draw_below(self.settings.max_value_bytes) >> self.random.draw_below(6);
+        id.repeat((byte_count as usize / id.len()).max(1))
+    }
+
+    fn create_id(&mut self) -> String {
         self.value_count += 1;
         format!("v{}.{}", self.client, self.value_count)
     }

@@ -1,0 +1,127 @@
+//! Reduces scans to reads of single keys, which the search then checks like any other read.
+//!
+//! A scan returns a name exactly once if it exists throughout, and never if it is absent throughout. For each name that
+//! a finished scan could have returned, this module derives the *observation* `SCANNED key [element]`. It lasts from the
+//! first page to the last, and its reply is the number of times that the scan returned the name.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushkv_types::{PartitionId, compute_slot, get_partition};
+
+use super::command::Command;
+use super::record::{History, Operation, Outcome, Reply, Request};
+
+/// The names that a scan covers.
+#[derive(Clone, Copy)]
+enum Scope<'a> {
+    /// The keys with a prefix in one partition.
+    Partition(PartitionId, &'a str),
+    /// The keys with a prefix in the partitions of one server. Only the returned keys reveal those partitions.
+    Server(&'a str),
+    /// The elements of a key, each of which takes this many items of a page.
+    Collection(&'a str, usize),
+}
+
+/// The request for one page.
+pub(super) struct ScanCommand<'a> {
+    text: &'a str,
+    scope: Scope<'a>,
+    cursor: &'a str,
+}
+
+impl<'a> ScanCommand<'a> {
+    pub fn parse_request(request: &'a Request) -> Option<Self> {
+        let Request::Command(text) = request else { return None };
+        let mut words = text.split(' ');
+        let (scope, cursor) = match std::array::from_fn(|_| words.next().unwrap_or("")) {
+            ["RKV.PARTITION", partition, "SCAN", cursor, "MATCH", pattern] => {
+                (Scope::Partition(partition.parse().ok()?, pattern.strip_suffix('*')?), cursor)
+            }
+            ["KEYS", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), "0"),
+            ["SSCAN", key, cursor, ..] => (Scope::Collection(key, 1), cursor),
+            ["HSCAN" | "ZSCAN", key, cursor, ..] => (Scope::Collection(key, 2), cursor),
+            _ => return None,
+        };
+        Some(Self { text, scope, cursor })
+    }
+
+    /// Returns the same request with another `cursor`.
+    pub fn build_request(&self, cursor: &str) -> Request {
+        let (head, options) = self.text.rsplit_once(&format!(" {} ", self.cursor)).unwrap_or_default();
+        Request::Command(format!("{head} {cursor} {options}"))
+    }
+}
+
+/// Returns the next cursor and the items of a page. The reply to `KEYS` is a last page.
+pub(super) fn parse_page(reply: &Reply) -> Option<(&str, Vec<&str>)> {
+    let Reply::Array(parts) = reply else { return None };
+    let (cursor, items) = match parts.as_slice() {
+        [Reply::Text(cursor), Reply::Array(items)] => (cursor.as_str(), items),
+        _ => ("0", parts),
+    };
+    let texts =
+        items.iter().map(|item| if let Reply::Text(text) = item { Some(text.as_str()) } else { None });
+    Some((cursor, texts.collect::<Option<_>>()?))
+}
+
+/// Returns the command, the next cursor and the items if `operation` received a page.
+pub(super) fn find_page(operation: &Operation) -> Option<(ScanCommand<'_>, (&str, Vec<&str>))> {
+    let Outcome::Completed { reply, .. } = &operation.outcome else { return None };
+    Some((ScanCommand::parse_request(&operation.request)?, parse_page(reply)?))
+}
+
+/// Returns the observations of all finished scans. A client runs one scan at a time.
+pub(super) fn derive_observations(history: &History, partition_count: u32) -> Vec<Operation> {
+    let mut pages: Vec<_> =
+        history.operations.iter().filter_map(|operation| Some((operation, find_page(operation)?))).collect();
+    if pages.is_empty() {
+        return Vec::new();
+    }
+    pages.sort_by_key(|(operation, _)| (operation.client, operation.invoked_at));
+    let written_words = collect_written_words(history);
+    let find_partition = |key: &str| get_partition(compute_slot(key.as_bytes()), partition_count);
+    let (mut observations, mut counts, mut invoked_at) = (Vec::new(), BTreeMap::new(), 0);
+    for (operation, (ScanCommand { scope, cursor, .. }, (next_cursor, items))) in pages {
+        if cursor == "0" {
+            (counts, invoked_at) = (BTreeMap::new(), operation.invoked_at);
+        }
+        let items_per_name = if let Scope::Collection(_, item_count) = scope { item_count } else { 1 };
+        items.into_iter().step_by(items_per_name).for_each(|name| *counts.entry(name).or_default() += 1);
+        if next_cursor != "0" {
+            continue;
+        }
+        let list_keys = |prefix, partitions: BTreeSet<_>| {
+            let is_covered =
+                |key: &&str| key.starts_with(prefix) && partitions.contains(&find_partition(key));
+            written_words.keys().copied().filter(is_covered).collect()
+        };
+        let mut names: BTreeSet<&str> = match scope {
+            Scope::Partition(partition, prefix) => list_keys(prefix, [partition].into()),
+            Scope::Server(prefix) => list_keys(prefix, counts.keys().copied().map(find_partition).collect()),
+            Scope::Collection(key, _) => written_words.get(key).cloned().unwrap_or_default(),
+        };
+        names.extend(counts.keys());
+        observations.extend(names.into_iter().map(|name| Operation {
+            invoked_at,
+            request: Request::Command(match scope {
+                Scope::Collection(key, _) => format!("SCANNED {key} {name}"),
+                _ => format!("SCANNED {name}"),
+            }),
+            outcome: Outcome::from_reply(Reply::Integer(counts.get(name).copied().unwrap_or(0)), 0),
+            ..*operation
+        }));
+    }
+    observations
+}
+
+/// Returns, for each key that may have been written, a superset of the names of its elements.
+fn collect_written_words(history: &History) -> BTreeMap<&str, BTreeSet<&str>> {
+    let mut written_words: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    let commands = history.operations.iter().flat_map(|operation| operation.request.get_commands());
+    for command in commands.map(|text| Command::parse_text(text)).filter(Command::is_write) {
+        for key in command.list_keys() {
+            written_words.entry(key).or_default().extend(command.words.iter().skip(2).copied());
+        }
+    }
+    written_words
+}
