@@ -1,5 +1,7 @@
 //! The phases of a run: creation, faults, outages, convergence and the final audit.
 
+use std::collections::BTreeSet;
+
 use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_types::{
@@ -10,7 +12,7 @@ use crate::clients::MAX_TTL;
 use crate::cluster::ClusterNode;
 use crate::driver::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::faults::MAX_WALL_CLOCK_SKEW_MS;
-use crate::plan::Plan;
+use crate::plan::{Plan, Topology};
 use crate::report::{Violation, ViolationKind};
 use crate::simulation::Simulation;
 
@@ -93,6 +95,7 @@ impl Simulation {
         }
         self.clients.set_load_enabled(&mut self.world, false);
         if self.check_convergence(plan.topology.partition_count, is_complete)? {
+            self.wait_for_host_spread(&plan.topology)?;
             self.read_all_keys()?;
         } else {
             self.world.count_probe("sim_partition_needs_operator", 0, self.world.now);
@@ -152,6 +155,27 @@ impl Simulation {
         self.execute_admin_request(&request).map(drop)?;
         self.check_service(partition_count)?;
         self.wait_for_health().map(|_| true)
+    }
+
+    /// Waits until the members of each partition are on different hosts, as far as there are enough. A healthy cluster
+    /// may not be there yet, because a server that has just restarted receives no copy.
+    fn wait_for_host_spread(&mut self, topology: &Topology) -> Result<(), Violation> {
+        let (host_count, mut late_partition) =
+            (topology.server_count.div_ceil(topology.servers_per_host), None);
+        self.wait_until(self.world.now + CONVERGENCE_DEADLINE, |simulation| {
+            let map = &simulation.cluster.map;
+            late_partition = map.partitions.iter().position(|configuration| {
+                let hosts: Vec<_> = configuration
+                    .iter_members()
+                    .filter_map(|member| Some(&map.stores.get(&member.store)?.info.host))
+                    .collect();
+                BTreeSet::from_iter(&hosts).len() < hosts.len().min(host_count)
+            });
+            late_partition.is_none()
+        })?;
+        let Some(partition) = late_partition else { return Ok(()) };
+        let message = format!("two members stay on one host, although there are {host_count} hosts");
+        Err(Violation::new(ViolationKind::Configuration, Some(partition as PartitionId), message))
     }
 
     /// Returns a quarantined member of a partition whose only other member has restarted.

@@ -72,13 +72,7 @@ const FAULT_CLASSES: [FaultClass; 23] = {
 /// Returns the plan of the `swarm` scenario for `seed`.
 pub fn draw_plan(seed: u64) -> Plan {
     let mut random = Random::new(seed ^ 0x5eed_91a2_5eed_91a2);
-    let topology = Topology {
-        manager_count: choose_value(&mut random, &[1, 3, 3, 3, 3, 5]),
-        server_count: choose_value(&mut random, &[3, 3, 4, 4, 4, 5, 5, 6]),
-        servers_per_host: 1,
-        zone_count: choose_value(&mut random, &[1, 1, 3]),
-        partition_count: choose_value(&mut random, &[1, 1, 2, 3, 4, 8]),
-    };
+    let topology = draw_topology(&mut random);
     let mut plan = Plan {
         format_version: PLAN_FORMAT_VERSION,
         seed,
@@ -93,6 +87,9 @@ pub fn draw_plan(seed: u64) -> Plan {
         faults: Vec::new(),
         outages: Vec::new(),
     };
+    if random.draw_chance(1, 8) {
+        enable_large_values(&mut plan, choose_value(&mut random, &[32 << 10, 128 << 10, 512 << 10, 2 << 20]));
+    }
     let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
     let (mut faults, outages) = (generator.draw_schedule(), generator.draw_outages());
     if generator.random.draw_chance(1, 8) {
@@ -111,6 +108,36 @@ fn choose_value<T: Clone>(random: &mut Random, values: &[T]) -> T {
 fn draw_magnitude(random: &mut Random, low: u64, high: u64) -> u64 {
     let bound = (low << random.draw_between(1, u64::from((high / low).ilog2()) + 1)).min(high);
     random.draw_between((bound / 2).max(low), bound)
+}
+
+/// Draws the size of the cluster. A large one costs several times as much, so it is rare.
+fn draw_topology(random: &mut Random) -> Topology {
+    let topology = Topology {
+        manager_count: choose_value(random, &[1, 3, 3, 3, 3, 5]),
+        server_count: choose_value(random, &[3, 3, 4, 4, 4, 5, 5, 6]),
+        servers_per_host: 1,
+        zone_count: choose_value(random, &[1, 1, 3]),
+        partition_count: choose_value(random, &[1, 1, 2, 3, 4, 8]),
+    };
+    if !random.draw_chance(1, 40) {
+        return topology;
+    }
+    Topology {
+        server_count: random.draw_between(7, 14) as usize,
+        servers_per_host: choose_value(random, &[1, 2, 2, 3]),
+        zone_count: choose_value(random, &[1, 2, 3, 3, 4]),
+        partition_count: choose_value(random, &[4, 11, 16, 32]),
+        ..topology
+    }
+}
+
+/// Adds large values to the load, and raises each bandwidth at which their transfer alone would miss a deadline.
+fn enable_large_values(plan: &mut Plan, max_value_bytes: u64) {
+    let Plan { hardware, tuning, load, .. } = plan;
+    load.max_value_bytes = max_value_bytes;
+    hardware.socket_buffer_bytes = hardware.socket_buffer_bytes.max(max_value_bytes as usize / 8);
+    hardware.link_bytes_per_us = hardware.link_bytes_per_us.max(max_value_bytes >> 14);
+    tuning.copy_rate = tuning.copy_rate.max(8 * max_value_bytes);
 }
 
 fn draw_hardware(random: &mut Random) -> Hardware {
@@ -171,7 +198,7 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
     Load {
         native_client_count: native_client_count as usize,
         stock_client_count: (client_count - native_client_count) as usize,
-        sequential_client_count: choose_value(random, &[0, 1, 2, 4]),
+        sequential_client_count: choose_value(random, &[0, 1, 4, 8]),
         burst_interval_us: 500_000 * client_count * (max_burst_size + 1) / request_rate,
         max_burst_size,
         max_pending_count: choose_value(random, &[2, 4, 8]),
@@ -410,8 +437,19 @@ impl FaultGenerator<'_> {
             (false, 0) => Target::Servers,
             (false, 1) => Target::Machines,
             (false, 2..=4) => Target::Union(vec![self.draw_server(), self.draw_server()]),
+            (false, 5..=12) if self.plan.topology.server_count > 6 => self.draw_failure_domain(),
             (false, _) => self.draw_server(),
         }
+    }
+
+    /// Draws all servers of one host or of one zone.
+    fn draw_failure_domain(&mut self) -> Target {
+        let Topology { server_count, servers_per_host, zone_count, .. } = self.plan.topology;
+        let domain_count =
+            choose_value(&mut self.random, &[server_count.div_ceil(servers_per_host), zone_count]);
+        let domain = self.random.draw_below(domain_count as u64) as usize;
+        let servers = (0..server_count).filter(|index| index / servers_per_host % domain_count == domain);
+        Target::Union(servers.map(Target::Server).collect())
     }
 
     fn draw_stop_kind(&mut self) -> StopKind {

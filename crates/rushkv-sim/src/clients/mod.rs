@@ -33,8 +33,10 @@ const MAX_UNRESOLVED_WRITE_COUNT: u32 = 8;
 /// The most unfinished requests of one client.
 const MAX_PENDING_COUNT: usize = 48;
 const ROTATION_PERIOD: Duration = Duration::from_secs(1);
-/// The longest pause of a sequential client. It lets a partition leave a server and return during one watch or scan.
-const MAX_SEQUENTIAL_PAUSE: Time = 2_000 * MILLISECOND;
+/// The longest pause between two requests of a sequential client, except before `EXEC`.
+const MAX_SEQUENTIAL_PAUSE: Time = 500 * MILLISECOND;
+/// The longest pause before `EXEC`. It lets the partition leave the server that holds the watch, and return.
+const MAX_WATCH_PAUSE: Time = 8_000 * MILLISECOND;
 const AUDITOR_TIMEOUT_MS: u64 = 15_000;
 
 /// The index of an operation in the history, and its outcome.
@@ -214,14 +216,18 @@ impl Clients {
 
     fn send_sequential_request(&mut self, world: &mut World, index: usize) {
         let client = &mut self.clients[index];
-        let max_pause = MAX_SEQUENTIAL_PAUSE >> client.random.draw_below(16);
-        client.next_burst_time = world.now + client.random.draw_between(1, max_pause);
         if client.pending_count == 0 {
             let request = client.generator.generate_sequential_request(world.now, self.partition_count);
             if !(request.is_write() && self.has_max_unresolved_writes(&request)) {
                 self.submit_request(world, index, request);
             }
         }
+        let Client { generator, random, next_burst_time, .. } = &mut self.clients[index];
+        let max_pause = match generator.is_transaction_next() && random.draw_chance(1, 2) {
+            true => MAX_WATCH_PAUSE >> random.draw_below(3),
+            false => MAX_SEQUENTIAL_PAUSE >> random.draw_below(12),
+        };
+        *next_burst_time = world.now + random.draw_between(1, max_pause);
     }
 
     fn has_max_unresolved_writes(&self, request: &Request) -> bool {

@@ -57,6 +57,9 @@ fn list_reductions(plan: &Plan) -> Vec<Plan> {
             plan.fault_phase_ms.min(plan.faults.iter().map(get_end_ms).max().unwrap_or(500));
     });
     add_reduction(&|plan| plan.has_faults_during_init = false);
+    add_reduction(&|plan| plan.load.sequential_client_count = 0);
+    add_reduction(&|plan| plan.load.max_value_bytes = 0);
+    add_reduction(&|plan| plan.topology.servers_per_host = 1);
     add_reduction(&|plan| plan.topology.partition_count = 1);
     add_reduction(&|plan| plan.topology.server_count = 3.max(plan.topology.server_count - 1));
     add_reduction(&|plan| plan.topology.manager_count = 1.max(plan.topology.manager_count.saturating_sub(2)));

@@ -29,6 +29,11 @@ impl RequestGenerator {
         self.sequence.pop_front().expect("a sequence has a request")
     }
 
+    /// Returns whether the next sequential request is a watched transaction.
+    pub fn is_transaction_next(&self) -> bool {
+        self.sequence.front().is_some_and(Request::is_transaction)
+    }
+
     /// Continues a scan, also after a failed page, and drops the transaction of a failed `WATCH`.
     pub(super) fn advance_sequence(&mut self, operation: &Operation) {
         if let Some(scan) = ScanCommand::parse_request(&operation.request) {
