@@ -146,6 +146,8 @@ impl RaftMessage {
         if !numbered_entries
             .all(|(entry, offset)| self.point.index.checked_add(offset) == Some(entry.point.index))
             || self.term == 0
+            // The library's arithmetic on the following indexes would overflow.
+            || self.snapshot.as_ref().is_some_and(|(point, _)| point.index > u64::MAX / 2)
         {
             return None;
         }
