@@ -342,12 +342,23 @@ impl Server {
             cursor,
             key_count,
             pattern,
-            wall_time: self.replicator.get_wall_time(self.now),
+            // With the current time, each repetition of the step could find further keys expired.
+            wall_time: self.replicator.get_wall_time(request.header.received_at),
         };
         let status = self.replicator.inspect_replica(partition).expect("a served partition has a replica");
         let payloads =
             create_payload_source(self.replicator.inspect_entries(partition, status.applied_version));
         Wait::Load(self.store.start_key_scan(host, scan, payloads))
+    }
+
+    /// Logs the time of a served partition if that is possible now, and returns what a key scan must then wait for.
+    pub(crate) fn commit_time(&mut self, partition: PartitionId) -> Wait {
+        let Some(version) = self.get_next_version(partition) else { return Wait::WriteCapacity(partition) };
+        let (ticket, payload) = self.store.commit_time(self.create_call(partition), version);
+        if let Some(payload) = payload {
+            self.replicator.append_entry(partition, payload);
+        }
+        Wait::Load(ticket)
     }
 
     /// Logs the next fragments of large writes. Returns whether more are due at once.

@@ -272,11 +272,18 @@ impl Server {
         }
     }
 
-    /// Answers the request that started the key scan `ticket`, or repeats it if the lease has lapsed.
+    /// Answers the request that started the key scan `ticket`, or repeats it if the lease has lapsed or the page
+    /// depends on an uncommitted time.
     pub(crate) fn finish_key_scan(&mut self, host: &mut dyn Host, ticket: Ticket, page: KeyPage) {
-        let Some(request) = self.waiting.loading.remove(&ticket) else { return };
+        let Some(mut request) = self.waiting.loading.remove(&ticket) else { return };
         if !self.confirm_read(host, request.header.partition) {
             return self.waiting.runnable.push_back(request);
+        }
+        if page.needs_time_commit {
+            host.count_event("server_key_scan_repeated");
+            let wait = self.commit_time(request.header.partition);
+            request.header.ticket = None;
+            return self.waiting.enqueue_request(wait, request);
         }
         let reply = request.visit_request(|request| self.encode_key_page(request, page));
         self.release_request(&request);

@@ -132,6 +132,9 @@ pub struct KeyPage {
     pub keys: Vec<(Vec<u8>, ObjectType)>,
     /// The cursor of the next step, which is below 2^46, or `None` at the end of the partition.
     pub next_cursor: Option<u64>,
+    /// The page omits a key that has not expired at the committed time, and that a pending write or another primary
+    /// may still keep alive. The caller must discard the page, and repeat the step after [`crate::Store::commit_time`].
+    pub needs_time_commit: bool,
 }
 
 /// A notification for the server. See [`crate::Store::poll_event`].

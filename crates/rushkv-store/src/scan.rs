@@ -99,7 +99,7 @@ pub(crate) fn scan_keys(
     replica: ReplicaId,
     scan: &KeyScan,
     payloads: PayloadSource,
-    committed_version: Version,
+    (committed_version, committed_time): (Version, WallTime),
 ) -> StorageResult<KeyPage> {
     let mut committed_payloads = Vec::new();
     payloads(&mut |version, payload| {
@@ -108,8 +108,12 @@ pub(crate) fn scan_keys(
     let committed_payloads = join_fragments(committed_payloads.iter().map(Vec::as_slice))?;
     let sorted = SortedWrites::new(&committed_payloads)?;
 
-    let get_live_type =
-        |header: Header<'_>| (!header.is_expired(scan.wall_time)).then_some(header.object_type);
+    let mut needs_time_commit = false;
+    let mut get_live_type = |header: Header<'_>| {
+        let is_expired = header.is_expired(scan.wall_time.max(committed_time));
+        needs_time_commit |= is_expired && !header.is_expired(committed_time);
+        (!is_expired).then_some(header.object_type)
+    };
     let mut types = BTreeMap::new();
     let mut next_cursor = None;
     if !sorted.is_cleared {
@@ -131,10 +135,10 @@ pub(crate) fn scan_keys(
             && positions.contains(&position)
             && let Some(header) = sorted.find_last_header(writes)
         {
-            types.insert((position, key.name.to_vec()), header.and_then(get_live_type));
+            types.insert((position, key.name.to_vec()), header.and_then(&mut get_live_type));
         }
     }
-    let mut page = KeyPage { keys: Vec::new(), next_cursor };
+    let mut page = KeyPage { keys: Vec::new(), next_cursor, needs_time_commit };
     let mut last_position = None;
     for ((position, name), object_type) in types {
         if last_position.replace(position) != Some(position) && page.keys.len() >= scan.key_count.max(1) {

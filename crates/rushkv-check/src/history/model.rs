@@ -171,11 +171,7 @@ impl<'a> Executor<'a, '_> {
     }
 
     fn count_scanned_name(&self, key: &str, element: Option<&str>) -> Expected {
-        let may_have_expired =
-            self.get_deadline(key).is_some_and(|deadline| deadline.earliest <= self.time.latest);
         expect_integer(match (self.get_value(key), element) {
-            // A key scan omits an expired key without deleting it, so a primary with a slower clock may have it again.
-            (Some(_), None) if may_have_expired => return Expected::Range(0, 1),
             (value, None) => value.is_some(),
             (Some(Value::Hash(fields)), Some(field)) => fields.contains_key(field),
             (Some(Value::SortedSet(scores)), Some(member)) => scores.contains_key(member),

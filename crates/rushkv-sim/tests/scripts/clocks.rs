@@ -1,4 +1,4 @@
-//! Expiry while clocks are wrong.
+//! Expiry while clocks are wrong or commits are late.
 
 use rushkv_sim::plan::FaultKind;
 
@@ -67,5 +67,20 @@ fn clocks_that_jump_one_after_another_form_no_majority() {
         script.inject_fault(&[second], FaultKind::ShiftWallClockMs(HOUR_MS), 300);
         script.run_load(600);
         assert_eq!(script.execute_command("EXISTS {s}:k"), "1");
+    });
+}
+
+#[test]
+fn key_scan_omits_a_key_only_once_its_expiry_has_committed() {
+    run_script(|script| {
+        let (members, scan) = (script.get_members(), "RKV.PARTITION 0 SCAN 0 MATCH {s}* COUNT 1000");
+        script.execute_command("SET {s}:kept v PX 30");
+        script.inject_fault(&members[1..], FaultKind::StallDisk, 100);
+        let persist = script.submit_command("PERSIST {s}:kept");
+        script.assert_throughout(50, |script| !script.is_finished(persist));
+        assert_eq!(script.execute_command(scan), r#"["0",["{s}:kept"]]"#);
+        script.execute_command("SET {s}:expired v PX 30");
+        script.run_for(50);
+        assert_eq!(script.execute_command(scan), r#"["0",["{s}:kept"]]"#);
     });
 }

@@ -293,9 +293,7 @@ impl Script {
     }
 
     pub fn get_auditor(&self) -> Endpoint {
-        self.simulation.world.machines.len()
-            + self.plan.load.native_client_count
-            + self.plan.load.stock_client_count
+        self.simulation.world.machines.len() + self.plan.load.count_clients()
     }
 
     /// Returns the latest configuration that any manager has applied.

@@ -196,6 +196,14 @@ impl Store {
         (!self.mutations.is_empty()).then(|| self.stage_mutations(call, version))
     }
 
+    /// Returns a ticket that is ready after the next commit, and a payload that only advances the partition's time, which
+    /// the caller must append at `version`. While writes are blocked, there is no payload, and the ticket waits like them.
+    pub fn commit_time(&mut self, call: Call, version: Version) -> (Ticket, Option<&[u8]>) {
+        let is_writable = get_partition(&self.partitions, call.partition).is_writable();
+        self.mutations.clear();
+        (self.block_request(call), is_writable.then(|| self.stage_mutations(call, version)))
+    }
+
     /// Makes the writes of a promoted partition up to `version` visible to reads.
     pub fn commit_version(&mut self, partition_id: PartitionId, version: Version) {
         let max_work_units = self.settings.max_inline_work;
