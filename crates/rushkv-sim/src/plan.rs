@@ -361,7 +361,7 @@ impl Plan {
             ));
         }
         if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, .. }) = plan.benchmark
-            && (scenario == Scenario::Swarm
+            && (matches!(scenario, Scenario::Swarm | Scenario::OutageSwarm)
                 || rate_ops_per_s == 0
                 || client_count == 0
                 || !padding.scale.is_power_of_two()

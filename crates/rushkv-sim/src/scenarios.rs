@@ -14,6 +14,8 @@ use crate::plan::{Benchmark, Load, PLAN_FORMAT_VERSION, Plan, Topology, Tuning};
 pub enum Scenario {
     /// A small cluster with faults, settings and clients drawn from the seed.
     Swarm,
+    /// Like `swarm`, but a lasting outage starts while the cluster recovers from a burst of faults.
+    OutageSwarm,
     /// 300 servers and 2,048 partitions at 850,000 operations per second, without faults.
     Fleet,
     /// Backups freeze for 3 s.
@@ -122,6 +124,7 @@ impl Scenario {
     pub fn create_plan(self, seed: u64, options: &FleetOptions) -> Plan {
         let (manager_count, server_count, partition_count, rate, replica_bytes) = match (self, options.size) {
             (Self::Swarm, _) => return crate::swarm::draw_plan(seed),
+            (Self::OutageSwarm, _) => return crate::swarm::draw_outage_plan(seed),
             (Self::Fleet1000, FleetSize::Full) => (5, 1_000, 16_384, 850_000, 1_500_000_000),
             (Self::Fleet1000, FleetSize::Small) => (5, 40, 640, 24_000, 150_000_000),
             (Self::PartitionCopy, FleetSize::Small) => (3, 12, 96, 24_000, 500_000_000),

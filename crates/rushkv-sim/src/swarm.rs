@@ -91,13 +91,27 @@ pub fn draw_plan(seed: u64) -> Plan {
         enable_large_values(&mut plan, choose_value(&mut random, &[32 << 10, 128 << 10, 512 << 10, 2 << 20]));
     }
     let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
-    let (mut faults, outages) = (generator.draw_schedule(), generator.draw_outages());
+    let (mut faults, outages) = (generator.draw_schedule(), generator.draw_outages(60));
     if generator.random.draw_chance(1, 8) {
         faults.extend(generator.draw_undecided_proposal());
         faults.sort_by_key(|fault| fault.at_ms);
     }
     (plan.faults, plan.outages) = (faults, outages);
     plan
+}
+
+/// Returns the plan of the `outage-swarm` scenario for `seed`. Its fault phase ends right after a fault, and the lasting
+/// outage hits the same partition. In the `swarm` scenario, most partitions have recovered by then.
+pub fn draw_outage_plan(seed: u64) -> Plan {
+    let mut random = Random::new(seed ^ 0x0074_a6e5_0074_a6e5);
+    let fault_phase_ms = choose_value(&mut random, &[500, 1_500, 3_000]);
+    let plan =
+        Plan { fault_phase_ms, has_faults_during_init: false, lost_partition: None, ..draw_plan(seed) };
+    let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
+    let (faults, outages) = (generator.draw_schedule(), generator.draw_outages(100));
+    let last_fault_ms = faults.last().expect("a schedule has at least one burst").at_ms;
+    let fault_phase_ms = last_fault_ms + draw_magnitude(&mut generator.random, 10, 1_000);
+    Plan { fault_phase_ms, faults, outages, ..plan }
 }
 
 fn choose_value<T: Clone>(random: &mut Random, values: &[T]) -> T {
@@ -524,9 +538,9 @@ impl FaultGenerator<'_> {
         }
     }
 
-    fn draw_outages(&mut self) -> Vec<Outage> {
+    fn draw_outages(&mut self, server_percent: u64) -> Vec<Outage> {
         let mut outages = Vec::new();
-        for (target, percent) in [(self.draw_server(), 60), (self.draw_manager(), 25)] {
+        for (target, percent) in [(self.draw_server(), server_percent), (self.draw_manager(), 25)] {
             let kinds = [
                 OutageKind::Stop(self.draw_stop_kind()),
                 OutageKind::Freeze,
