@@ -157,11 +157,13 @@ impl LinkHealth {
         let is_manager_bad = manager.is_lossy() || (manager.is_slow() && !has_fast_peer);
         let bad_peer_count = peers.iter().filter(|peer| peer.is_lossy() || peer.is_slow()).count();
         let bad_count = bad_peer_count + usize::from(is_manager_bad);
-        // No lease covers such round trips, so this server cannot serve wherever the fault is. It has usually lost its
-        // peers, and a new one takes seconds to answer, so the manager's link suffices until a peer refutes it.
-        let max_round_trip = compute_max_lease(settings) - settings.beacon_interval;
-        let is_beyond_lease = manager.get_shortest_round_trip() > Some(max_round_trip)
-            && peers.iter().filter_map(LinkSample::get_shortest_round_trip).all(|trip| trip > max_round_trip);
+        // A server whose round trips no lease covers cannot serve, wherever the fault is.
+        // It soon loses its peers, and a new one takes seconds to answer. The manager's link alone therefore
+        // keeps the verdict, but cannot start it, because the manager may be the slow end.
+        let max_round_trip = Some(compute_max_lease(settings) - settings.beacon_interval);
+        let peer_round_trip = peers.iter().filter_map(LinkSample::get_shortest_round_trip).min();
+        let is_beyond_lease = manager.get_shortest_round_trip() > max_round_trip
+            && (peer_round_trip > max_round_trip || peer_round_trip.is_none() && self.is_degraded);
         self.score = if is_beyond_lease || !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
             (self.score + 1).min(DEGRADED_SCORE + 1)
         } else {
@@ -226,14 +228,17 @@ mod tests {
         let (mut health, mut slow) = (LinkHealth::default(), LinkSample::default());
         slow.record_round_trip(Duration::from_secs(2));
         let fast = create_sample(1, 0, false);
-        let periods: [(&[LinkSample], bool); 5] = [
+        let periods: [(&[LinkSample], bool); 8] = [
+            (&[], false),
+            (&[], false),
             (&[slow], false),
             (&[slow], true),
             (&[], true),
             (&[LinkSample::default()], true),
             (&[fast], true),
+            (&[fast], false),
         ];
-        for (peers, is_degraded) in periods.into_iter().chain([([fast].as_slice(), false)]) {
+        for (peers, is_degraded) in periods {
             health.finish_period(peers, slow, &settings);
             assert_eq!(health.is_degraded, is_degraded, "{peers:?}");
         }

@@ -141,8 +141,8 @@ impl Replica {
         }
         let now = context.get_run_time();
         // If the remaining backups are going silent too, the failed link is this server's own.
-        let is_corroborated =
-            healthy.iter().any(|&peer| context.peers[peer].is_prompt(now, &context.settings));
+        let is_corroborated = !context.health.link.is_degraded
+            && healthy.iter().any(|&peer| context.peers[peer].is_prompt(now, &context.settings));
         let reason = if !admitted.is_empty() {
             ChangeReason::Admission
         } else if !is_corroborated || suspects.iter().any(|&peer| context.is_awaiting_placement(peer)) {

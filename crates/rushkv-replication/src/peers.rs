@@ -316,7 +316,9 @@ impl Peer {
         });
         let since = self.ineffective_since.unwrap_or(now);
         self.ineffective_since = is_ineffective.then_some(since);
-        let is_refusing = self.ineffective_since.is_some() && now - since > settings.grace_period * 3;
+        // A peer with a degraded link has already observed it for seconds.
+        let is_confirmed = self.is_isolated && self.is_unfit || now - since > settings.grace_period * 3;
+        let is_refusing = is_ineffective && is_confirmed;
         if self.is_refusing && !is_refusing {
             // The next frame grants a lease for a send time that was received during the refusal.
             self.record_grant(now);

@@ -12,6 +12,8 @@ use crate::{Notification, Replicator};
 const CATCH_UP_BYTES_PER_TICK: u64 = 512 << 10;
 /// Fewer silent peers than this may all have failed, however few peers there are.
 const MIN_SILENT_PEER_COUNT: usize = 4;
+/// Saturation explains no longer log write than this.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a failed store keeps running in order to hand over its partitions.
 const FAILURE_EXIT_DELAY: Duration = Duration::from_secs(1);
@@ -123,7 +125,8 @@ impl Replicator {
     fn update_health(&mut self) -> bool {
         let context = &mut self.context;
         let (now, settings) = (context.clock.run_time, &context.settings);
-        let stall_timeout = context.get_max_lag_timeout() * 2;
+        let stall_timeout =
+            (context.get_max_lag_timeout() * 2).min(MAX_STALL_TIMEOUT.max(settings.max_eviction_timeout * 2));
         let is_stalled = context.log.get_oldest_unsynced().is_some_and(|(batch, started_at)| {
             batch <= context.log.late_batch || now - started_at > stall_timeout
         });
