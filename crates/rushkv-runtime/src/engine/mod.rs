@@ -1,19 +1,20 @@
 //! The [`Engine`] implementation on RocksDB.
 
-mod import;
 mod read;
 mod reclaim;
 mod table_writer;
 mod write;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
 use rushkv_types::storage::{Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{DB, ErrorKind, LogLevel, Options, Range, Snapshot};
+
+use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
 
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
@@ -33,10 +34,8 @@ pub struct RocksEngine {
     database: Box<DB>,
     options: Options,
     uses_direct_io: bool,
-    /// The lock serializes writers, which share the staging file.
-    staging_path: Mutex<PathBuf>,
-    /// Gives each import its own file name.
-    import_count: AtomicU64,
+    /// Gives each write its own file name.
+    staging_file_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -51,15 +50,13 @@ impl RocksEngine {
         fs::create_dir_all(path).map_err(convert_io_error)?;
         let options = build_options(settings);
         let database = Box::new(write::open_database(path, &options, settings)?);
-        import::remove_import_files(path).map_err(convert_io_error)?;
-        let staging_path = Mutex::new(path.join(write::STAGING_FILE_NAME));
+        write::remove_staging_files(path).map_err(convert_io_error)?;
         Ok(Self {
             snapshots: Mutex::default(),
             database,
             options,
             uses_direct_io: settings.uses_direct_io,
-            staging_path,
-            import_count: AtomicU64::new(0),
+            staging_file_count: AtomicU64::new(0),
         })
     }
 }
@@ -74,11 +71,14 @@ impl Engine for RocksEngine {
     }
 
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
-        self.ingest_table(|table| parts(&mut |part| table.append_batch(part)))
+        let direct_write_bytes = self.uses_direct_io.then_some(WRITEBACK_BYTES);
+        self.ingest_table(parts, TableOutput { direct_write_bytes, max_rate: None })
     }
 
     fn import_parts(&self, parts: PartSource<'_>, max_rate: Option<u64>) -> StorageResult<()> {
-        self.import_table(parts, max_rate)
+        // The data of a new backup must not displace that of the primaries from the page cache.
+        let direct_write_bytes = Some(if max_rate.is_some() { WRITEBACK_BYTES } else { MAX_BUFFERED_BYTES });
+        self.ingest_table(parts, TableOutput { direct_write_bytes, max_rate })
     }
 
     fn open_snapshot(&self) -> SnapshotId {

@@ -1,30 +1,43 @@
-//! Writes one table file.
+//! Writes one table file. Several threads may do so at once.
 //!
 //! RocksDB's writer evicts its file from the page cache, and the C API cannot turn that off. Every load after a
 //! failover, and every compaction, would then read the newest data from the device. So it writes into a file in
-//! memory, whose contents move to the real file piece by piece.
+//! memory, whose contents move to the real file piece by piece. A table that need not be cached is written with
+//! direct I/O instead, which saves two copies of each byte. See `journal/copy-pipeline.md`.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use rushkv_types::storage::{StorageResult, WriteBatch};
-use rust_rocksdb::{Options, SstFileWriter};
-use rustix::fs::{Advice, FallocateFlags, MemfdFlags, fadvise, fallocate, memfd_create};
+use rushkv_types::storage::{PartSource, StorageResult, WriteBatch};
+use rust_rocksdb::{EnvOptions, Options, SstFileWriter};
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
 use super::{convert_error, convert_io_error};
 
 /// The size of one write to the device. A sync of the log may have to wait behind it.
 pub(super) const WRITEBACK_BYTES: u64 = 256 << 10;
-/// The default limit of the buffer of RocksDB's writer.
-const MAX_BUFFERED_BYTES: u64 = 1 << 20;
+/// The default limit of the buffer of RocksDB's writer. Direct writes of this size have twice the throughput of those
+/// of [`WRITEBACK_BYTES`].
+pub(super) const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 
-pub(super) struct TableWriter<'a> {
+/// How a table reaches the device.
+#[derive(Clone, Copy)]
+pub(super) struct TableOutput {
+    /// The size of each direct write, or `None` to keep the table in the page cache.
+    pub direct_write_bytes: Option<u64>,
+    /// The limit in bytes per second.
+    pub max_rate: Option<u64>,
+}
+
+struct TableWriter<'a> {
     writer: SstFileWriter<'a>,
-    mover: PieceMover,
+    /// `None` if `writer` has opened the real file.
+    mover: Option<PieceMover>,
     is_empty: bool,
-    should_evict: bool,
 }
 
 struct PieceMover {
@@ -33,67 +46,103 @@ struct PieceMover {
     moved_bytes: u64,
 }
 
-/// Adds the operations of `batch` to `writer`, and calls `observe_writer` after each.
-pub(super) fn append_operations(
-    writer: &mut SstFileWriter<'_>,
-    batch: &WriteBatch,
-    mut observe_writer: impl FnMut(&SstFileWriter<'_>) -> io::Result<()>,
-) -> StorageResult<()> {
-    // A range deletion does not cover the point operations of its own file.
-    for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
-        writer.delete_range(&range.start, &range.end).map_err(convert_error)?;
-        observe_writer(writer).map_err(convert_io_error)?;
-    }
-    for (key, value) in batch.iter_operations() {
-        let result = match value {
-            Some(value) => writer.put(key, value),
-            None => writer.delete(key),
-        };
-        result.map_err(convert_error)?;
-        observe_writer(writer).map_err(convert_io_error)?;
-    }
-    Ok(())
+/// Writes `parts` as a durable table at `path`. Returns false if it has no operation, and so is no valid table.
+pub(super) fn write_table(
+    options: &Options,
+    path: &Path,
+    parts: PartSource<'_>,
+    output: TableOutput,
+) -> StorageResult<bool> {
+    let direct_options = output.direct_write_bytes.map(|byte_count| {
+        let mut direct_options = EnvOptions::default();
+        direct_options.set_use_direct_writes(true);
+        direct_options.set_writable_file_max_buffer_size(byte_count as usize);
+        direct_options
+    });
+    let mut table = TableWriter::create(options, direct_options.as_ref(), path)?;
+    let mut next_part_time = Instant::now();
+    parts(&mut |part| {
+        if let Some(rate) = output.max_rate {
+            thread::sleep(next_part_time.saturating_duration_since(Instant::now()));
+            next_part_time += Duration::from_secs_f64(part.get_byte_count() as f64 / rate.max(1) as f64);
+        }
+        table.append_batch(part)
+    })?;
+    table.finish_table()
+}
+
+/// Returns whether `message` reports `EINVAL`, with which a file system refuses `O_DIRECT`. RocksDB exposes no `errno`.
+fn is_direct_io_unsupported(message: &str) -> bool {
+    message.ends_with(": Invalid argument")
 }
 
 impl<'a> TableWriter<'a> {
-    /// Creates the file at `path`. With `should_evict`, the finished table leaves the page cache.
-    pub fn create(options: &'a Options, path: &Path, should_evict: bool) -> StorageResult<Self> {
-        let memory_file = memfd_create("table", MemfdFlags::CLOEXEC).map_err(io::Error::from);
-        let memory_file = File::from(memory_file.map_err(convert_io_error)?);
-        let mut writer = SstFileWriter::create(options);
-        writer.open(format!("/proc/self/fd/{}", memory_file.as_raw_fd())).map_err(convert_error)?;
-        let file = File::create_new(path).map_err(convert_io_error)?;
-        let mover = PieceMover { memory_file, file, moved_bytes: 0 };
-        Ok(Self { writer, mover, is_empty: true, should_evict })
-    }
-
-    pub fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
-        append_operations(&mut self.writer, batch, |writer| {
-            self.is_empty = false;
-            if writer.file_size() >= self.mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES {
-                self.mover.move_piece()?;
+    fn create(
+        options: &'a Options,
+        direct_options: Option<&'a EnvOptions>,
+        path: &Path,
+    ) -> StorageResult<Self> {
+        if let Some(direct_options) = direct_options {
+            let mut writer = SstFileWriter::create_with_env_options(options, direct_options);
+            match writer.open(path) {
+                Ok(()) => return Ok(Self { writer, mover: None, is_empty: true }),
+                Err(error) if is_direct_io_unsupported(error.as_ref()) => {}
+                Err(error) => return Err(convert_error(error)),
             }
-            Ok(())
-        })
+        }
+        let mover = PieceMover::create(path).map_err(convert_io_error)?;
+        let mut writer = SstFileWriter::create(options);
+        writer.open(format!("/proc/self/fd/{}", mover.memory_file.as_raw_fd())).map_err(convert_error)?;
+        Ok(Self { writer, mover: Some(mover), is_empty: true })
     }
 
-    /// Makes the file complete and durable. Returns false if it has no operation, and so is no valid table.
-    pub fn finish_table(mut self) -> StorageResult<bool> {
+    fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
+        // A range deletion does not cover the point operations of its own file.
+        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
+            self.writer.delete_range(&range.start, &range.end).map_err(convert_error)?;
+            self.finish_operation()?;
+        }
+        for (key, value) in batch.iter_operations() {
+            let result = match value {
+                Some(value) => self.writer.put(key, value),
+                None => self.writer.delete(key),
+            };
+            result.map_err(convert_error)?;
+            self.finish_operation()?;
+        }
+        Ok(())
+    }
+
+    fn finish_operation(&mut self) -> StorageResult<()> {
+        self.is_empty = false;
+        if let Some(mover) = &mut self.mover
+            && self.writer.file_size() >= mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES
+        {
+            mover.move_piece().map_err(convert_io_error)?;
+        }
+        Ok(())
+    }
+
+    fn finish_table(mut self) -> StorageResult<bool> {
         if self.is_empty {
             return Ok(false);
         }
         self.writer.finish().map_err(convert_error)?;
-        while self.mover.move_piece().map_err(convert_io_error)? {}
-        self.mover.file.sync_data().map_err(convert_io_error)?;
-        if self.should_evict {
-            fadvise(&self.mover.file, 0, None, Advice::DontNeed)
-                .map_err(|errno| convert_io_error(errno.into()))?;
+        if let Some(mut mover) = self.mover {
+            while mover.move_piece().map_err(convert_io_error)? {}
+            mover.file.sync_data().map_err(convert_io_error)?;
         }
         Ok(true)
     }
 }
 
 impl PieceMover {
+    fn create(path: &Path) -> io::Result<Self> {
+        let memory_file = File::from(memfd_create("table", MemfdFlags::CLOEXEC)?);
+        // A refused `O_DIRECT` may have left an empty file at `path`.
+        Ok(Self { memory_file, file: File::create(path)?, moved_bytes: 0 })
+    }
+
     /// Moves one piece to the real file, and returns whether there was one. One piece is in flight at a time.
     fn move_piece(&mut self) -> io::Result<bool> {
         let byte_count = io::copy(&mut (&self.memory_file).take(WRITEBACK_BYTES), &mut self.file)?;
@@ -110,5 +159,37 @@ impl PieceMover {
             0 => Ok(true),
             _ => Err(io::Error::last_os_error()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::storage::StorageError;
+
+    use super::*;
+
+    const DIRECT_OUTPUT: TableOutput =
+        TableOutput { direct_write_bytes: Some(WRITEBACK_BYTES), max_rate: None };
+
+    #[test]
+    fn direct_write_falls_back_if_the_file_refuses_direct_io() {
+        // Linux refuses to open a pipe with `O_DIRECT`, as it does on a file system without direct I/O.
+        let (_reader, writer) = io::pipe().unwrap();
+        let path = format!("/proc/self/fd/{}", writer.as_raw_fd());
+        assert_eq!(
+            write_table(&Options::default(), path.as_ref(), &mut |_| Ok(()), DIRECT_OUTPUT),
+            Ok(false)
+        );
+    }
+
+    #[test]
+    fn direct_write_reports_any_other_error_of_its_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let result = write_table(&Options::default(), directory.path(), &mut |_| Ok(()), DIRECT_OUTPUT);
+        // Only RocksDB's errors have this prefix, so the fallback did not run.
+        assert!(
+            matches!(&result, Err(StorageError::Io(message)) if message.starts_with("IO error")),
+            "{result:?}"
+        );
     }
 }

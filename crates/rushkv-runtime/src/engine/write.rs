@@ -5,19 +5,21 @@
 //! behind this choice are in `journal/engine-writes.md`.
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use rushkv_types::storage::{StorageError, StorageResult};
+use rushkv_types::storage::{PartSource, StorageError, StorageResult};
 use rust_rocksdb::{DB, DBCompressionType, IngestExternalFileOptions, Options};
 
 use super::reclaim::TableReclaimer;
-use super::table_writer::{TableWriter, WRITEBACK_BYTES};
-use super::{EngineSettings, RocksEngine, convert_error, convert_io_error, lock_mutex};
+use super::table_writer::{TableOutput, WRITEBACK_BYTES, write_table};
+use super::{EngineSettings, RocksEngine, convert_error, convert_io_error};
 use crate::system::lower_thread_priority;
 
-/// The file of a [`TableWriter`]. RocksDB ignores files whose names it does not recognize.
-pub(super) const STAGING_FILE_NAME: &str = "batch.staging";
+/// The names of tables before their ingestion. RocksDB ignores files whose names it does not recognize. Only
+/// earlier versions write the second.
+const STAGING_FILE_PREFIXES: [&str; 2] = ["import.", "batch.staging"];
 /// Ingestion is exempt from the write stalls of RocksDB, so a write waits here for compaction.
 const MAX_LEVEL_ZERO_FILES: u64 = 32;
 /// The longest wait of one write for compaction, which cannot make progress on a full disk.
@@ -34,29 +36,12 @@ const COMPACTION_REFILL_MICROSECONDS: i64 = 5_000;
 const MIN_RATE_LIMITED_CACHE_BYTES: usize = 64 << 20;
 
 impl RocksEngine {
-    /// Ingests the table that `write_table` fills, unless it stays empty.
-    pub(super) fn ingest_table(
-        &self,
-        write_table: impl FnOnce(&mut TableWriter<'_>) -> StorageResult<()>,
-    ) -> StorageResult<()> {
-        let path = lock_mutex(&self.staging_path);
-        // After a crash the staging name may still be a hard link to a live table, which must not be truncated.
-        remove_staging_file(&path)?;
-        self.create_and_ingest_file(&path, || {
-            let mut table = TableWriter::create(&self.options, &path, self.uses_direct_io)?;
-            write_table(&mut table)?;
-            table.finish_table()
-        })
-    }
-
-    /// Ingests the table that `create_file` writes at `path`, unless it returns false.
-    pub(super) fn create_and_ingest_file(
-        &self,
-        path: &Path,
-        create_file: impl FnOnce() -> StorageResult<bool>,
-    ) -> StorageResult<()> {
+    /// Writes `parts` as one table and ingests it, unless it is empty.
+    pub(super) fn ingest_table(&self, parts: PartSource<'_>, output: TableOutput) -> StorageResult<()> {
+        let index = self.staging_file_count.fetch_add(1, Ordering::Relaxed);
+        let path = &self.database.path().join(format!("{}{index}", STAGING_FILE_PREFIXES[0]));
         self.wait_for_compaction();
-        let result = create_file()
+        let result = write_table(&self.options, path, parts, output)
             .and_then(|is_valid| if is_valid { self.ingest_file(path) } else { remove_staging_file(path) });
         if result == Err(StorageError::NoSpace) {
             remove_staging_file(path)?;
@@ -112,6 +97,19 @@ pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings)
     options.set_bytes_per_sync(WRITEBACK_BYTES);
     options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
     options.set_allow_fallocate(false);
+}
+
+/// Removes the files of writes that a crash interrupted. One may be a hard link to a live table, so it must not
+/// be written again.
+pub(super) fn remove_staging_files(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if STAGING_FILE_PREFIXES.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix))
+        {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn remove_staging_file(path: &Path) -> StorageResult<()> {
