@@ -1,6 +1,7 @@
 //! Admission and rate control for the snapshot copies that one server sends and receives.
 
 use rushkv_types::Duration;
+use rushkv_types::driver::JobLane;
 
 use crate::clock::RunTime;
 use crate::{CopyPacing, ReplicationSettings};
@@ -16,6 +17,11 @@ const LATENCY_TOLERANCE: Duration = Duration::from_millis(1);
 
 pub(crate) fn compute_slot_count(size_bytes: u64) -> u32 {
     if size_bytes >= LARGE_COPY_BYTES { LARGE_COPY_SLOTS } else { 1 }
+}
+
+/// Returns the lane of a copy's scans and imports. On saturated cores, a bulk job gets a tenth of a foreground share.
+pub(crate) fn select_copy_lane(is_urgent: bool) -> JobLane {
+    if is_urgent { JobLane::UrgentCopy } else { JobLane::Bulk }
 }
 
 /// Takes `slot_count` of `limit` slots. Urgent copies have twice the limit.

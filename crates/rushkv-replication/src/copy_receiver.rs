@@ -18,8 +18,8 @@ use crate::Replicator;
 use crate::catalog::{ReplicaRecord, build_replica_key, encode_record};
 use crate::clock::RunTime;
 use crate::context::Context;
-use crate::copy_pacing::{RECEIVER_SLOTS, acquire_slots, compute_slot_count};
-use crate::copy_sender::{COPY_TIMEOUT, WINDOW_CHUNKS};
+use crate::copy_pacing::{RECEIVER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
+use crate::copy_sender::{COPY_TIMEOUT, WINDOW_CHUNKS, get_window_chunks};
 use crate::jobs::Completion;
 use crate::messages::{Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest};
 use crate::replica::{Replica, Role};
@@ -27,7 +27,7 @@ use crate::replica::{Replica, Role};
 const PIECE_CHUNKS: usize = 32;
 /// Every copy may have one import in progress. An urgent copy adds more until the server has this many.
 const MAX_IMPORT_COUNT: usize = 3;
-/// An import occupies a thread of [`JobLane::Bulk`]. At this rate, it does so for at most 125 ms.
+/// A paced import occupies a thread of [`JobLane::Bulk`]. At this rate, it does so for at most 125 ms.
 const MIN_IMPORT_RATE: u64 = 64 << 20;
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
@@ -229,7 +229,7 @@ impl Replica {
         let previous_limit = copy.limit_index;
         // A small snapshot is charged its own size, not a whole window of chunks.
         let chunk_bytes = context.settings.chunk_bytes.min((copy.offer.size_bytes / WINDOW_CHUNKS) as usize);
-        while copy.limit_index < copy.next_index + WINDOW_CHUNKS
+        while copy.limit_index < copy.next_index + get_window_chunks(copy.offer.is_urgent)
             && !copy.has_last_chunk
             && copy.chunks.len() < PIECE_CHUNKS
             && context.copies.acquire_bandwidth(chunk_bytes, copy.offer.is_urgent)
@@ -267,7 +267,7 @@ impl Replica {
             context.count_event("replication_concurrent_import_started");
         }
         let max_rate = (!copy.offer.is_urgent).then_some(compute_import_rate(context.settings.max_copy_rate));
-        context.submit_job(JobLane::Bulk, move |storage| {
+        context.submit_job(select_copy_lane(copy.offer.is_urgent), move |storage| {
             let result = import_piece(storage.engine, &piece, max_rate);
             Completion::PieceImported { partition, replica, result }
         });

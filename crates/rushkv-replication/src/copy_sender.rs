@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::RunTime;
 use crate::context::Context;
-use crate::copy_pacing::{SENDER_SLOTS, acquire_slots, compute_slot_count};
+use crate::copy_pacing::{SENDER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
 use crate::jobs::Completion;
 use crate::messages::{Envelope, Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest};
 use crate::primary::Stream;
@@ -26,6 +26,8 @@ use crate::replica::{Replica, Role};
 
 /// The number of chunks that may be requested but not yet received.
 pub(crate) const WINDOW_CHUNKS: u64 = 8;
+/// The same for an urgent copy. On saturated cores, a round trip includes two waits for the scheduler.
+const URGENT_WINDOW_CHUNKS: u64 = 32;
 /// The reads in progress of one urgent copy. A paced copy has one.
 const URGENT_READ_COUNT: usize = 3;
 /// The stored size of a segment, in chunks. An urgent read has twice as many, because the engine compresses.
@@ -35,6 +37,10 @@ const MAX_SEGMENT_COUNT: u64 = 1024;
 /// Either side abandons a copy after this long without a message from the other.
 pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const OFFER_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) fn get_window_chunks(is_urgent: bool) -> u64 {
+    if is_urgent { URGENT_WINDOW_CHUNKS } else { WINDOW_CHUNKS }
+}
 
 struct Chunk {
     bytes: Vec<u8>,
@@ -278,7 +284,7 @@ impl Replica {
                 break;
             }
         }
-        if copy.chunks.len() >= 2 * WINDOW_CHUNKS as usize {
+        if copy.chunks.len() >= (get_window_chunks(is_urgent) + WINDOW_CHUNKS) as usize {
             return;
         }
         let chunk_bytes = context.settings.chunk_bytes;
@@ -290,7 +296,7 @@ impl Replica {
                 && let Some(start) = segment.next_key.take()
             {
                 let end = segment.end.clone();
-                context.submit_job(JobLane::Bulk, move |storage| {
+                context.submit_job(select_copy_lane(is_urgent), move |storage| {
                     let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: Some(snapshot) };
                     let result = read_segment(storage.engine, replica, scan, chunk_bytes, chunk_count);
                     Completion::SegmentRead { partition, attempt, result }

@@ -43,7 +43,7 @@ struct LaneSettings {
     nice_increment: i32,
 }
 
-static LANE_SETTINGS: [LaneSettings; 4] = [
+static LANE_SETTINGS: [LaneSettings; 5] = [
     LaneSettings { lane: JobLane::Log, thread_name: "log", max_threads: 1, nice_increment: 0 },
     LaneSettings {
         lane: JobLane::EngineWrite,
@@ -55,6 +55,7 @@ static LANE_SETTINGS: [LaneSettings; 4] = [
     // and each one keeps about 0.7 MB of heap resident.
     LaneSettings { lane: JobLane::Read, thread_name: "read", max_threads: 16, nice_increment: 0 },
     LaneSettings { lane: JobLane::Bulk, thread_name: "bulk", max_threads: 3, nice_increment: 10 },
+    LaneSettings { lane: JobLane::UrgentCopy, thread_name: "urgent-copy", max_threads: 3, nice_increment: 0 },
 ];
 
 /// The node bounds the number of jobs that it has outstanding.
@@ -114,7 +115,7 @@ impl Lane {
 }
 
 /// Dropping the lanes discards the queued jobs; running jobs finish in the background.
-pub(crate) struct Lanes([Arc<Lane>; 4]);
+pub(crate) struct Lanes([Arc<Lane>; LANE_SETTINGS.len()]);
 
 impl Lanes {
     pub fn new(storage: &SharedStorage, mailbox: &Arc<Mailbox>, faults: &Arc<DiskFaults>) -> Self {

@@ -56,6 +56,9 @@ pub enum JobLane {
     Read,
     /// Background work such as snapshot scans, digests and log file preparation, in any order.
     Bulk,
+    /// The scans and imports of a copy without which a partition cannot serve, in any order. They have foreground
+    /// priority, and their own workers, so that they do not occupy those of [`Self::Read`].
+    UrgentCopy,
 }
 
 /// Selects the connection that carries a frame, so that copies never delay replication.

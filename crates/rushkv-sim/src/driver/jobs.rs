@@ -13,13 +13,14 @@ use super::machine::Input;
 use super::sparse::SparseBytes;
 use super::{Action, Device, Endpoint, MICROSECOND, Step, Time, World, draw_latency};
 
-const LANE_COUNT: usize = 4;
+const LANE_COUNT: usize = 5;
 
 fn get_worker_count(lane: JobLane) -> usize {
     match lane {
         JobLane::Log | JobLane::EngineWrite => 1,
         JobLane::Read => 4,
         JobLane::Bulk => 2,
+        JobLane::UrgentCopy => 3,
     }
 }
 
@@ -96,12 +97,13 @@ impl World {
         let Some((submit_time, job)) = jobs.waiting[lane as usize].pop_front() else { return };
         jobs.busy_worker_counts[lane as usize] += 1;
         jobs.next_id += 1;
-        let start_time = submit_time.max(earliest_time);
+        let start_time =
+            submit_time.max(earliest_time) + if lane == JobLane::Bulk { machine.bulk_job_delay } else { 0 };
         jobs.started.push(StartedJob { id: jobs.next_id, lane, start_time, is_stalled: false, job });
         let mean_latency_us = match lane {
             JobLane::Log => self.hardware.sync_latency_us,
             JobLane::EngineWrite => 4 * self.hardware.sync_latency_us,
-            JobLane::Read | JobLane::Bulk => self.hardware.read_latency_us,
+            JobLane::Read | JobLane::Bulk | JobLane::UrgentCopy => self.hardware.read_latency_us,
         };
         let (delay, delay_end) = machine.disk_delay;
         let mean_latency = mean_latency_us * MICROSECOND + if start_time < delay_end { delay } else { 0 };
@@ -124,8 +126,11 @@ impl World {
         self.trace.enter_endpoint(self.now, index);
         self.trace.record_event(self.now, index, "job", lane as u64, &[]);
         let output = job.run_on(&machine.device);
-        let mut completion_time =
-            self.charge_usage(index, 1, matches!(lane, JobLane::EngineWrite | JobLane::Bulk));
+        let mut completion_time = self.charge_usage(
+            index,
+            1,
+            matches!(lane, JobLane::EngineWrite | JobLane::Bulk | JobLane::UrgentCopy),
+        );
         if lane == JobLane::Read {
             let latency = self.hardware.read_latency_us * MICROSECOND;
             completion_time += draw_latency(

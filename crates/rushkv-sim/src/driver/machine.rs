@@ -71,6 +71,8 @@ pub struct Machine {
     pub is_powered: bool,
     /// The latency added to each job, and the time until which it applies.
     pub disk_delay: (Time, Time),
+    /// The time for which each job of the bulk lane waits for a core, because of its low priority.
+    pub bulk_job_delay: Time,
     /// A freeze that waits for its call of `read_clock`.
     pub clock_freeze: Option<ClockFreeze>,
     /// The source of the machine's latencies and of its nodes' seeds.
@@ -91,6 +93,7 @@ impl Machine {
             device: Device::default(),
             is_powered: true,
             disk_delay: (0, 0),
+            bulk_job_delay: 0,
             clock_freeze: None,
             random,
             disk_stalled_until: 0,

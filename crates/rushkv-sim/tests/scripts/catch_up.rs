@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_sim::driver::{Endpoint, LinkEffect};
+use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan};
 
@@ -126,6 +126,19 @@ fn urgent_copy_sends_concurrent_reads_in_key_order() {
         script.wait_for_probe("replication_segment_read_out_of_order");
         script.wait_until(|script| script.is_verified_member(learner));
         assert_eq!(script.count_probe("replication_copy_aborted"), 0);
+    });
+}
+
+#[test]
+fn urgent_copy_does_not_run_at_background_priority() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let learner = start_urgent_snapshot(script);
+        for machine in [script.get_primary(), learner] {
+            script.simulation.world.machines[machine].bulk_job_delay = 200 * MILLISECOND;
+        }
+        let duration_ms = script.wait_for_probe("replication_snapshot_installed");
+        assert!(duration_ms < 200, "the copy took {duration_ms} simulated ms");
+        script.simulation.world.machines.iter_mut().for_each(|machine| machine.bulk_job_delay = 0);
     });
 }
 
