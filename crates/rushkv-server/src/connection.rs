@@ -4,12 +4,17 @@ use rushkv_resp::limits::{MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
 use rushkv_resp::{Protocol, RequestParser};
 use rushkv_types::Instant;
 
+use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::reply_queue::ReplyQueue;
 use crate::tasks::Task;
 use crate::transaction::Transaction;
 
 /// The size of parked requests at which a connection gets backpressure.
 const MAX_PARKED_BYTES: usize = 8 << 20;
+/// The sizes of parked requests from which a native connection refuses to hold a further large or small call. They
+/// differ by more than the largest value, and are below the size at which the connection pauses.
+const LARGE_CALL_HOLD_BYTES: usize = 4 << 20;
+const SMALL_CALL_HOLD_BYTES: usize = 14 << 20;
 
 /// The limits that currently apply to every connection.
 #[derive(Clone, Copy, Debug)]
@@ -114,8 +119,8 @@ impl Connection {
             Barrier::EarlierReplies => reservation_count == 0,
             Barrier::FirstMap | Barrier::Closing => false,
         };
-        // A native connection refuses calls for stalled partitions at the plain limit, and pauses only at
-        // twice the limit. Stalled partitions therefore never pause it.
+        // A native connection refuses calls for stalled partitions before it pauses at twice the limit.
+        // Stalled partitions therefore never pause it.
         let factor = if self.is_native { 2 } else { 1 };
         is_barrier_open
             && self.get_reply_bytes() < limits.output_bytes
@@ -125,9 +130,10 @@ impl Connection {
     }
 
     /// Returns whether a native call that has to be held should be refused instead.
-    pub(crate) fn is_hold_queue_full(&self, limits: ConnectionLimits) -> bool {
-        self.is_native
-            && (self.parked_count >= limits.waiting_requests || self.parked_bytes >= MAX_PARKED_BYTES)
+    pub(crate) fn is_hold_queue_full(&self, limits: ConnectionLimits, call_bytes: usize) -> bool {
+        let max_bytes =
+            if call_bytes >= LARGE_TRANSFER_BYTES { LARGE_CALL_HOLD_BYTES } else { SMALL_CALL_HOLD_BYTES };
+        self.is_native && (self.parked_count >= limits.waiting_requests || self.parked_bytes >= max_bytes)
     }
 
     /// Returns the size of all replies that exist and have not been sent.

@@ -119,6 +119,7 @@ impl Server {
             envelope,
             received_at: self.now,
             ticket: None,
+            has_passed_long_queue: false,
         };
         let request = Request { header, watches, frames, commands };
         let predecessors = self.waiting.get_predecessors(origin, partition);
@@ -167,6 +168,11 @@ impl Server {
                 return None;
             }
         }
+        // Under backpressure, a request with many bytes uses the write capacity for which others wait.
+        let is_large = request.frames.len() >= LARGE_TRANSFER_BYTES && !header.has_passed_long_queue;
+        if is_large && self.waiting.has_queue(Wait::LongQueue(*partition)) {
+            return Some(Wait::LongQueue(*partition));
+        }
         let mut reply = std::mem::take(&mut self.reply_buffer);
         let wait = match header.operation {
             Operation::Command => self.execute_body(
@@ -206,7 +212,10 @@ impl Server {
         if wait.is_none() && self.now - header.received_at >= self.settings.slow_log_threshold {
             self.record_slow_request(request);
         }
-        wait
+        match wait {
+            Some(Wait::WriteCapacity(partition)) if is_large => Some(Wait::LongQueue(partition)),
+            wait => wait,
+        }
     }
 
     #[inline]
@@ -220,7 +229,12 @@ impl Server {
     ) -> Option<Wait> {
         let partition = header.partition;
         let request = rushkv_commands::Request { body, envelope: header.envelope, protocol: header.protocol };
-        let mut call = Call { ticket: header.ticket, sees_pending, ..self.create_call(partition) };
+        let mut call = Call {
+            ticket: header.ticket,
+            sees_pending,
+            allows_long_request: header.has_passed_long_queue,
+            ..self.create_call(partition)
+        };
         let mut needs_version = request.is_write();
         let commit_dependency = loop {
             if needs_version {
@@ -233,6 +247,7 @@ impl Server {
                 Outcome::Read => break None,
                 Outcome::WaitForCommit(version) => break Some(version),
                 Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
+                Outcome::LongRequestRefused => return Some(Wait::LongQueue(partition)),
                 Outcome::Write(payload) => {
                     let entry = self.replicator.append_entry(partition, payload);
                     self.now = host.read_clock();
@@ -287,7 +302,15 @@ impl Server {
     fn create_call(&self, partition: PartitionId) -> Call {
         let wall_time = self.replicator.get_wall_time(self.now);
         let latest_wall_time = self.replicator.get_latest_wall_time(self.now);
-        Call { partition, next_version: None, wall_time, latest_wall_time, ticket: None, sees_pending: false }
+        Call {
+            partition,
+            next_version: None,
+            wall_time,
+            latest_wall_time,
+            ticket: None,
+            sees_pending: false,
+            allows_long_request: false,
+        }
     }
 
     /// Returns the version of the next write to a served partition, or `None` under backpressure.

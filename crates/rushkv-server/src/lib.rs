@@ -28,6 +28,7 @@ mod exports;
 mod hot_keys;
 mod input;
 mod local;
+mod long_requests;
 mod lookahead;
 mod permissions;
 mod replies;

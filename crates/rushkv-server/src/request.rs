@@ -70,6 +70,8 @@ pub(crate) struct RequestHeader {
     pub received_at: Instant,
     /// The load that the previous attempt waited for.
     pub ticket: Option<Ticket>,
+    /// The request has passed the queue of [`crate::long_requests`].
+    pub has_passed_long_queue: bool,
 }
 
 /// A validated and authorized request.
@@ -86,7 +88,9 @@ pub(crate) struct Request<'a> {
 /// A copy of a request that waits.
 pub(crate) struct ParkedRequest {
     pub header: RequestHeader,
-    /// The time of the request's latest fragment, or else of its arrival.
+    /// The start of the hold timeout: the time at which the request left the long queue, or else arrived.
+    pub held_since: Instant,
+    /// The time of the request's latest fragment, or else `held_since`.
     pub progressed_at: Instant,
     watch_bytes: usize,
     /// The watches, followed by the frames.
@@ -98,6 +102,7 @@ impl ParkedRequest {
         let bytes = [request.watches, request.frames].concat();
         Self {
             header: request.header,
+            held_since: request.header.received_at,
             progressed_at: request.header.received_at,
             watch_bytes: request.watches.len(),
             bytes,

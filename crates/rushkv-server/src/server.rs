@@ -54,6 +54,8 @@ pub struct Server {
     pub(crate) store: Store,
     pub(crate) clients: Clients,
     pub(crate) waiting: WaitingRequests,
+    /// For each partition whose long requests yield to short ones, the time at which it became free.
+    pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) topology: Topology,
     pub(crate) departures: Departures,
@@ -92,6 +94,7 @@ impl Server {
             store: Store::new(settings.store.clone(), random.draw_u64()),
             clients: Clients::new(&settings, random.draw_u64()),
             waiting: WaitingRequests::new(random.draw_u64()),
+            long_queue_idle_times: BTreeMap::new(),
             uncommitted: UncommittedReplies::new(random.draw_u64()),
             topology: Topology::default(),
             departures: Departures::default(),
@@ -248,6 +251,7 @@ impl Server {
                 self.store.demote_partition(partition);
                 self.promoted_partitions.remove(&partition);
                 self.orphan_uncommitted_replies(host, partition);
+                self.waiting.wake_whole_queue(Wait::LongQueue(partition));
                 self.waiting.wake_partition(partition);
             }
             Notification::RouteChanged(partition) => self.waiting.wake_partition(partition),
@@ -342,7 +346,8 @@ impl Server {
 
     /// Writes the replies of this turn, and passes the memory that this frees to whatever waits for it.
     fn flush_clients(&mut self, host: &mut dyn Host) {
-        self.clients.flush_connections(host, |id| self.waiting.wake_output_waiters(id));
+        // Any request that waits for the output of a connection may be its oldest.
+        self.clients.flush_connections(host, |id| self.waiting.wake_whole_queue(Wait::Output(id)));
         self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
         if self.clients.has_spare_memory() {
             self.waiting.wake_queue(Wait::Memory);
@@ -406,6 +411,7 @@ impl Node for Server {
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
+        self.start_long_requests();
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
         let departure_deadline = self.announce_departures();
         self.flush_clients(host);

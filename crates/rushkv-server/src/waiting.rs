@@ -15,8 +15,8 @@ use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, PartitionId};
 
-use crate::request::{Destination, Origin, ParkedRequest, Request};
-use crate::{HashMap, Server, create_hash_map};
+use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
+use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
 /// Why a request cannot execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,8 @@ pub(crate) enum Wait {
     Route(PartitionId),
     /// The partition accepts no more writes for now.
     WriteCapacity(PartitionId),
+    /// The request is long. See [`crate::long_requests`].
+    LongQueue(PartitionId),
     /// The store is loading data.
     Load(Ticket),
     /// The connection has too many unsent replies.
@@ -43,6 +45,7 @@ impl Wait {
             Self::WriteCapacity(_) => {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
+            Self::LongQueue(_) => "has a queue of long requests",
             Self::Load(_) => "is waiting for the disk",
             Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Output(_) | Self::Predecessor => "was not reached before the timeout",
@@ -151,9 +154,49 @@ impl WaitingRequests {
         self.wake_queue(Wait::WriteCapacity(partition));
     }
 
-    /// Retries all requests that wait for the output of `connection`, since any of them may be the oldest.
-    pub(crate) fn wake_output_waiters(&mut self, connection: ConnectionId) {
-        self.runnable.extend(self.queues.remove(&Wait::Output(connection)).unwrap_or_default().requests);
+    /// Retries all requests that wait for `wait`, even if the first has to wait again.
+    pub(crate) fn wake_whole_queue(&mut self, wait: Wait) {
+        self.runnable.extend(self.queues.remove(&wait).unwrap_or_default().requests);
+    }
+
+    /// Returns the partitions in which a long request waits for admission.
+    #[inline]
+    pub(crate) fn list_long_queues(&self) -> Vec<PartitionId> {
+        let get_partition = |(wait, _): (&Wait, _)| match *wait {
+            Wait::LongQueue(partition) => Some(partition),
+            _ => None,
+        };
+        self.queues.range(Wait::LongQueue(0)..).map_while(get_partition).collect()
+    }
+
+    /// Returns whether a request that arrived by `time` waits for the route or the write capacity of `partition`.
+    pub(crate) fn has_held_request(&self, partition: PartitionId, time: Instant) -> bool {
+        [Wait::Route(partition), Wait::WriteCapacity(partition)]
+            .iter()
+            .filter_map(|wait| self.queues.get(wait)?.requests.front())
+            .any(|request| request.header.received_at <= time)
+    }
+
+    /// Returns whether a request for the cache of `partition` that arrived by `time` waits for the store or for
+    /// turn budget.
+    pub(crate) fn has_active_request(&self, partition: PartitionId, time: Instant) -> bool {
+        self.runnable.iter().chain(self.loading.values()).any(|ParkedRequest { header, .. }| {
+            header.partition == partition
+                && header.received_at <= time
+                && !matches!(header.operation, Operation::ScanKeys(_))
+        })
+    }
+
+    /// Makes the first long request of `partition` runnable, and restarts its hold timeout.
+    pub(crate) fn start_long_request(&mut self, partition: PartitionId, now: Instant) {
+        let wait = Wait::LongQueue(partition);
+        let requests = &mut self.queues.get_mut(&wait).expect("the partition has a queue").requests;
+        let mut request = requests.pop_front().expect("a stored queue is not empty");
+        if requests.is_empty() {
+            self.queues.remove(&wait);
+        }
+        (request.header.has_passed_long_queue, request.held_since, request.progressed_at) = (true, now, now);
+        self.runnable.push_front(request);
     }
 
     #[inline]
@@ -201,10 +244,9 @@ impl WaitingRequests {
                 self.update_sequence(origin, partition, |sequence| sequence.followers.push_back(request));
             }
             // A request that has already waited in the store keeps its position among later arrivals.
-            Wait::WriteCapacity(_) => {
+            Wait::WriteCapacity(_) | Wait::LongQueue(_) => {
                 let requests = &mut self.queues.entry(wait).or_default().requests;
-                let index =
-                    requests.partition_point(|other| other.header.received_at <= request.header.received_at);
+                let index = requests.partition_point(|other| other.held_since <= request.held_since);
                 requests.insert(index, request);
             }
             _ => self.queues.entry(wait).or_default().requests.push_back(request),
@@ -236,13 +278,27 @@ impl WaitingRequests {
     }
 }
 
+/// Returns the time after which `request` is refused if it waits for `wait`.
+fn get_timeout(settings: &ServerSettings, wait: Wait, request: &ParkedRequest) -> Duration {
+    match (wait, request.header.origin.destination) {
+        // The native client would retry at once, and the request would only lose its position.
+        (Wait::LongQueue(_), Destination::Tag(_)) => settings.write_timeout,
+        _ => settings.hold_timeout,
+    }
+}
+
 impl Server {
     /// Parks a request that has just been parsed.
     pub(crate) fn park_request(&mut self, host: &mut dyn Host, wait: Wait, request: &Request<'_>) {
         let (origin, partition, limits) =
             (request.header.origin, request.header.partition, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
-        if matches!(wait, Wait::Route(_) | Wait::WriteCapacity(_)) && connection.is_hold_queue_full(limits) {
+        let is_held = match wait {
+            Wait::Route(_) | Wait::WriteCapacity(_) => true,
+            Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
+            _ => false,
+        };
+        if is_held && connection.is_hold_queue_full(limits, request.frames.len()) {
             host.count_event("server_hold_queue_full");
             return self.refuse_request(host, origin, partition, wait.describe_reason());
         }
@@ -324,7 +380,7 @@ impl Server {
         match wait {
             None => self.release_request(&request),
             Some(wait @ Wait::Output(_)) => self.waiting.enqueue_request(wait, request),
-            Some(wait) if self.is_request_expired(&request, self.now) => {
+            Some(wait) if self.now - request.held_since >= get_timeout(&self.settings, wait, &request) => {
                 self.expire_request(host, wait, &request)
             }
             Some(wait) if previous_wait == Some(wait) => self.waiting.restore_first_request(wait, request),
@@ -348,10 +404,6 @@ impl Server {
         self.waiting.runnable.extend(successor);
     }
 
-    fn is_request_expired(&self, request: &ParkedRequest, now: Instant) -> bool {
-        now - request.header.received_at >= self.settings.hold_timeout
-    }
-
     fn expire_request(&mut self, host: &mut dyn Host, wait: Wait, request: &ParkedRequest) {
         if self.clients.get_connection(request.header.origin.connection).is_some() {
             host.count_event("server_hold_timeout");
@@ -372,20 +424,28 @@ impl Server {
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };
-        let is_expired = |request: &ParkedRequest| now - request.progressed_at >= self.settings.hold_timeout;
-        let loads =
-            self.waiting.loading.extract_if(|_, request| is_expired(request) || is_abandoned(request));
+        let is_expired = |wait, request: &ParkedRequest| {
+            now - request.progressed_at >= get_timeout(&self.settings, wait, request)
+        };
+        let loads = self
+            .waiting
+            .loading
+            .extract_if(|&ticket, request| is_expired(Wait::Load(ticket), request) || is_abandoned(request));
         let mut removed: Vec<_> = loads.map(|(ticket, request)| (Wait::Load(ticket), request)).collect();
         let mut held_partitions = Vec::new();
         self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
-            if requests.iter().take_while(|_| has_abandoned_requests).any(is_abandoned) {
-                let abandoned: VecDeque<_>;
-                (abandoned, *requests) = std::mem::take(requests).into_iter().partition(is_abandoned);
-                removed.extend(abandoned.into_iter().map(|request| (wait, request)));
+            // The requests of a long queue have different timeouts, so any of them may expire first.
+            let is_long_queue = matches!(wait, Wait::LongQueue(_));
+            let is_ended =
+                |request: &ParkedRequest| is_abandoned(request) || is_long_queue && is_expired(wait, request);
+            if (has_abandoned_requests || is_long_queue) && requests.iter().any(is_ended) {
+                let ended: VecDeque<_>;
+                (ended, *requests) = std::mem::take(requests).into_iter().partition(is_ended);
+                removed.extend(ended.into_iter().map(|request| (wait, request)));
             }
             // A client that reads slowly gets its replies late, not errors.
             if let Wait::Route(partition) | Wait::WriteCapacity(partition) = wait {
-                while let Some(request) = requests.pop_front_if(|request| is_expired(request)) {
+                while let Some(request) = requests.pop_front_if(|request| is_expired(wait, request)) {
                     removed.push((wait, request));
                 }
                 held_partitions.push(partition);
@@ -417,6 +477,7 @@ mod tests {
                 envelope: None,
                 received_at: Instant(arrival),
                 ticket: None,
+                has_passed_long_queue: false,
             };
             let request = Request { header, watches: &[], frames: &[], commands: &[] };
             waiting.enqueue_request(Wait::WriteCapacity(0), ParkedRequest::new(&request));

@@ -85,6 +85,7 @@ impl Benchmark {
             latest_wall_time: 0,
             ticket: None,
             sees_pending: false,
+            allows_long_request: true,
         };
         match self.store.execute_request(call, &request, &mut self.reply) {
             Outcome::Write(payload) => {

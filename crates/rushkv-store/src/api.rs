@@ -92,6 +92,8 @@ pub struct Call {
     pub ticket: Option<Ticket>,
     /// Run a read against committed plus pending state, like a write.
     pub sees_pending: bool,
+    /// Whether the request may exclude others from its partition, as a job or as a write of many mutations.
+    pub allows_long_request: bool,
 }
 
 /// The result of one attempt to run a request.
@@ -108,6 +110,8 @@ pub enum Outcome<'a> {
     Waiting(Ticket),
     /// Nothing happened and there is no reply, because the request must be logged and there is no version.
     WriteRefused,
+    /// Nothing happened and there is no reply, because the request needs [`Call::allows_long_request`].
+    LongRequestRefused,
 }
 
 /// The parameters of [`crate::Store::start_key_scan`].

@@ -174,11 +174,6 @@ impl Partition {
         self.is_open && !self.is_exclusive_pending && !self.is_fragmenting
     }
 
-    /// Returns whether a request that is older than `ticket` waits for a load.
-    pub fn has_load_before(&self, ticket: Ticket) -> bool {
-        self.loads.values().flatten().any(|&waiter| waiter < ticket)
-    }
-
     pub fn get_horizon(&self) -> Horizon {
         match self.waiters.first_key_value() {
             Some((&oldest_ticket, waiter)) => {

@@ -15,6 +15,9 @@ pub(super) type CallIndex = u32;
 const NO_CALL: CallIndex = CallIndex::MAX;
 /// A finished call's request buffer is reused if it is no larger than this.
 const RETAINED_BUFFER_BYTES: usize = 1024;
+/// In a server's queue, a call lets this many later ones pass it for each full [`LARGE_CALL_BYTES`] of its size.
+const PASSING_CALL_COUNT: u64 = 16 << 10;
+const LARGE_CALL_BYTES: usize = 256 << 10;
 
 /// What an unfinished call is waiting for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +57,15 @@ pub(super) struct CallState {
     pub submission_index: u64,
     /// Assigned when a write is first routed.
     pub envelope: Option<Envelope>,
+}
+
+impl CallState {
+    /// Returns the sort key in a server's queue. Small calls do not wait for a backlog of large ones, and cannot
+    /// starve them.
+    #[inline]
+    pub fn get_queue_position(&self) -> u64 {
+        self.submission_index + (self.request.len() / LARGE_CALL_BYTES) as u64 * PASSING_CALL_COUNT
+    }
 }
 
 struct Entry<Token> {

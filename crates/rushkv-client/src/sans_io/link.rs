@@ -48,7 +48,7 @@ pub(super) struct Link {
     pub primary_count: u32,
     /// The number of calls that await a reply on the current connection.
     pub sent_count: u32,
-    /// Calls that wait for the connection or its window, by submission index. May contain outdated tags.
+    /// Calls that wait for the connection or its window, by queue position. May contain outdated tags.
     pub queue: BinaryHeap<Reverse<(u64, Tag)>>,
     /// The incomplete last frame.
     pub input: Vec<u8>,

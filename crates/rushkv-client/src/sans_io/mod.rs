@@ -297,11 +297,11 @@ impl<Token> ClientCore<Token> {
         }
         let server = partition.server;
         (call.phase, call.server, call.route_epoch) = (Phase::Queued, server, partition.epoch);
-        let (link, submission_index) = (&mut self.links[server as usize], call.submission_index);
+        let (link, queue_position) = (&mut self.links[server as usize], call.get_queue_position());
         if link.queue.is_empty() && link.can_send() {
             self.encode_call(index);
         } else {
-            link.queue.push(Reverse((submission_index, self.calls.get_tag(index))));
+            link.queue.push(Reverse((queue_position, self.calls.get_tag(index))));
         }
         self.mark_dirty(server);
     }

@@ -9,6 +9,7 @@ use crate::harness::{Script, run_adjusted_script};
 const FRAGMENT_COUNT: Version = 6;
 const HOLD_TIMEOUT_MS: u64 = 150;
 const ROUND_TRIP_MS: u64 = 60;
+const QUEUED_WRITE_COUNT: usize = 12;
 
 /// Gives a write `FRAGMENT_COUNT` fragments, of which one is in flight.
 fn adjust_plan(plan: &mut Plan) {
@@ -63,5 +64,102 @@ fn write_whose_fragments_stop_committing_is_refused_and_has_no_effect() {
         assert!(script.wait_for_probe("server_hold_timeout") <= HOLD_TIMEOUT_MS + 50);
         assert_eq!(script.execute_command("EXISTS {s}:large"), "0");
         assert_eq!(script.wait_for_reply(write), "60");
+    });
+}
+
+/// Makes every write of a new key wait for a load of about 5 ms.
+fn require_slow_loads(plan: &mut Plan) {
+    (plan.tuning.page_elements, plan.tuning.cache_bytes) = (4, 1 << 10);
+    plan.hardware.read_latency_us = 2_500;
+}
+
+/// Submits `QUEUED_WRITE_COUNT` large writes, and runs until the first logs fragments. Each takes about 100 ms.
+fn start_write_queue(script: &mut Script) -> Vec<usize> {
+    let [primary, backups @ ..] = script.get_members();
+    script.impair_link(&[primary], &backups, LinkEffect::DelayMs(15), 3_000);
+    let fields: String = (0..60).map(|index| format!(" field{index} {index}")).collect();
+    let submit_write = |index| script.submit_command(&format!("HSET {{queue{index}}}:large{fields}"));
+    let writes = (0..QUEUED_WRITE_COUNT).map(submit_write).collect();
+    script.wait_for_probe("store_write_fragmented");
+    writes
+}
+
+fn count_finished(script: &Script, operations: &[usize]) -> usize {
+    operations.iter().filter(|&&operation| script.is_finished(operation)).count()
+}
+
+#[test]
+fn small_write_waits_for_only_one_write_of_a_queue() {
+    run_adjusted_script(require_slow_loads, |script| {
+        let writes = start_write_queue(script);
+        for expected_count in 1..=3 {
+            assert_eq!(script.execute_command("INCR {s}:small"), expected_count.to_string());
+            assert_eq!(count_finished(script, &writes), expected_count);
+        }
+    });
+}
+
+#[test]
+fn queued_native_writes_keep_their_position_beyond_the_hold_timeout() {
+    run_adjusted_script(adjust_plan, |script| {
+        let version = get_last_version(script);
+        for write in start_write_queue(script) {
+            assert_eq!(script.wait_for_reply(write), "60");
+        }
+        assert_eq!(script.count_probe("server_hold_timeout"), 0);
+        assert_eq!(get_last_version(script), version + QUEUED_WRITE_COUNT as Version * FRAGMENT_COUNT);
+    });
+}
+
+#[test]
+fn small_requests_do_not_starve_a_queue() {
+    run_adjusted_script(require_slow_loads, |script| {
+        let writes = start_write_queue(script);
+        for index in 0..1_500 {
+            script.submit_command(&format!("SET {{small{index}}}:key 1"));
+            script.run_for(2);
+        }
+        assert_eq!(count_finished(script, &writes), QUEUED_WRITE_COUNT);
+    });
+}
+
+#[test]
+fn queued_writes_follow_a_handover() {
+    run_adjusted_script(adjust_plan, |script| {
+        let (primary, writes) = (script.get_primary(), start_write_queue(script));
+        script.inject_fault(&[primary], FaultKind::StallDisk, 5_000);
+        let duration_ms = script.wait_until(|script| count_finished(script, &writes) == QUEUED_WRITE_COUNT);
+        assert!(duration_ms < 3_000, "the queue took {duration_ms} simulated ms");
+    });
+}
+
+#[test]
+fn small_write_passes_large_values_that_wait_for_write_capacity() {
+    check_small_writes_beside_large_values(|plan| {
+        (plan.tuning.checkpoint_bytes, plan.tuning.segment_bytes) = (64 << 10, 1 << 20);
+        plan.hardware.sync_latency_us = 5_000;
+    });
+}
+
+#[test]
+fn small_write_passes_large_values_that_wait_in_the_client() {
+    check_small_writes_beside_large_values(|plan| {
+        (plan.tuning.checkpoint_bytes, plan.tuning.segment_bytes) = (64 << 10, 1 << 20);
+        plan.hardware.socket_buffer_bytes = 8 << 10;
+    });
+}
+
+fn check_small_writes_beside_large_values(adjust_plan: impl Fn(&mut Plan)) {
+    run_adjusted_script(adjust_plan, |script| {
+        // These exceed what the server holds for one connection, so some wait in the client.
+        let command = format!("SET {{large}}:value {}", "x".repeat(256 << 10));
+        let writes: Vec<_> = (0..60).map(|_| script.submit_command(&command)).collect();
+        for expected_count in 1..=8 {
+            let old_count = count_finished(script, &writes);
+            assert_eq!(script.execute_command("INCR {s}:small"), expected_count.to_string());
+            let preceding_count = count_finished(script, &writes) - old_count;
+            assert!(preceding_count <= 3, "{preceding_count} large writes preceded write {expected_count}");
+        }
+        script.wait_until(|script| count_finished(script, &writes) == writes.len());
     });
 }

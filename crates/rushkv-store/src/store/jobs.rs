@@ -203,10 +203,6 @@ impl Store {
             partition.loads.remove(&load).expect("a load in flight is registered")
         });
         tickets.into_iter().for_each(|ticket| self.finish_wait(promotion.partition, ticket));
-        let partition = get_partition(&self.partitions, promotion.partition);
-        if partition.blocked_tickets.iter().min().is_some_and(|&oldest| !partition.has_load_before(oldest)) {
-            self.unblock_requests(promotion.partition);
-        }
     }
 
     /// Merges the expired headers like loads, so that the deletions see whether the keys have been written since.

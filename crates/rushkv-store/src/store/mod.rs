@@ -133,6 +133,9 @@ impl Store {
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
             if result.is_err() && view.is_exhausted() {
+                if !call.allows_long_request {
+                    return Outcome::LongRequestRefused;
+                }
                 return Outcome::Waiting(self.offload_request(call, request, seed));
             }
             let dependency = view.dependency.get();
@@ -150,6 +153,14 @@ impl Store {
             return match call.next_version {
                 _ if self.mutations.is_empty() && dependency == 0 => Outcome::Read,
                 _ if self.mutations.is_empty() => Outcome::WaitForCommit(dependency),
+                Some(_)
+                    if !call.allows_long_request
+                        && is_large_write(&self.mutations, self.settings.max_inline_work) =>
+                {
+                    reply.truncate(reply_length);
+                    self.mutations = MutationBuffer::default();
+                    Outcome::LongRequestRefused
+                }
                 Some(version) => Outcome::Write(self.stage_mutations(call, version)),
                 None => {
                     reply.truncate(reply_length);
@@ -234,6 +245,12 @@ impl Store {
     pub fn get_key_count(&self, partition_id: PartitionId) -> Option<u64> {
         let partition = self.partitions.get(partition_id as usize)?.as_ref()?;
         partition.is_open.then_some(partition.cache.state.key_count)
+    }
+
+    /// Returns whether a job or an exclusive write keeps the writes of a partition waiting.
+    pub fn is_partition_occupied(&self, partition_id: PartitionId) -> bool {
+        let partition = self.partitions.get(partition_id as usize).and_then(Option::as_ref);
+        partition.is_some_and(|partition| !partition.is_writable())
     }
 
     /// Returns the next event. Events arise in [`Self::handle_job`], [`Self::commit_version`] and
@@ -343,7 +360,7 @@ impl Store {
         let partition = get_partition_mut(&mut self.partitions, id);
         if !partition.blocked_tickets.is_empty() && partition.is_writable() {
             let mut tickets = std::mem::take(&mut partition.blocked_tickets);
-            // Oldest first. Otherwise each load of a request would put it behind all waiting long requests.
+            // Oldest first. Otherwise each load of a request would put it behind all later arrivals.
             tickets.sort_unstable();
             tickets.into_iter().for_each(|ticket| self.finish_wait(id, ticket));
         }

@@ -138,8 +138,7 @@ impl Store {
     #[cold]
     pub(super) fn offload_request(&mut self, call: Call, request: &Request<'_>, seed: u64) -> Ticket {
         let partition = get_partition(&self.partitions, call.partition);
-        // An older request would otherwise wait for one whole long request per round of its loads.
-        if !partition.is_writable() || partition.has_load_before(call.ticket.unwrap_or(Ticket::MAX)) {
+        if !partition.is_writable() {
             return self.block_request(call);
         }
         let (pending_state, written_version) = (partition.pending_state, partition.written_version);

@@ -86,6 +86,7 @@ impl Harness {
             latest_wall_time: 0,
             ticket,
             sees_pending: false,
+            allows_long_request: true,
         }
     }
 
@@ -197,7 +198,9 @@ impl Harness {
                     ticket = Some(new_ticket);
                     continue;
                 }
-                Outcome::WriteRefused => unreachable!("the call has a version"),
+                Outcome::WriteRefused | Outcome::LongRequestRefused => {
+                    unreachable!("the call allows any request")
+                }
             };
             return (String::from_utf8(reply).unwrap(), version);
         }

@@ -236,7 +236,9 @@ impl Simulation {
             Outcome::Read => (committed_version, None),
             Outcome::WaitForCommit(version) => (version, None),
             Outcome::Write(payload) => (last_version, Some(payload.to_vec())),
-            Outcome::WriteRefused => unreachable!("the call has a version"),
+            Outcome::WriteRefused | Outcome::LongRequestRefused => {
+                unreachable!("the call allows any request")
+            }
         };
         let whole_payload =
             payload.as_ref().map(|payload| self.join_payload(payload).expect("a write is complete"));

@@ -158,17 +158,18 @@ fn a_write_that_waited_for_a_load_precedes_later_blocked_writes() {
 }
 
 #[test]
-fn a_long_request_waits_for_the_loads_of_older_requests_only() {
+fn a_long_request_that_is_not_allowed_has_no_effect() {
     let mut harness = open_harness(1 << 30);
-    harness.run_command("MSET {k}a 1 {k}b 1");
-    restart_cold(&mut harness);
     (0..20_000).for_each(|index| append_message(&mut harness, index));
-    let older_ticket = attempt_command(&mut harness, "GET {k}a", None);
-    let long_ticket = attempt_command(&mut harness, "ZCOUNT inbox 1 +inf", None);
-    assert_eq!(harness.run_turn(), [older_ticket, long_ticket].map(StoreEvent::Ready));
-    attempt_command(&mut harness, "GET {k}b", None);
-    attempt_command(&mut harness, "ZCOUNT inbox 1 +inf", Some(long_ticket));
-    assert_eq!(harness.store.get_key_count(PARTITION), None, "a job has the cache");
+    let (call, mut reply) = (Call { allows_long_request: false, ..harness.build_call(None) }, Vec::new());
+    // The first needs a job. The second runs on the event loop, but has too many mutations for overlays.
+    for command in ["ZCOUNT inbox 1 +inf", "ZPOPMIN inbox 600"] {
+        with_request(command, |request| {
+            assert_eq!(harness.store.execute_request(call, request, &mut reply), Outcome::LongRequestRefused)
+        });
+        assert!(reply.is_empty() && !harness.store.is_partition_occupied(PARTITION), "{command}");
+    }
+    assert_eq!(harness.run_command("ZCARD inbox"), ":20000\r\n");
 }
 
 #[test]

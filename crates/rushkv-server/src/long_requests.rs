@@ -1,0 +1,33 @@
+//! The order between the long requests of a partition and its other requests.
+//!
+//! A long request takes the cache or the write capacity from the others, so it first joins a queue. They start one
+//! at a time, in the order of their arrival. Before each, the short requests that have arrived meanwhile run. A
+//! short request thus waits for one long request, however many are queued. See `journal/long-requests.md`.
+
+use crate::Server;
+
+/// A long request yields to the loads and pipelines of short requests for at most this part of `hold_timeout`.
+const YIELD_TIMEOUT_DIVISOR: u32 = 4;
+
+impl Server {
+    /// Starts the first queued long request of each partition in which no other request precedes it.
+    #[inline]
+    pub(crate) fn start_long_requests(&mut self) {
+        let idle_times = std::mem::take(&mut self.long_queue_idle_times);
+        for partition in self.waiting.list_long_queues() {
+            if self.store.is_partition_occupied(partition) {
+                continue;
+            }
+            // Later arrivals do not count, so a stream of short requests cannot starve the queue.
+            let idle_since = idle_times.get(&partition).copied().unwrap_or(self.now);
+            let is_yielding = self.now - idle_since < self.settings.hold_timeout / YIELD_TIMEOUT_DIVISOR;
+            if self.waiting.has_held_request(partition, idle_since)
+                || is_yielding && self.waiting.has_active_request(partition, idle_since)
+            {
+                self.long_queue_idle_times.insert(partition, idle_since);
+            } else {
+                self.waiting.start_long_request(partition, self.now);
+            }
+        }
+    }
+}
