@@ -3,20 +3,23 @@
 //! This is the just-in-time variant of the Wing and Gong search (Lowe, "Testing for linearizability", 2017).
 //! The *target* of a node is the call that completes first among those not yet linearized. Only calls that
 //! were invoked before the target completed can precede it, so a node is small however long the history is.
-//! Five rules prune the search, and none of them can hide a linearization:
+//! Four rules prune the search, and none of them can hide a linearization:
 //!
-//! 1. A call is moved before the target only if a chain of conflicts connects the two. Other calls commute
-//!    with the target, and are considered later.
+//! 1. The candidates for the next call form a stubborn set, which starts with the target. A candidate
+//!    that fits the current state adds the calls that share a key with it. One that does not fit adds only the calls
+//!    that could remove one of its mismatches. All other calls commute with the candidates, and are considered later.
 //! 2. Writes with reported versions are linearized in version order, and pipelined calls in their order.
 //! 3. A read that fits the current state is linearized at once, without alternatives.
 //! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls.
-//! 5. Uncertain calls are tried only once everything else is exhausted, at the deepest node first.
+//!
+//! The order of the search cannot change its verdict. It tries completed calls before uncertain ones. After a dead end it
+//! jumps back to the latest choice that concerns the mismatched keys, and keeps the other alternatives for later.
 //!
 //! A wrong choice just before an outage is refuted only by all orders of the calls that overlap it. A slow search is
 //! therefore interrupted by searches that stay close to the order of completion. Only their success counts.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -28,6 +31,8 @@ use super::state::{Call, State};
 const STEPS_PER_ATTEMPT: u64 = 250_000;
 /// The largest limit on [`Node::early_changes`] that is tried.
 const MAX_EARLY_CHANGE_LIMIT: usize = 12;
+/// The number of alternatives that are examined after a dead end. It bounds the cost of a step.
+const MAX_JUMP_DISTANCE: usize = 1_000;
 
 /// The result of a search.
 pub(super) enum Verdict<'a> {
@@ -53,6 +58,8 @@ struct Node<'a> {
     /// The uncertain calls that are linearized.
     uncertain_calls: Vec<usize>,
     state: State<'a>,
+    /// The keys of the calls that competed with the last one, or of the uncertain candidates of a deferred node.
+    choice_keys: Vec<&'a str>,
 }
 
 impl Node<'_> {
@@ -85,6 +92,8 @@ pub(super) struct Search<'a, 'b> {
     stack: Vec<Node<'a>>,
     /// Nodes whose uncertain candidates are untried. The last entry goes first.
     deferred: BTreeMap<Priority, (Node<'a>, Vec<usize>)>,
+    /// The keys because of which a target last failed to fit.
+    mismatched_keys: Vec<&'a str>,
     /// The number of transitions evaluated.
     pub step_count: u64,
 }
@@ -113,6 +122,7 @@ impl<'a, 'b> Search<'a, 'b> {
             visited: HashMap::default(),
             stack: vec![Node::default()],
             deferred: BTreeMap::new(),
+            mismatched_keys: Vec::new(),
             step_count: 0,
         }
     }
@@ -141,11 +151,13 @@ impl<'a, 'b> Search<'a, 'b> {
                 if node.target > self.deepest.target {
                     self.deepest = node.clone();
                 }
+                let stack_length = self.stack.len();
                 self.expand_node(node);
-            } else if let Some((_, (node, candidates))) = self.deferred.pop_last() {
-                for index in candidates {
-                    self.push_successors(&node, index);
+                if self.stack.len() == stack_length {
+                    self.jump_to_related_choice();
                 }
+            } else if let Some((&priority, _)) = self.deferred.last_key_value() {
+                self.expand_deferred_node(priority);
             } else {
                 let deepest = std::mem::take(&mut self.deepest);
                 let call = &self.calls[deepest.target];
@@ -157,66 +169,107 @@ impl<'a, 'b> Search<'a, 'b> {
         Verdict::Inconclusive
     }
 
-    fn expand_node(&mut self, node: Node<'a>) {
-        let (candidates, uncertain_candidates): (Vec<_>, Vec<_>) =
-            self.list_candidates(&node).into_iter().partition(|&index| index < self.completed_count);
-        let mut successors = Vec::new();
-        for index in candidates {
-            for state in self.list_states(&node, index) {
-                if !self.calls[index].is_write && !state.has_changed_since(&node.state) {
-                    return self.push_node(&node, index, state);
+    /// After a dead end, puts the latest alternative that concerns `mismatched_keys` on top of the stack, if there is one.
+    fn jump_to_related_choice(&mut self) {
+        let stack_length = self.stack.len();
+        while self.stack.len() == stack_length {
+            let is_related =
+                |node: &Node<'_>| node.choice_keys.iter().any(|key| self.mismatched_keys.contains(key));
+            let index =
+                (0..stack_length).rev().take(MAX_JUMP_DISTANCE).find(|&index| is_related(&self.stack[index]));
+            let deferred =
+                self.deferred.iter().rev().take(MAX_JUMP_DISTANCE).find(|(_, (node, _))| is_related(node));
+            match deferred {
+                Some((&priority, (node, _)))
+                    if index.is_none_or(|index| self.stack[index].target < node.target) =>
+                {
+                    self.expand_deferred_node(priority)
                 }
-                successors.push((index, state));
+                _ => return index.into_iter().for_each(|index| self.stack[index..].rotate_left(1)),
             }
         }
+    }
+
+    fn expand_deferred_node(&mut self, priority: Priority) {
+        let (node, candidates) =
+            self.deferred.remove(&priority).expect("the priority is that of a deferred node");
+        for index in candidates {
+            self.list_transitions(&node, index).for_each(|(state, _)| self.push_node(&node, index, state));
+        }
+    }
+
+    fn collect_keys(&self, indexes: impl Iterator<Item = usize>) -> Vec<&'a str> {
+        let keys: BTreeSet<_> = indexes.flat_map(|index| self.calls[index].keys.iter().copied()).collect();
+        keys.into_iter().collect()
+    }
+
+    fn expand_node(&mut self, mut node: Node<'a>) {
+        let mut unrelated = self.overlapping_calls[node.target].clone();
+        unrelated.retain(|&index| !node.contains_call(index));
+        let (mut candidates, mut position) = (vec![node.target], 0);
+        let (mut successors, mut uncertain_candidates) = (Vec::new(), Vec::new());
+        while let Some(&index) = candidates.get(position) {
+            position += 1;
+            if let Some(&predecessor) =
+                self.predecessors[index].iter().find(|&&other| !node.contains_call(other))
+            {
+                candidates.extend(unrelated.extract_if(.., |other| *other == predecessor));
+                continue;
+            }
+            let (calls, call) = (self.calls, &self.calls[index]);
+            if let Some(reply) = call.reply {
+                let (matches, mismatches): (Vec<_>, Vec<_>) = self
+                    .list_transitions(&node, index)
+                    .partition(|(_, expected)| expected.matches_reply(reply));
+                if matches.is_empty() {
+                    let keys = call.list_mismatched_keys(mismatches.iter().map(|(_, expected)| expected));
+                    candidates.extend(
+                        unrelated.extract_if(.., |other| calls[*other].can_change_keys(&keys, &node.state)),
+                    );
+                    if index == node.target {
+                        self.mismatched_keys = keys;
+                    }
+                    continue;
+                }
+                for (state, _) in matches {
+                    if !call.is_write && !state.has_changed_since(&node.state) {
+                        return self.push_node(&node, index, state);
+                    }
+                    successors.push((index, state));
+                }
+            } else {
+                uncertain_candidates.push(index);
+            }
+            candidates.extend(unrelated.extract_if(.., |other| call.conflicts_with(&calls[*other])));
+        }
+        node.choice_keys = self.collect_keys(successors.iter().map(|&(index, _)| index));
         // The stack yields the target first: most calls take effect in the order of their completion.
+        successors.sort_by_key(|&(index, _)| index);
         for (index, state) in successors.into_iter().rev() {
             self.push_node(&node, index, state);
         }
         if !uncertain_candidates.is_empty() {
+            uncertain_candidates.sort();
+            node.choice_keys = self.collect_keys(uncertain_candidates.iter().copied());
             let priority = (node.target, Reverse(node.uncertain_calls.len()), self.step_count);
             self.deferred.insert(priority, (node, uncertain_candidates));
         }
     }
 
-    /// Returns the calls that may be linearized next, in ascending order.
-    fn list_candidates(&self, node: &Node<'a>) -> Vec<usize> {
-        let mut unrelated = self.overlapping_calls[node.target].clone();
-        unrelated.retain(|&index| !node.contains_call(index));
-        let mut candidates = vec![node.target];
-        let mut position = 0;
-        while let Some(&candidate) = candidates.get(position) {
-            let call = &self.calls[candidate];
-            candidates.extend(unrelated.extract_if(.., |index| call.conflicts_with(&self.calls[*index])));
-            position += 1;
-        }
-        candidates.sort();
-        candidates
-    }
-
-    /// Returns the states after `calls[index]` that agree with its version and its reply.
-    fn list_states(&mut self, node: &Node<'a>, index: usize) -> Vec<State<'a>> {
+    /// Returns the states that can follow `calls[index]`, each with the reply that it implies.
+    fn list_transitions(
+        &mut self,
+        node: &Node<'a>,
+        index: usize,
+    ) -> impl Iterator<Item = (State<'a>, Expected)> + use<'a> {
         self.step_count += 1;
-        if self.predecessors[index].iter().any(|&predecessor| !node.contains_call(predecessor)) {
-            return Vec::new();
-        }
         let call = &self.calls[index];
         let time = match call.reply {
             Some(_) => call.time,
             None => Interval { earliest: call.time.earliest, latest: self.calls[node.target].time.latest },
         };
         // Unexpired keys go first. They can still expire at a later call, whereas a premature expiry is refuted late.
-        let successors = node.state.list_successors(call, time, self.expiry_tolerance).into_iter().rev();
-        successors
-            .filter(|(_, expected)| call.reply.is_none_or(|reply| expected.matches_reply(reply)))
-            .map(|(state, _)| state)
-            .collect()
-    }
-
-    fn push_successors(&mut self, node: &Node<'a>, index: usize) {
-        for state in self.list_states(node, index) {
-            self.push_node(node, index, state);
-        }
+        node.state.list_successors(call, time, self.expiry_tolerance).into_iter().rev()
     }
 
     /// Pushes the node that follows `parent` when `calls[index]` yields `state`, unless rule 4 excludes it.
@@ -243,7 +296,14 @@ impl<'a, 'b> Search<'a, 'b> {
             self.visited.entry((target, early_calls.clone(), state.compute_digest())).or_default();
         if !known_sets.iter().any(|known| known.iter().all(|index| uncertain_calls.contains(index))) {
             known_sets.push(uncertain_calls.clone());
-            self.stack.push(Node { target, early_calls, early_changes, uncertain_calls, state });
+            self.stack.push(Node {
+                target,
+                early_calls,
+                early_changes,
+                uncertain_calls,
+                state,
+                choice_keys: parent.choice_keys.clone(),
+            });
         }
     }
 }

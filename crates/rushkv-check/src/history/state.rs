@@ -64,9 +64,43 @@ impl<'a> Call<'a> {
 
     /// Returns whether the order of the two calls can matter.
     pub fn conflicts_with(&self, other: &Call<'_>) -> bool {
-        (self.version.is_some() && other.version.is_some())
-            || (self.get_pipeline().is_some() && self.get_pipeline() == other.get_pipeline())
-            || self.keys.iter().any(|key| other.keys.contains(key))
+        self.keys.iter().any(|key| other.keys.contains(key))
+    }
+
+    /// Returns whether the call can change one of `keys` in `state`: by a write, a watch or an expiry.
+    pub fn can_change_keys(&self, keys: &[&str], state: &State<'_>) -> bool {
+        self.keys.iter().filter(|key| keys.contains(key)).any(|key| {
+            self.is_write
+                || self.commands[0].words[0] == "WATCH"
+                || state.objects.get(key).is_some_and(|object| object.deadline.is_some())
+        })
+    }
+
+    /// Returns keys of which one must change before the reply can match, given that none of `alternatives` does.
+    pub fn list_mismatched_keys<'e>(
+        &self,
+        alternatives: impl Iterator<Item = &'e Expected> + Clone,
+    ) -> Vec<&'a str> {
+        let Some(Reply::Array(replies)) = self.reply.filter(|_| !self.is_write) else {
+            return self.keys.clone();
+        };
+        let is_mismatched = |&index: &usize| {
+            alternatives.clone().all(|expected| match expected {
+                Expected::Transaction(parts) => {
+                    parts.get(index).is_some_and(|part| !part.matches_reply(&replies[index]))
+                }
+                Expected::Exact(Reply::Array(parts)) => {
+                    parts.get(index).is_some_and(|part| *part != replies[index])
+                }
+                _ => false,
+            })
+        };
+        match ((0..replies.len()).find(is_mismatched), self.commands[0].words.as_slice()) {
+            (None, _) | (_, ["WATCH", ..]) => self.keys.clone(),
+            (Some(index), _) if self.operation.request.is_transaction() => self.commands[index].list_keys(),
+            (Some(index), ["MGET", keys @ ..]) => vec![keys[index]],
+            _ => self.keys.clone(),
+        }
     }
 }
 

@@ -171,6 +171,18 @@ fn uncertain_write_before_many_overlapping_writes_is_found() {
 }
 
 #[test]
+fn wrong_choice_is_revised_before_the_orders_of_another_key() {
+    let writes: String = (0..20).map(|index| format!("3 4 SET {{k}}b v{index} -> \"OK\"\n")).collect();
+    let script = format!(
+        r#"0 1 SET {{k}}a x -> "OK"
+        0 2 SET {{k}}a y -> "OK"
+        {writes} 5 6 MGET {{k}}a {{k}}b -> ["x","v19"]"#
+    );
+    let settings = CheckSettings { max_search_steps: 1000, ..CheckSettings::default() };
+    assert_eq!(list_violations(&parse_script(&script), &settings), []);
+}
+
+#[test]
 fn counterexample_names_the_operations() {
     let history = parse_script("0 1 SET k x -> \"OK\" @7 \n 2 3 GET k -> null");
     let text = check_history(&history, &CheckSettings::default()).violations[0].to_string();
