@@ -9,7 +9,8 @@
 //!    that fits the current state adds the calls that share a key with it. One that does not fit adds only the calls
 //!    that could remove one of its mismatches. All other calls commute with the candidates, and are considered later.
 //! 2. Writes with reported versions are linearized in version order, and pipelined calls in their order.
-//! 3. A read that fits the current state is linearized at once, without alternatives.
+//! 3. A read that fits the current state is linearized at once, without alternatives. Of the reads that change it in
+//!    the same way, by an expiry or by revealing a version, only one is tried.
 //! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls.
 //!
 //! The order of the search cannot change its verdict. It tries completed calls before uncertain ones. After a dead end it
@@ -235,7 +236,12 @@ impl<'a, 'b> Search<'a, 'b> {
                     if !call.is_write && !state.has_changed_since(&node.state) {
                         return self.push_node(&node, index, state);
                     }
-                    successors.push((index, state));
+                    let is_equivalent = |(other, known): &(usize, State<'a>)| {
+                        !calls[*other].is_write && !state.has_changed_since(known)
+                    };
+                    if call.is_write || !successors.iter().any(is_equivalent) {
+                        successors.push((index, state));
+                    }
                 }
             } else {
                 uncertain_candidates.push(index);
