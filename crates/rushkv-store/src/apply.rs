@@ -41,7 +41,8 @@ impl KeyWrite<'_> {
 pub(crate) struct SortedWrites<'a> {
     writes: Vec<KeyWrite<'a>>,
     changes: Vec<Change<'a>>,
-    state: Option<PartitionState>,
+    /// The state after the last payload.
+    pub state: Option<PartitionState>,
     /// The user keys that existed before the payloads were all deleted.
     pub is_cleared: bool,
 }

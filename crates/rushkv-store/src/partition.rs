@@ -318,9 +318,13 @@ pub(crate) fn open_cache(
     applied_version: Version,
     hash_seed: u64,
 ) -> StorageResult<Cache> {
+    Ok(Cache::new(read_stored_state(engine, replica)?, applied_version, hash_seed))
+}
+
+pub(crate) fn read_stored_state(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<PartitionState> {
     let stored_state = engine.get_value(&layout::build_state_key(replica))?;
     let stored_state = stored_state.as_deref().map(Payload::decode_payload).transpose()?;
-    Ok(Cache::new(stored_state.map(|payload| payload.state).unwrap_or_default(), applied_version, hash_seed))
+    Ok(stored_state.map(|payload| payload.state).unwrap_or_default())
 }
 
 /// Applies the committed `payloads` after `known_version`. They become partial knowledge, without a read.

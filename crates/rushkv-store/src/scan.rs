@@ -10,6 +10,7 @@ use crate::apply::SortedWrites;
 use crate::fragments::join_fragments;
 use crate::layout;
 use crate::object::OwnedHeader;
+use crate::partition::read_stored_state;
 use crate::{KeyPage, KeyScan, PayloadSource};
 
 /// A step of a scan ends once it has read this many bytes.
@@ -99,7 +100,7 @@ pub(crate) fn scan_keys(
     replica: ReplicaId,
     scan: &KeyScan,
     payloads: PayloadSource,
-    (committed_version, committed_time): (Version, WallTime),
+    committed_version: Version,
 ) -> StorageResult<KeyPage> {
     let mut committed_payloads = Vec::new();
     payloads(&mut |version, payload| {
@@ -107,6 +108,8 @@ pub(crate) fn scan_keys(
     });
     let committed_payloads = join_fragments(committed_payloads.iter().map(Vec::as_slice))?;
     let sorted = SortedWrites::new(&committed_payloads)?;
+    // The cache does not know this time while a job builds it or commits to it.
+    let committed_time = sorted.state.map_or_else(|| read_stored_state(engine, replica), Ok)?.time;
 
     let mut needs_time_commit = false;
     let mut get_live_type = |header: Header<'_>| {

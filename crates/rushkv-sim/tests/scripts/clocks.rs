@@ -5,6 +5,7 @@ use rushkv_sim::plan::FaultKind;
 use crate::harness::{CRASH, MANAGERS, Script, run_script};
 
 const HOUR_MS: i64 = 3_600_000;
+const KEY_SCAN: &str = "RKV.PARTITION 0 SCAN 0 MATCH {s}* COUNT 1000";
 
 /// Restarts two members while the third stays down, so each has two clocks to compare and no earlier time. The wall
 /// clock of the member at `index` is shifted for 8 s.
@@ -73,14 +74,30 @@ fn clocks_that_jump_one_after_another_form_no_majority() {
 #[test]
 fn key_scan_omits_a_key_only_once_its_expiry_has_committed() {
     run_script(|script| {
-        let (members, scan) = (script.get_members(), "RKV.PARTITION 0 SCAN 0 MATCH {s}* COUNT 1000");
+        let members = script.get_members();
         script.execute_command("SET {s}:kept v PX 30");
         script.inject_fault(&members[1..], FaultKind::StallDisk, 100);
         let persist = script.submit_command("PERSIST {s}:kept");
         script.assert_throughout(50, |script| !script.is_finished(persist));
-        assert_eq!(script.execute_command(scan), r#"["0",["{s}:kept"]]"#);
+        assert_eq!(script.execute_command(KEY_SCAN), r#"["0",["{s}:kept"]]"#);
         script.execute_command("SET {s}:expired v PX 30");
         script.run_for(50);
-        assert_eq!(script.execute_command(scan), r#"["0",["{s}:kept"]]"#);
+        assert_eq!(script.execute_command(KEY_SCAN), r#"["0",["{s}:kept"]]"#);
+    });
+}
+
+#[test]
+fn key_scan_of_a_new_primary_with_a_slow_clock_revives_no_key() {
+    run_script(|script| {
+        let members = script.get_members();
+        script.execute_command("SET {s}:expired v PX 30");
+        script.run_for(50);
+        script.execute_command("SET {s}:kept v");
+        assert_eq!(script.execute_command("EXISTS {s}:expired"), "0");
+        script.inject_fault(&members[..1], FaultKind::ShiftWallClockMs(-HOUR_MS), 8_000);
+        script.inject_fault(&members[..2], CRASH, 100);
+        script.inject_fault(&members[2..], CRASH, 8_000);
+        script.run_for(50);
+        assert_eq!(script.execute_command(KEY_SCAN), r#"["0",["{s}:kept"]]"#);
     });
 }
