@@ -180,34 +180,32 @@ impl<Token> ClientCore<Token> {
     ) {
         let Some(index) = self.find_sent_call(server, tag) else { return };
         // An error with a version is the logged result of the command. One without is a refusal.
-        let Some(code) = get_error_code(reply).filter(|_| version == 0) else {
-            self.end_attempt(index, true);
-            *self.get_next_retry_time(index) = None;
-            let latency = now + self.settings.call_timeout - self.calls.get_call(index).deadline;
-            let (client_count, max_delay) = (self.count_unserved_calls(), self.settings.max_queue_delay);
-            let admission = &mut self.links[server as usize].admission;
-            admission.record_reply(now, latency, client_count, &mut self.peak_capacity, max_delay);
-            return complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
-        };
-        self.end_attempt(index, code != b"UNCERTAIN");
-        let call = self.calls.get_call_mut(index);
-        if let Some(time) = native::parse_expired_reply(reply) {
-            let partition = get_partition(call.slot, self.partitions.len() as u32);
-            self.partitions[partition as usize].time_floor = time;
+        let refusal_code = get_error_code(reply).filter(|_| version == 0);
+        self.end_attempt(index, refusal_code != Some(b"UNCERTAIN"));
+        if let Some(code) = refusal_code {
+            let call = self.calls.get_call_mut(index);
+            if let Some(time) = native::parse_expired_reply(reply) {
+                let partition = get_partition(call.slot, self.partitions.len() as u32);
+                self.partitions[partition as usize].time_floor = time;
+            }
+            let can_renew_expiry = code == b"EXPIRED" && !call.is_uncertain;
+            if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
+                call.was_expired |= can_renew_expiry;
+                self.last_obstacle = get_error_text(reply);
+                self.get_next_retry_time(index).get_or_insert(now);
+                return self.retry_call(now, index);
+            }
+            if call.is_uncertain {
+                // The refusal of this attempt says nothing about the earlier one.
+                return self.fail_call(index, Cause::Refused(get_error_text(reply)), complete);
+            }
         }
-        let can_renew_expiry = code == b"EXPIRED" && !call.is_uncertain;
-        if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
-            call.was_expired |= can_renew_expiry;
-            self.last_obstacle = get_error_text(reply);
-            self.get_next_retry_time(index).get_or_insert(now);
-            self.retry_call(now, index);
-        } else if call.is_uncertain {
-            // The refusal of this attempt says nothing about the earlier one.
-            self.fail_call(index, Cause::Refused(get_error_text(reply)), complete);
-        } else {
-            *self.get_next_retry_time(index) = None;
-            complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
-        }
+        *self.get_next_retry_time(index) = None;
+        let latency = now + self.settings.call_timeout - self.calls.get_call(index).deadline;
+        let (client_count, max_delay) = (self.count_unserved_calls(), self.settings.max_queue_delay);
+        let admission = &mut self.links[server as usize].admission;
+        admission.record_reply(now, latency, client_count, &mut self.peak_capacity, max_delay);
+        complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
     }
 
     fn handle_redirect(&mut self, now: Instant, server: ServerIndex, tag: Tag, route: Route<'_>) {
