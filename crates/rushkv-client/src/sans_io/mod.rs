@@ -55,8 +55,11 @@ pub type ServerIndex = u32;
 /// The largest encoded request. The remainder of a frame is reserved for the call's header.
 const MAX_REQUEST_BYTES: usize = native::MAX_CLIENT_FRAME_BYTES - 64;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The shortest interval between two retries of reads, or of writes, while their partition refuses them.
+/// The mean interval between two retries of reads, or of writes, while their partition refuses them.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// The retries that may exceed that rate. After a role swap, the new primary redirects for a few milliseconds if the
+/// client receives the route before it does.
+const REFUSED_RETRY_BURST_COUNT: u32 = 64;
 
 /// The connections that a driver offers. The core chooses the ids and never reuses one.
 pub trait Transport {
@@ -119,7 +122,7 @@ struct PartitionState {
     session_slots: SessionSlots,
     /// The partition's time at its latest `EXPIRED` reply. After a wall clock error it can be ahead of all clocks.
     time_floor: WallTime,
-    /// For reads and for writes: if the last answer was a refusal, the earliest time of the next retry.
+    /// For reads and for writes: if the last answer was a refusal, the time of the next retry at the mean interval.
     next_retry_times: [Option<Instant>; 2],
 }
 
@@ -371,8 +374,10 @@ impl<Token> ClientCore<Token> {
     /// Repeats a call whose delay has ended, or delays it again if its partition still refuses other calls.
     fn resume_call(&mut self, now: Instant, index: CallIndex) {
         match self.get_next_retry_time(index) {
-            Some(time) if now < *time => return self.delay_call(now, index),
-            Some(time) => *time = now + REFUSED_RETRY_INTERVAL,
+            Some(time) if *time - now > REFUSED_RETRY_INTERVAL * REFUSED_RETRY_BURST_COUNT => {
+                return self.delay_call(now, index);
+            }
+            Some(time) => *time = now.max(*time) + REFUSED_RETRY_INTERVAL,
             None => {}
         }
         self.route_call(index);

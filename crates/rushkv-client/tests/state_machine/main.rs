@@ -77,6 +77,19 @@ fn outdated_redirect_is_not_followed() {
 }
 
 #[test]
+fn retry_limit_does_not_delay_calls_after_a_short_refusal() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[4].is_isolated = true;
+    cluster.move_primary(3, 4);
+    (0..10).for_each(|_| _ = cluster.submit_call(3, true));
+    cluster.advance_time(5);
+    assert!(cluster.servers[4].call_count > 10 && cluster.partitions[3].log.is_empty());
+    cluster.servers[4].is_isolated = false;
+    cluster.advance_time(5);
+    assert_eq!(cluster.partitions[3].log.len(), 10);
+}
+
+#[test]
 fn subscriptions_rotate_away_from_servers_without_new_routes() {
     let mut cluster = Cluster::start_connected();
     cluster.servers.iter_mut().take(SERVER_COUNT - 1).for_each(|server| server.is_isolated = true);
