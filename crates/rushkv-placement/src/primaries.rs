@@ -23,7 +23,7 @@ const MIN_RELEVANT_RATE: u64 = 1_000;
 
 /// The swaps in progress. Every store that one of them involves receives the map changes of all, so the
 /// manager's output, and with it the pause of each swap, grows with the square of this number.
-const MAX_CONCURRENT_SWAP_COUNT: usize = 64;
+const MAX_CONCURRENT_SWAP_COUNT: usize = 32;
 /// The swaps in progress toward one store. Each starts with a cold cache, whose loads delay other requests.
 const MAX_INCOMING_SWAP_COUNT: usize = 8;
 /// The bound on the partitions that the searches of one plan examine.
