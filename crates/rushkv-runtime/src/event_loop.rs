@@ -12,7 +12,7 @@ use crate::write_ring::WriteRing;
 use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
-use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, TurnShare, WallTime};
+use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, LARGE_OUTPUT_BYTES, TurnShare, WallTime};
 
 use crate::affinity::LoopCpu;
 use crate::clients::Clients;
@@ -90,6 +90,8 @@ struct RuntimeHost {
     counters: Counters,
     /// The node is finishing its turn and has not yet written to a client.
     should_flush_peers_first: bool,
+    /// The time that writes of at least [`LARGE_OUTPUT_BYTES`] to clients have taken in this turn.
+    large_output_duration: Duration,
     outcome: Option<Result<(), String>>,
 }
 
@@ -125,7 +127,10 @@ impl Host for RuntimeHost {
         if std::mem::take(&mut self.should_flush_peers_first) {
             self.peers.flush_connections(&mut self.counters);
         }
-        self.clients.write_client(connection, bytes)
+        let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(read_clock);
+        let written_bytes = self.clients.write_client(connection, bytes);
+        self.large_output_duration += started_at.map_or(Duration::ZERO, |time| read_clock() - time);
+        written_bytes
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
@@ -198,6 +203,7 @@ impl Driver {
             ring: ring.transpose()?,
             counters: Counters::default(),
             should_flush_peers_first: false,
+            large_output_duration: Duration::ZERO,
             outcome: None,
         };
         Ok(Self {
@@ -243,6 +249,7 @@ impl Driver {
             self.host.should_flush_peers_first = false;
             self.host.peers.flush_connections(&mut self.host.counters);
             let duration = read_clock() - start_time;
+            let client_duration = client_duration + std::mem::take(&mut self.host.large_output_duration);
             self.client_share.record_turn(duration.saturating_sub(client_duration), CLIENT_TIME_PER_TURN);
             self.record_turn(duration);
             delay_logger.iter_mut().for_each(|logger| logger.record_work("turn", duration));

@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
 use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant};
+use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
 use crate::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
 use crate::{HashMap, ServerSettings, create_hash_map};
@@ -61,6 +61,8 @@ pub(crate) struct Clients {
     pub memory_bytes: usize,
     /// The number of bytes written since the server started.
     pub output_bytes: u64,
+    /// The time that writes of at least [`LARGE_OUTPUT_BYTES`] have taken in this turn.
+    pub large_output_duration: Duration,
     /// Whether a connection closed while it had parked requests.
     pub has_abandoned_requests: bool,
 }
@@ -85,6 +87,7 @@ impl Clients {
             },
             memory_bytes: 0,
             output_bytes: 0,
+            large_output_duration: Duration::ZERO,
             has_abandoned_requests: false,
         }
     }
@@ -306,7 +309,9 @@ impl Clients {
             }
             let bytes = connection.output.get_sendable();
             let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES_PER_TURN - written_bytes)];
+            let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(|| host.read_clock());
             let accepted_bytes = host.write_client(id, bytes);
+            self.large_output_duration += started_at.map_or(Duration::ZERO, |time| host.read_clock() - time);
             connection.is_write_blocked = accepted_bytes < bytes.len();
             connection.output.consume_sendable(accepted_bytes);
             written_bytes += accepted_bytes;

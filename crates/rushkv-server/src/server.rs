@@ -421,8 +421,9 @@ impl Node for Server {
         let has_backlog = !self.has_turn_budget()
             || self.turn.request_count > 0 && turn_duration > self.settings.max_turn_duration * 4;
         self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
+        let client_duration = self.turn.duration + std::mem::take(&mut self.clients.large_output_duration);
         self.turn_share
-            .record_turn(turn_duration.saturating_sub(self.turn.duration), self.settings.max_turn_duration);
+            .record_turn(turn_duration.saturating_sub(client_duration), self.settings.max_turn_duration);
         self.turn = TurnUsage::default();
         if has_late_notifications
             || has_due_fragments

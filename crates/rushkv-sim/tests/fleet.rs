@@ -18,14 +18,17 @@ fn run_passing_scenario(scenario: Scenario) -> FleetReport {
     report.benchmark.unwrap()
 }
 
+fn get_figure(report: &FleetReport, name: &str) -> f64 {
+    report.figures.iter().find(|figure| figure.name == name).unwrap().value
+}
+
 /// Defines tests that each run a scenario, and require one figure to show that its event took place.
 macro_rules! define_scenario_tests {
     ($($name:ident: $scenario:ident, $figure:literal > $minimum:literal;)*) => {$(
         #[test]
         fn $name() {
             let report = run_passing_scenario(Scenario::$scenario);
-            let figure = report.figures.iter().find(|figure| figure.name == $figure).unwrap();
-            assert!(figure.value > $minimum, "{report}");
+            assert!(get_figure(&report, $figure) > $minimum, "{report}");
         }
     )*};
 }
@@ -43,7 +46,6 @@ define_scenario_tests! {
     new_servers_receive_few_copies: ScaleOut, "copy_count" > 50.0;
     swaps_even_out_the_primaries: Rebalance, "role_swap_count" > 20.0;
     balancer_follows_a_shift_and_then_settles: ShiftingLoad, "skewed_role_swap_count" > 0.0;
-    overload_causes_no_reconfiguration: Overload, "peak_ops_per_s" > 10_000.0;
     steady_load_causes_no_failover: Endurance, "write_p99_ms" > 0.0;
     unreliable_server_stops_causing_stalls: FlappingServer, "flapping_stalled_seconds_of_40" > 0.0;
     zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 150.0;
@@ -56,6 +58,14 @@ define_scenario_tests! {
 fn report_of_the_peak_load_has_an_html_form() {
     let html = run_passing_scenario(Scenario::Fleet).format_html("peak");
     assert!(["<svg", "write_p99_ms", "server-11"].iter().all(|text| html.contains(text)));
+}
+
+#[test]
+fn overload_causes_no_reconfiguration_and_no_long_turn() {
+    let report = run_passing_scenario(Scenario::Overload);
+    assert!(get_figure(&report, "peak_ops_per_s") > 10_000.0, "{report}");
+    // A saturated server replies once per turn. A budget that grows with the time for writing replies gives 58 ms.
+    assert!(report.measurement.compute_summary().reads.longest_outage.duration_ms < 42.0, "{report}");
 }
 
 #[test]

@@ -8,6 +8,9 @@ use crate::Duration;
 
 /// The usual limit on the time for which one turn of a driver reads from clients.
 pub const CLIENT_TIME_PER_TURN: Duration = Duration::from_millis(1);
+/// The time of a write of at least this size to a client does not extend a budget. It grows with the budget, unlike
+/// the fixed cost of a system call, so the two would raise each other. See `journal/overload.md`.
+pub const LARGE_OUTPUT_BYTES: usize = 16 << 10;
 /// A budget is extended to this fraction of the time that a turn spends otherwise.
 const SHARE_DIVISOR: u32 = 3;
 const MAX_FACTOR: u32 = 32;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rushkv_types::driver::{
     ConnectionId, Event, FrameLane, Host, JobLane, MAX_FRAME_BYTES, Node, SyncedWrite,
 };
-use rushkv_types::{Duration, Instant, WallTime, prefetch_value};
+use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES, WallTime, prefetch_value};
 
 use super::jobs::Job;
 use super::machine::Input;
@@ -55,6 +55,8 @@ pub struct Turn {
     /// The time that the turn has spent on reading from clients, and its limit.
     client_time: Time,
     max_client_time: Time,
+    /// The time that writes of at least [`LARGE_OUTPUT_BYTES`] have taken.
+    large_output_time: Time,
     has_client_data: bool,
     was_frozen: bool,
     trace: Trace,
@@ -128,7 +130,9 @@ impl World {
         std::mem::swap(&mut turn.sockets, &mut process.sockets);
         let is_spinning = turn.input_count == 0 && process.busy_until == turn.start_time;
         process.spin_count = if is_spinning { process.spin_count + 1 } else { 0 };
-        let other_duration = Duration::from_nanos(turn.cursor - turn.start_time - turn.client_time);
+        let client_time = turn.client_time + std::mem::take(&mut turn.large_output_time);
+        let other_duration =
+            Duration::from_nanos((turn.cursor - turn.start_time).saturating_sub(client_time));
         process.client_share.record_turn(other_duration, Duration::from_nanos(CLIENT_TIME_PER_TURN));
         (process.busy_until, process.deadline) = (turn.cursor, turn.deadline);
         (process.inbox_bytes, machine.clock_freeze) = (turn.inbox_bytes, turn.clock_freeze);
@@ -206,6 +210,7 @@ impl Turn {
             effects: Vec::new(),
             client_time: 0,
             max_client_time: 0,
+            large_output_time: 0,
             has_client_data: false,
             was_frozen: false,
             trace: world.trace.create_branch(),
@@ -390,7 +395,11 @@ impl Host for Turn {
     }
 
     fn write_client(&mut self, id: ConnectionId, bytes: &[u8]) -> usize {
+        let start_time = self.cursor;
         self.charge_cpu(bytes.len());
+        if bytes.len() >= LARGE_OUTPUT_BYTES {
+            self.large_output_time += self.cursor - start_time;
+        }
         let Some(socket) = self.sockets.get_mut(&id) else { return 0 };
         let length = socket.reserve_output(bytes.len(), self.hardware.socket_buffer_bytes);
         self.push_effect(Effect::WriteClient(id, bytes[..length].to_vec()));
