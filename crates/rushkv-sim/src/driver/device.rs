@@ -11,7 +11,6 @@ use rushkv_types::storage::{
 
 use super::filesystem::Filesystem;
 use super::padding::{Padding, is_replica_end, remove_padding};
-use super::sparse::SparseBytes;
 
 /// The work that a job has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,8 +48,6 @@ pub struct Device {
     pub table_damage: Option<TableDamage>,
     /// The number of injected errors that the running process has received.
     pub error_count: Cell<u64>,
-    /// The address of a buffer that the running job will write, and its contents as pages.
-    pub(super) prepared_pages: RefCell<Option<(usize, SparseBytes)>>,
     remaining_operation_count: Cell<Option<u64>>,
     open_snapshots: RefCell<Vec<SnapshotId>>,
     usage: Cell<Usage>,
@@ -179,30 +176,22 @@ impl Disk for Device {
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()> {
-        let bytes = match self.prepared_pages.take() {
-            Some((address, pages))
-                if address == bytes.as_ptr().addr() && pages.get_length() == bytes.len() =>
-            {
-                pages
-            }
-            _ => bytes.into(),
-        };
         self.begin_modification()?;
-        self.add_usage(bytes.get_length(), 0);
+        self.add_usage(bytes.len(), 0);
         let mut filesystem = self.filesystem.borrow_mut();
         if self.is_full.get() {
             let allocated_bytes = filesystem.get_contents(name).map_or(0, |contents| contents.len());
             let writable_bytes = allocated_bytes.saturating_sub(offset as usize);
-            if writable_bytes < bytes.get_length() {
+            if writable_bytes < bytes.len() {
                 filesystem.write_at(
                     name,
                     offset.min(allocated_bytes as u64) as usize,
-                    &bytes.read_range(0..writable_bytes),
+                    &bytes[..writable_bytes],
                 );
                 return self.inject_error(StorageError::NoSpace);
             }
         }
-        filesystem.write_sparse(name, offset as usize, bytes);
+        filesystem.write_at(name, offset as usize, bytes);
         Ok(())
     }
 

@@ -68,18 +68,14 @@ impl Filesystem {
 
     /// Writes to the page cache, creating or extending the file if necessary.
     pub fn write_at(&mut self, name: &str, offset: usize, bytes: &[u8]) {
-        self.write_sparse(name, offset, bytes.into());
-    }
-
-    pub(super) fn write_sparse(&mut self, name: &str, offset: usize, bytes: SparseBytes) {
         let inode = self.cached_entries.get(name).copied().unwrap_or_else(|| {
             self.next_inode += 1;
             self.record_operation(self.next_inode, None, Some(name));
             self.next_inode
         });
         let file = self.files.entry(inode).or_default();
-        file.dirty_ranges.push(offset..offset + bytes.get_length());
-        file.cached.write_sparse(offset, bytes);
+        file.dirty_ranges.push(offset..offset + bytes.len());
+        file.cached.write_at(offset, bytes);
     }
 
     /// Marks the dirty pages of `name` clean, and makes them durable if `is_successful`. Returns `None` if

@@ -7,10 +7,9 @@
 use std::collections::VecDeque;
 
 use rushkv_types::Random;
-use rushkv_types::driver::{JobLane, JobOutput, SyncedWrite};
+use rushkv_types::driver::{Job, JobLane, JobOutput};
 
 use super::machine::Input;
-use super::sparse::SparseBytes;
 use super::{Action, Device, Endpoint, MICROSECOND, Step, Time, World, draw_latency};
 
 const LANE_COUNT: usize = 5;
@@ -21,28 +20,6 @@ fn get_worker_count(lane: JobLane) -> usize {
         JobLane::Read => 4,
         JobLane::Bulk => 2,
         JobLane::UrgentCopy => 3,
-    }
-}
-
-/// The storage work that a node has submitted.
-pub(super) enum Job {
-    Closure(rushkv_types::driver::Job),
-    /// A write with the pages of its bytes. Its turn creates them, which spares the main thread that work.
-    Write(SyncedWrite, SparseBytes),
-}
-
-impl Job {
-    fn run_on(self, device: &Device) -> JobOutput {
-        match self {
-            Self::Closure(job) => job(device.get_storage()),
-            // The product's own job must run, so that the simulation covers its sync and its error handling.
-            Self::Write(write, pages) => {
-                device.prepared_pages.replace(Some((write.bytes.as_ptr().addr(), pages)));
-                let output = write.into_job()(device.get_storage());
-                device.prepared_pages.take();
-                output
-            }
-        }
     }
 }
 
@@ -69,7 +46,7 @@ impl JobQueues {
     pub fn interrupt_jobs(self, now: Time, device: &Device, random: &mut Random) {
         for started in self.started.into_iter().filter(|started| started.start_time <= now) {
             let operation_count = if random.draw_chance(1, 2) { 1 } else { random.draw_below(6) };
-            device.run_interrupted(operation_count, |_| drop(started.job.run_on(device)));
+            device.run_interrupted(operation_count, |storage| drop((started.job)(storage)));
         }
     }
 }
@@ -125,7 +102,7 @@ impl World {
         let StartedJob { lane, job, .. } = started.remove(position);
         self.trace.enter_endpoint(self.now, index);
         self.trace.record_event(self.now, index, "job", lane as u64, &[]);
-        let output = job.run_on(&machine.device);
+        let output = job(machine.device.get_storage());
         let mut completion_time = self.charge_usage(
             index,
             1,

@@ -81,15 +81,6 @@ impl SparseBytes {
         }
     }
 
-    /// Overwrites the bytes at `offset` with `source`, whose pages are moved if they are aligned.
-    pub fn write_sparse(&mut self, offset: usize, source: Self) {
-        if !offset.is_multiple_of(PAGE_BYTES) || !source.length.is_multiple_of(PAGE_BYTES) {
-            return self.write_at(offset, &source.read_all());
-        }
-        self.extend_to(offset + source.length);
-        self.pages[offset / PAGE_BYTES..].iter_mut().zip(source.pages).for_each(|(old, new)| *old = new);
-    }
-
     /// Copies `range`, which must be within both lengths, from `source`.
     pub fn copy_range(&mut self, source: &Self, range: Range<usize>) {
         for (index, part) in split_range(range) {

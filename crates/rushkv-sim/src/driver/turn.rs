@@ -6,12 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rushkv_types::driver::{
-    ConnectionId, Event, FrameLane, Host, JobLane, MAX_FRAME_BYTES, Node, SyncedWrite,
-};
+use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES, WallTime, prefetch_value};
 
-use super::jobs::Job;
 use super::machine::Input;
 use super::stream::Sockets;
 use super::{Action, Addresses, Clock, ClockFreeze, Endpoint, Frame, Hardware, Time, World};
@@ -385,13 +382,7 @@ impl Host for Turn {
 
     fn submit_job(&mut self, lane: JobLane, job: rushkv_types::driver::Job) {
         self.charge_cpu(0);
-        self.push_effect(Effect::SubmitJob(lane, Job::Closure(job)));
-    }
-
-    fn submit_write(&mut self, write: SyncedWrite) {
-        self.charge_cpu(0);
-        let pages = write.bytes.as_slice().into();
-        self.push_effect(Effect::SubmitJob(JobLane::Log, Job::Write(write, pages)));
+        self.push_effect(Effect::SubmitJob(lane, job));
     }
 
     fn write_client(&mut self, id: ConnectionId, bytes: &[u8]) -> usize {
