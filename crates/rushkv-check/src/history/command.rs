@@ -1,6 +1,6 @@
 //! The syntax of the commands that histories contain.
 
-const READ_COMMANDS: [&str; 28] = [
+const READ_COMMANDS: [&str; 29] = [
     "GET",
     "MGET",
     "STRLEN",
@@ -24,6 +24,7 @@ const READ_COMMANDS: [&str; 28] = [
     "RKV.VERSION",
     "WATCH",
     "KEYS",
+    "SCAN",
     "RKV.PARTITION",
     "HSCAN",
     "SSCAN",

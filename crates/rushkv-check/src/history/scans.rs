@@ -5,8 +5,9 @@
 //! first page to the last, and its reply is the number of times that the scan returned the name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 
-use rushkv_types::{PartitionId, compute_slot, get_partition};
+use rushkv_types::{PartitionId, Slot, compute_slot, get_partition};
 
 use super::command::Command;
 use super::record::{History, Operation, Outcome, Reply, Request};
@@ -16,7 +17,8 @@ use super::record::{History, Operation, Outcome, Reply, Request};
 enum Scope<'a> {
     /// The keys with a prefix in one partition.
     Partition(PartitionId, &'a str),
-    /// The keys with a prefix in the partitions of one server. Only the returned keys reveal those partitions.
+    /// The keys with a prefix in the partitions that a server leads. They can change between pages, so a page
+    /// covers only the partitions of its keys, between its two cursors.
     Server(&'a str),
     /// The elements of a key, each of which takes this many items of a page.
     Collection(&'a str, usize),
@@ -37,6 +39,7 @@ impl<'a> ScanCommand<'a> {
             ["RKV.PARTITION", partition, "SCAN", cursor, "MATCH", pattern] => {
                 (Scope::Partition(partition.parse().ok()?, pattern.strip_suffix('*')?), cursor)
             }
+            ["SCAN", cursor, "MATCH", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), cursor),
             ["KEYS", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), "0"),
             ["SSCAN", key, cursor, ..] => (Scope::Collection(key, 1), cursor),
             ["HSCAN" | "ZSCAN", key, cursor, ..] => (Scope::Collection(key, 2), cursor),
@@ -79,39 +82,61 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
     }
     pages.sort_by_key(|(operation, _)| (operation.client, operation.invoked_at));
     let written_words = collect_written_words(history);
-    let find_partition = |key: &str| get_partition(compute_slot(key.as_bytes()), partition_count);
+    let slots: BTreeMap<_, _> =
+        written_words.keys().map(|&key| (key, compute_slot(key.as_bytes()))).collect();
     let (mut observations, mut counts, mut invoked_at) = (Vec::new(), BTreeMap::new(), 0);
     for (operation, (ScanCommand { scope, cursor, .. }, (next_cursor, items))) in pages {
         if cursor == "0" {
             (counts, invoked_at) = (BTreeMap::new(), operation.invoked_at);
         }
+        let list_keys = |prefix, is_covered: &dyn Fn(Slot) -> bool| {
+            slots
+                .iter()
+                .filter(|&(key, &slot)| key.starts_with(prefix) && is_covered(slot))
+                .map(|entry| *entry.0)
+                .collect()
+        };
+        let covered_names: BTreeSet<&str> = match scope {
+            Scope::Server(prefix) => {
+                let find_partition =
+                    |key: &&str| get_partition(compute_slot(key.as_bytes()), partition_count);
+                let partitions: BTreeSet<_> = items.iter().map(find_partition).collect();
+                list_keys(prefix, &|slot| {
+                    partitions.contains(&get_partition(slot, partition_count))
+                        && is_slot_between(slot, cursor, next_cursor)
+                })
+            }
+            _ if next_cursor != "0" => BTreeSet::new(),
+            Scope::Partition(partition, prefix) => {
+                list_keys(prefix, &|slot| get_partition(slot, partition_count) == partition)
+            }
+            Scope::Collection(key, _) => written_words.get(key).cloned().unwrap_or_default(),
+        };
         let items_per_name = if let Scope::Collection(_, item_count) = scope { item_count } else { 1 };
-        items.into_iter().step_by(items_per_name).for_each(|name| *counts.entry(name).or_default() += 1);
+        let returned_names = items.into_iter().step_by(items_per_name).zip(repeat(1));
+        for (name, count) in returned_names.chain(covered_names.into_iter().zip(repeat(0))) {
+            *counts.entry(name).or_default() += count;
+        }
         if next_cursor != "0" {
             continue;
         }
-        let list_keys = |prefix, partitions: BTreeSet<_>| {
-            let is_covered =
-                |key: &&str| key.starts_with(prefix) && partitions.contains(&find_partition(key));
-            written_words.keys().copied().filter(is_covered).collect()
-        };
-        let mut names: BTreeSet<&str> = match scope {
-            Scope::Partition(partition, prefix) => list_keys(prefix, [partition].into()),
-            Scope::Server(prefix) => list_keys(prefix, counts.keys().copied().map(find_partition).collect()),
-            Scope::Collection(key, _) => written_words.get(key).cloned().unwrap_or_default(),
-        };
-        names.extend(counts.keys());
-        observations.extend(names.into_iter().map(|name| Operation {
+        observations.extend(counts.iter().map(|(name, &count)| Operation {
             invoked_at,
             request: Request::Command(match scope {
                 Scope::Collection(key, _) => format!("SCANNED {key} {name}"),
                 _ => format!("SCANNED {name}"),
             }),
-            outcome: Outcome::from_reply(Reply::Integer(counts.get(name).copied().unwrap_or(0)), 0),
+            outcome: Outcome::from_reply(Reply::Integer(count), 0),
             ..*operation
         }));
     }
     observations
+}
+
+/// Returns whether all of `slot` lies between two cursors of `SCAN`, which have a slot in their upper 32 bits.
+fn is_slot_between(slot: Slot, cursor: &str, next_cursor: &str) -> bool {
+    let [start, end] = [cursor, next_cursor].map(|text| text.parse::<u64>().unwrap_or(0));
+    start <= u64::from(slot) << 32 && (end == 0 || u64::from(slot) < end >> 32)
 }
 
 /// Returns, for each key that may have been written, a superset of the names of its elements.

@@ -17,7 +17,8 @@ impl RequestGenerator {
             let (partition, count) =
                 (self.random.draw_below(partition_count.into()), 4 << self.random.draw_below(6));
             let requests = match self.random.draw_below(16) {
-                0..3 => vec![Request::Command(format!(
+                0 => vec![Request::Command(format!("SCAN 0 MATCH {pattern} COUNT {count}"))],
+                1..3 => vec![Request::Command(format!(
                     "RKV.PARTITION {partition} SCAN 0 MATCH {pattern} COUNT {count}"
                 ))],
                 3 => vec![Request::Command(format!("KEYS {pattern}"))],
