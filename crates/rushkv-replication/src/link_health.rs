@@ -22,6 +22,8 @@ const LEVEL_FACTOR: u32 = 6;
 const LEVEL_COUNT: usize = 4;
 /// A link is bad in a period if an answer is overdue for longer than this.
 const MAX_OVERDUE_DURATION: Duration = Duration::from_millis(150);
+/// A longer wait for the manager shows loss on this server's link, unless the peers wait too.
+const SEVERE_OVERDUE_DURATION: Duration = Duration::from_millis(500);
 /// A link is also bad in a period if even its shortest round trip is longer than this.
 const MAX_STANDING_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// A server is idle once this many periods have ended since its last read or entry.
@@ -151,28 +153,40 @@ impl LinkHealth {
         let faded_level = level.saturating_sub(settings.beacon_interval * 3 / 5) * 2;
         self.slack = (level.min(faded_level) * LEVEL_FACTOR).min(MAX_SLACK);
         self.idle_period_count = self.idle_period_count.saturating_add(1);
+        self.assess_links(peers, manager, settings);
+    }
+
+    fn assess_links(&mut self, peers: &[LinkSample], manager: LinkSample, settings: &ReplicationSettings) {
+        // A peer that has just failed also makes its link bad, so only those that are heard corroborate.
+        let reports = peers.iter().filter_map(|peer| peer.is_peer_impaired);
+        let (report_count, impaired_count) = (reports.clone().count(), reports.filter(|&flag| flag).count());
+        let is_outlier = if report_count == 0 { self.is_degraded } else { impaired_count * 2 < report_count };
 
         // One short round trip to a peer shows that the delay is on the manager's side.
         let has_fast_peer = peers.iter().any(|peer| peer.round_trips.is_some() && !peer.is_slow());
         let is_manager_bad = manager.is_lossy() || (manager.is_slow() && !has_fast_peer);
         let bad_peer_count = peers.iter().filter(|peer| peer.is_lossy() || peer.is_slow()).count();
         let bad_count = bad_peer_count + usize::from(is_manager_bad);
-        // A server whose round trips no lease covers cannot serve, wherever the fault is.
-        // It soon loses its peers, and a new one takes seconds to answer. The manager's link alone therefore
-        // keeps the verdict, but cannot start it, because the manager may be the slow end.
+        let are_most_links_bad = !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3;
+
+        // A busy link sends so many frames that loss rarely makes an answer overdue. The sparse heartbeats show it.
+        let has_local_loss = is_outlier
+            && manager.overdue_duration > SEVERE_OVERDUE_DURATION
+            && peers.iter().any(|peer| !peer.overdue_duration.is_zero());
+
+        // A server whose round trips no lease covers cannot serve, wherever the fault is. It soon loses its peers, and
+        // a new one takes seconds to answer. The manager's link alone therefore keeps the verdict, but cannot start it,
+        // because the manager may be the slow end.
         let max_round_trip = Some(compute_max_lease(settings) - settings.beacon_interval);
         let peer_round_trip = peers.iter().filter_map(LinkSample::get_shortest_round_trip).min();
         let is_beyond_lease = manager.get_shortest_round_trip() > max_round_trip
             && (peer_round_trip > max_round_trip || peer_round_trip.is_none() && self.is_degraded);
-        self.score = if is_beyond_lease || !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3 {
+
+        self.score = if are_most_links_bad || has_local_loss || is_beyond_lease {
             (self.score + 1).min(DEGRADED_SCORE + 1)
         } else {
             self.score.saturating_sub(1)
         };
-        // A peer that has just failed also makes its link bad, so only those that are heard corroborate.
-        let reports = peers.iter().filter_map(|peer| peer.is_peer_impaired);
-        let (report_count, impaired_count) = (reports.clone().count(), reports.filter(|&flag| flag).count());
-        let is_outlier = if report_count == 0 { self.is_degraded } else { impaired_count * 2 < report_count };
         self.is_impaired = self.score > 0 || is_manager_bad;
         self.is_degraded = self.score >= DEGRADED_SCORE && (is_outlier || is_beyond_lease);
     }
@@ -241,6 +255,19 @@ mod tests {
         for (peers, is_degraded) in periods {
             health.finish_period(peers, slow, &settings);
             assert_eq!(health.is_degraded, is_degraded, "{peers:?}");
+        }
+    }
+
+    #[test]
+    fn lost_heartbeats_degrade_a_server_only_if_a_peer_is_late_too_and_reaches_the_manager() {
+        let settings = ReplicationSettings::new(StoreInfo::default(), Vec::new());
+        for (overdue_ms, is_peer_impaired, is_degraded) in
+            [(20, false, true), (0, false, false), (20, true, false)]
+        {
+            let mut health = LinkHealth::default();
+            let peers = [overdue_ms, 0].map(|overdue_ms| create_sample(1, overdue_ms, is_peer_impaired));
+            (0..2).for_each(|_| health.finish_period(&peers, create_sample(1, 700, false), &settings));
+            assert_eq!(health.is_degraded, is_degraded);
         }
     }
 
