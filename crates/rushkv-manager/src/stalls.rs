@@ -41,16 +41,18 @@ impl StallDetector {
             self.outages.remove(&report.partition);
             return;
         }
-        let outage = self.record_outage(report.partition, now);
         let copied_bytes =
             report.copies.iter().map(|(_, byte_count)| *byte_count).reduce(u64::saturating_add);
-        let previous_bytes = std::mem::replace(&mut outage.copied_bytes, copied_bytes);
-        if copied_bytes > previous_bytes {
+        // A fast copy explains the outage. It counts before the timeout, because another target would halve its rate.
+        if let Some(outage) = self.outages.get_mut(&report.partition)
+            && copied_bytes.unwrap_or(0).saturating_sub(outage.copied_bytes.unwrap_or(0))
+                >= MIN_COPY_BYTES_PER_REPORT
+        {
+            outage.started_at = now;
+        }
+        let outage = self.record_outage(report.partition, now);
+        if copied_bytes > std::mem::replace(&mut outage.copied_bytes, copied_bytes) {
             outage.copying_until = now + STALL_TIMEOUT;
-            // A fast copy explains the outage, and ends it without another target.
-            if copied_bytes.unwrap_or(0) - previous_bytes.unwrap_or(0) >= MIN_COPY_BYTES_PER_REPORT {
-                outage.started_at = now;
-            }
         }
     }
 
@@ -84,5 +86,25 @@ impl StallDetector {
         let timeout_count = ((now - outage.started_at).as_millis() / STALL_TIMEOUT.as_millis()) as usize;
         outage.extra_target_count = timeout_count.clamp(outage.extra_target_count, MAX_EXTRA_TARGET_COUNT);
         outage
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fast_copy_in_the_report_at_the_timeout_prevents_an_extra_target() {
+        for (final_bytes, expected_count) in
+            [(MIN_COPY_BYTES_PER_REPORT, 0), (MIN_COPY_BYTES_PER_REPORT - 1, 1)]
+        {
+            let mut detector = StallDetector::default();
+            for (elapsed, byte_count) in [(Duration::ZERO, 0), (STALL_TIMEOUT, final_bytes)] {
+                let report =
+                    PrimaryReport { copies: vec![(Default::default(), byte_count)], ..Default::default() };
+                detector.record_report(&report, Instant::ZERO + elapsed);
+            }
+            assert_eq!(detector.list_stalled_partitions().len(), expected_count, "{final_bytes} bytes");
+        }
     }
 }
