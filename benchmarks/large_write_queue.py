@@ -66,13 +66,18 @@ def measure_queue(arguments: argparse.Namespace, writer_proxy: str, other_proxy:
     }
     start_time = time.monotonic()
     with ThreadPoolExecutor(arguments.writers + 4) as executor:
-        start_client = partial(executor.submit, run_client, start_time + arguments.duration)
+        run_until_end = partial(run_client, start_time + arguments.duration)
         clients = {
-            "large writes": [start_client(writer_proxy, lambda: large_write, 0) for _ in range(arguments.writers)]
+            "large writes": [
+                executor.submit(run_until_end, writer_proxy, lambda: large_write, 0)
+                for _ in range(arguments.writers)
+            ]
         }
         for proxy_name, address in [("their proxy", writer_proxy), ("another proxy", other_proxy)]:
             for kind, build_request in small_requests.items():
-                clients[f"small {kind}, {proxy_name}"] = [start_client(address, build_request, SMALL_REQUEST_PAUSE_S)]
+                clients[f"small {kind}, {proxy_name}"] = [
+                    executor.submit(run_until_end, address, build_request, SMALL_REQUEST_PAUSE_S)
+                ]
     print(f"elapsed: {time.monotonic() - start_time:.1f} s")
     for name, futures in clients.items():
         print(f"{name}: {format_samples([sample for future in futures for sample in future.result()])}")
@@ -81,7 +86,9 @@ def measure_queue(arguments: argparse.Namespace, writer_proxy: str, other_proxy:
 @contextmanager
 def start_proxy(arguments: argparse.Namespace, cluster: Cluster, port: int) -> Iterator[str]:
     address = f"127.0.0.1:{port}"
-    with run_process([arguments.binary, "proxy", "--listen", address, "--address", cluster.address], arguments.load_cpus):
+    with run_process(
+        [arguments.binary, "proxy", "--listen", address, "--address", cluster.address], arguments.load_cpus
+    ):
         wait_until(lambda: is_listening(port), "proxy")
         yield address
 

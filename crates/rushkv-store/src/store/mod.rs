@@ -150,24 +150,28 @@ impl Store {
                 continue;
             }
             self.statistics.hit_count += 1;
-            return match call.next_version {
-                _ if self.mutations.is_empty() && dependency == 0 => Outcome::Read,
-                _ if self.mutations.is_empty() => Outcome::WaitForCommit(dependency),
-                Some(_)
-                    if !call.allows_long_request
-                        && is_large_write(&self.mutations, self.settings.max_inline_work) =>
-                {
-                    reply.truncate(reply_length);
-                    self.mutations = MutationBuffer::default();
-                    Outcome::LongRequestRefused
-                }
-                Some(version) => Outcome::Write(self.stage_mutations(call, version)),
-                None => {
-                    reply.truncate(reply_length);
-                    Outcome::WriteRefused
-                }
-            };
+            if self.mutations.is_empty() {
+                return if dependency == 0 { Outcome::Read } else { Outcome::WaitForCommit(dependency) };
+            }
+            let outcome = self.attempt_write(call);
+            if !matches!(outcome, Outcome::Write(_)) {
+                reply.truncate(reply_length);
+            }
+            return outcome;
         }
+    }
+
+    /// Stages the mutations of the request that has just run, if `call` permits that.
+    #[inline]
+    fn attempt_write(&mut self, call: Call) -> Outcome<'_> {
+        let Some(version) = call.next_version else { return Outcome::WriteRefused };
+        let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);
+        if is_large && !call.allows_long_request {
+            // The buffer may exceed `MAX_BUFFER_BYTES`.
+            self.mutations = MutationBuffer::default();
+            return Outcome::LongRequestRefused;
+        }
+        Outcome::Write(self.stage_mutations(call, version, is_large))
     }
 
     /// Returns the version that belongs to the last reply of [`Self::execute_request`]: that of its write, that of
@@ -204,7 +208,8 @@ impl Store {
                 self.statistics.swept_key_count += 1;
             }
         }
-        (!self.mutations.is_empty()).then(|| self.stage_mutations(call, version))
+        let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);
+        (!self.mutations.is_empty()).then(|| self.stage_mutations(call, version, is_large))
     }
 
     /// Returns a ticket that is ready after the next commit, and a payload that only advances the partition's time, which
@@ -212,7 +217,7 @@ impl Store {
     pub fn commit_time(&mut self, call: Call, version: Version) -> (Ticket, Option<&[u8]>) {
         let is_writable = get_partition(&self.partitions, call.partition).is_writable();
         self.mutations.clear();
-        (self.block_request(call), is_writable.then(|| self.stage_mutations(call, version)))
+        (self.block_request(call), is_writable.then(|| self.stage_mutations(call, version, false)))
     }
 
     /// Makes the writes of a promoted partition up to `version` visible to reads.
@@ -282,9 +287,8 @@ impl Store {
         }
     }
 
-    fn stage_mutations(&mut self, call: Call, version: Version) -> &[u8] {
+    fn stage_mutations(&mut self, call: Call, version: Version, is_large: bool) -> &[u8] {
         let mutations = std::mem::take(&mut self.mutations);
-        let is_large = is_large_write(&mutations, self.settings.max_inline_work);
         self.update_partition(call.partition, |partition, workspace| {
             if is_large {
                 let time = partition.pending_state.time.max(call.wall_time);
