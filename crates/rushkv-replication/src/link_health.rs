@@ -175,15 +175,18 @@ impl LinkHealth {
             && peers.iter().any(|peer| !peer.overdue_duration.is_zero());
 
         // A server whose round trips no lease covers cannot serve, wherever the fault is. It soon loses its peers, and
-        // a new one takes seconds to answer. The manager's link alone therefore keeps the verdict, but cannot start it,
-        // because the manager may be the slow end.
+        // a new one takes seconds to answer. The manager's link alone therefore keeps the verdict. A new verdict
+        // needs one answer of a peer too, because the manager may be the slow end.
         let max_round_trip = Some(compute_max_lease(settings) - settings.beacon_interval);
         let peer_round_trip = peers.iter().filter_map(LinkSample::get_shortest_round_trip).min();
-        let is_beyond_lease = manager.get_shortest_round_trip() > max_round_trip
+        let is_manager_beyond_lease = manager.get_shortest_round_trip() > max_round_trip;
+        let is_beyond_lease = is_manager_beyond_lease
             && (peer_round_trip > max_round_trip || peer_round_trip.is_none() && self.is_degraded);
 
         self.score = if are_most_links_bad || has_local_loss || is_beyond_lease {
             (self.score + 1).min(DEGRADED_SCORE + 1)
+        } else if is_manager_beyond_lease && peer_round_trip.is_none() {
+            DEGRADED_SCORE - 1
         } else {
             self.score.saturating_sub(1)
         };
@@ -242,10 +245,9 @@ mod tests {
         let (mut health, mut slow) = (LinkHealth::default(), LinkSample::default());
         slow.record_round_trip(Duration::from_secs(2));
         let fast = create_sample(1, 0, false);
-        let periods: [(&[LinkSample], bool); 8] = [
+        let periods: [(&[LinkSample], bool); 7] = [
             (&[], false),
             (&[], false),
-            (&[slow], false),
             (&[slow], true),
             (&[], true),
             (&[LinkSample::default()], true),
