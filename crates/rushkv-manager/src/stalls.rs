@@ -12,6 +12,8 @@ use rushkv_types::{Duration, Instant, PartitionId};
 
 /// How long a partition must have been out of service, and the shortest tenure of its primary from then on.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a partition must serve before its outage is forgotten.
+const RELAPSE_PERIOD: Duration = Duration::from_secs(4);
 
 const MAX_EXTRA_TARGET_COUNT: usize = 2;
 /// Reports are a second apart, so a slower unpaced copy has a faulty link or disk.
@@ -26,9 +28,13 @@ struct Outage {
     /// Until this time, a copy counts as making progress.
     copying_until: Instant,
     next_failover_at: Instant,
+    /// When the partition was last seen out of service.
+    observed_at: Instant,
+    /// It has served since. A member on a lossy link allows that now and then, so a relapse continues the outage.
+    is_paused: bool,
 }
 
-/// The partitions that have not served since they were last seen out of service. This is soft state.
+/// The partitions that are out of service, or were so recently. This is soft state.
 #[derive(Default)]
 pub struct StallDetector {
     outages: BTreeMap<PartitionId, Outage>,
@@ -38,8 +44,7 @@ impl StallDetector {
     /// Records a report of the current primary.
     pub fn record_report(&mut self, report: &PrimaryReport, now: Instant) {
         if report.is_serving && !report.is_blocked {
-            self.outages.remove(&report.partition);
-            return;
+            return self.record_service(report.partition, now);
         }
         let copied_bytes =
             report.copies.iter().map(|(_, byte_count)| *byte_count).reduce(u64::saturating_add);
@@ -70,8 +75,23 @@ impl StallDetector {
 
     /// Returns the partitions that need more than two working targets, and how many more.
     pub fn list_stalled_partitions(&self) -> BTreeMap<PartitionId, usize> {
-        let counts = self.outages.iter().map(|(partition, outage)| (*partition, outage.extra_target_count));
-        counts.filter(|(_, count)| *count > 0).collect()
+        let stalled =
+            self.outages.iter().filter(|(_, outage)| !outage.is_paused && outage.extra_target_count > 0);
+        stalled.map(|(partition, outage)| (*partition, outage.extra_target_count)).collect()
+    }
+
+    fn record_service(&mut self, partition: PartitionId, now: Instant) {
+        let Some(outage) = self.outages.get_mut(&partition) else { return };
+        *outage = Outage {
+            is_paused: true,
+            copied_bytes: None,
+            copying_until: now,
+            next_failover_at: now,
+            ..*outage
+        };
+        if now - outage.observed_at >= RELAPSE_PERIOD {
+            self.outages.remove(&partition);
+        }
     }
 
     fn record_outage(&mut self, partition: PartitionId, now: Instant) -> &mut Outage {
@@ -81,8 +101,14 @@ impl StallDetector {
             copied_bytes: None,
             copying_until: now,
             next_failover_at: now,
+            observed_at: now,
+            is_paused: false,
         };
         let outage = self.outages.entry(partition).or_insert(new_outage);
+        if std::mem::take(&mut outage.is_paused) {
+            outage.started_at = now.min(outage.started_at + (now - outage.observed_at));
+        }
+        outage.observed_at = now;
         let timeout_count = ((now - outage.started_at).as_millis() / STALL_TIMEOUT.as_millis()) as usize;
         outage.extra_target_count = timeout_count.clamp(outage.extra_target_count, MAX_EXTRA_TARGET_COUNT);
         outage
@@ -92,6 +118,21 @@ impl StallDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn relapse_continues_an_outage_but_the_time_in_service_does_not_count() {
+        // Each character is one report per second: `s` is serving, and `x` is not.
+        for (reports, is_stalled) in
+            [("xxxs", false), ("xxxsx", true), ("xxsxx", true), ("xsxsxsx", false), ("xxxssssx", false)]
+        {
+            let mut detector = StallDetector::default();
+            for (seconds, state) in (0..).zip(reports.chars()) {
+                let report = PrimaryReport { is_serving: state == 's', ..Default::default() };
+                detector.record_report(&report, Instant::ZERO + Duration::from_secs(seconds));
+            }
+            assert_eq!(detector.list_stalled_partitions().len(), usize::from(is_stalled), "{reports}");
+        }
+    }
 
     #[test]
     fn fast_copy_in_the_report_at_the_timeout_prevents_an_extra_target() {
