@@ -169,24 +169,24 @@ impl LinkHealth {
         let bad_count = bad_peer_count + usize::from(is_manager_bad);
         let are_most_links_bad = !peers.is_empty() && bad_count * 4 >= (peers.len() + 1) * 3;
 
-        // A busy link sends so many frames that loss rarely makes an answer overdue. The sparse heartbeats show it.
-        let has_local_loss = is_outlier
-            && manager.overdue_duration > SEVERE_OVERDUE_DURATION
-            && peers.iter().any(|peer| !peer.overdue_duration.is_zero());
-
-        // A server whose round trips no lease covers cannot serve, wherever the fault is. It soon loses its peers, and
-        // a new one takes seconds to answer. The manager's link alone therefore keeps the verdict. A new verdict
-        // needs one answer of a peer too, because the manager may be the slow end.
+        // The manager's link shows two faults long before the peers' links do. It cannot show which end has the fault, so
+        // alone it raises the score to just below the threshold, and a peer must confirm it.
+        // Loss: a busy link sends so many frames that an answer is rarely overdue.
+        let is_loss_suspected =
+            manager.overdue_duration > SEVERE_OVERDUE_DURATION && (is_outlier || report_count == 0);
+        let is_lossy =
+            is_loss_suspected && is_outlier && peers.iter().any(|peer| !peer.overdue_duration.is_zero());
+        // Round trips that no lease covers: the server soon loses its peers, and a new one takes seconds to answer.
         let max_round_trip = Some(compute_max_lease(settings) - settings.beacon_interval);
         let peer_round_trip = peers.iter().filter_map(LinkSample::get_shortest_round_trip).min();
-        let is_manager_beyond_lease = manager.get_shortest_round_trip() > max_round_trip;
-        let is_beyond_lease = is_manager_beyond_lease
-            && (peer_round_trip > max_round_trip || peer_round_trip.is_none() && self.is_degraded);
+        let is_delay_suspected = manager.get_shortest_round_trip() > max_round_trip
+            && (peer_round_trip.is_none() || peer_round_trip > max_round_trip);
+        let is_beyond_lease = is_delay_suspected && (peer_round_trip.is_some() || self.is_degraded);
 
-        self.score = if are_most_links_bad || has_local_loss || is_beyond_lease {
+        self.score = if are_most_links_bad || is_lossy || is_beyond_lease {
             (self.score + 1).min(DEGRADED_SCORE + 1)
-        } else if is_manager_beyond_lease && peer_round_trip.is_none() {
-            DEGRADED_SCORE - 1
+        } else if is_loss_suspected || is_delay_suspected {
+            self.score.max(DEGRADED_SCORE) - 1
         } else {
             self.score.saturating_sub(1)
         };
