@@ -64,3 +64,29 @@ general form of the case above: any wrong choice before an outage is refuted onl
 250,000 steps, the checker now runs searches in which at most 0, 1, 2, ... calls that change the state are ahead of the completion
 order. Only a linearization that they find counts, and otherwise the full search continues. Both histories are linearizable with a
 limit of 1, after 4,389 and 11,626 steps.
+
+## Backjumping and stubborn sets
+
+A temporary patch saved every swarm history whose check took over 0.5 s: 30 from about 80,000 seeds. They had one cause. A wrong choice for
+one key, or a missing uncertain write, was revised only after all orders of the calls on the other five keys of the hash key. The final audit
+reads all keys, so it also connected all uncertain calls. The table gives the steps of the full search; each column includes those before it.
+
+| Seed | Before | Stubborn sets | Backjumping | One of equivalent reads |
+|---|---|---|---|---|
+| 50047971 | 12,079,951 (20 to 50 s) | 4,098,371 | 254,375 | 254,396 (0.5 s) |
+| 50034007 | 911,505 (7 s) | 807,787 | 10,546 | |
+| 50040188 | 805,439 (2 to 5 s) | 408,291 | 229,683 | 131,084 (0.2 s) |
+| 71003210 | | | 32 s | 18,325 (0.07 s) |
+
+Stubborn sets were expected to suffice, and did not. They do name the mismatched keys, which backjumping needs. A jump that preferred any
+completed alternative to an uncertain one left 18 of 28 histories without a verdict after 100,000 steps, against 2 when the later choice wins.
+Adding the keys of the deepest dead end, or of all mismatched candidates, gave no gain. The searches near the completion order remain, because
+seed 50047971 still needs them. The last column is for scans: 150 observations of one expired collection were 150 alternatives.
+
+None of this can accept a wrong history, because a pass still needs a complete order in which the model gives every reply.
+
+## Watches and scans
+
+A connection's `WATCH` is a call that adds a watch to the state, and a change or an expiry of the key removes it. Comparing times instead would
+miss a write that began before the `WATCH` and took effect after it. A finished scan becomes one read per name, lasting from its first page
+to its last, so the search needs no notion of a cursor.

@@ -170,3 +170,29 @@ To build log pages off the main thread, 19e5083 gave the simulator its own copy 
 and CI only checked that the planted bugs compile. The next full run missed `acknowledgement_before_sync` and `failed_sync_is_retried`
 in 20,000 seeds each, because the product's job no longer ran. That job runs again, and the device only reuses the prepared pages. CI now
 requires every planted bug to be caught, which adds under a minute.
+
+## Watches, scans, large values and larger clusters
+
+The swarm already logged fragments in 880 of 1,500 seeds, through its low work limit, so they only got two planted bugs. The other
+gaps got new load. Watches, large values and larger clusters revealed no bug. Scans revealed two, and the changed seeds a third.
+
+| Bug | Found | Fix | Test |
+|---|---|---|---|
+| A key scan judged expiry by the primary's clock. It missed a key whose TTL a pending write had removed in time | 1 of 6,000 seeds | A page that omits a key whose deadline is after the committed time is discarded. The step logs the time, and runs again | `key_scan_omits_a_key_only_once_its_expiry_has_committed` |
+| A key scan took the committed time from the cache, which has time 0 while a new primary builds it. With a slow clock, expired keys came back | 5 of about 150,000 seeds | The job reads the time from the last committed payload, or from the engine | `key_scan_of_a_new_primary_with_a_slow_clock_revives_no_key` |
+| A Raft snapshot with the index 2^64 - 1 made a manager panic | The edited frames of `malformed_input`, which come from swarm seeds | The decoder refuses it | `manager_survives_edited_frames` |
+
+Rejected for the first bug: scanning the pending payloads too misses a write that still runs in a job, and a failover to a slower clock.
+Using only the committed time lists expired keys of an idle partition until the sweep finds them. The chosen rule is that of every other read.
+Its cost is that such a scan waits while the partition cannot write. The checker first allowed a scan to omit a key that later came back; it
+no longer does, and `key_scan_trusts_uncommitted_time` is caught after 85 seeds.
+
+Two mistakes in the new load:
+
+- The stock client expected one reply too many, so no watched transaction completed, and 1,500 seeds passed. The probe
+  `sim_watched_transaction_committed` showed it, and is now required.
+- With pauses of 125 ms on average, `watch_misses_deletion_on_other_primary` escaped 3,000 seeds. An idle client costs nothing, so there are
+  now up to eight, and half of the watches stay open for seconds. It was then caught after 6, 27, 300, 446, 711 and over 1,000 seeds.
+
+The prepared pages of log writes are gone. `--scenario fleet --duration 2`, alternating on a busy machine, took 59, 34 and 29 s
+with them and 62, 33 and 61 s without, with equal trace hashes. The noise is far above the 4% of the main thread that they once saved.
