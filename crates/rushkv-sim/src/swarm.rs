@@ -87,7 +87,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         faults: Vec::new(),
         outages: Vec::new(),
     };
-    if random.draw_chance(1, 8) {
+    if random.draw_chance(1, 16) {
         enable_large_values(&mut plan, choose_value(&mut random, &[32 << 10, 128 << 10, 512 << 10, 2 << 20]));
     }
     let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
