@@ -165,5 +165,50 @@ it, each plan passed 200.
 | `unfit_server_is_the_second_witness` | 1 | Both members restarted, one with a slow disk. The manager ignored the log of an unfit server, and one log proves nothing | Unfit servers count after 2 s, if the partition would otherwise wait. Among equal logs a fit server wins |
 
 With these fixes, the 100,000 seeds from 40,000,000 passed. After the next change of timing (slower retries to a slow manager leader), the 100,000
-from 50,000,000 had the two outages in `tests/open`. The first fails 4 of 60 latency seeds with and without that change. The second fails 2 of 60
-with it and none without, so the change may contribute. Untried: let an urgent repair use a draining server when no other can take it.
+from 50,000,000 had two outages, `only_draining_servers_can_repair` and `last_verified_member_on_a_slow_link`. The first fails 4 of 60 latency seeds with and without that change. The second fails 2 of 60
+with it and none without, so the change may contribute.
+
+## Those two outages
+
+**Draining servers** (25 of 500 latency seeds before, none after). There were three defects, and each now has its own test.
+
+- Three of four servers were draining, which `drain` must refuse. Each request was decided in a job on a view that lacked the others.
+  Checking again when the command is applied would change how a stored Raft log replays. Dropping the outdated decision would admit
+  one drain per retransmission, every 200 ms. The leader therefore repeats the decision as soon as the other command is applied.
+- An urgent repair used a draining server only if it still had the data.
+- A server kept forwarding the request of a closed connection for 15 s. In the plan itself the connections stay open, so `drain` and
+  its cancellation are concurrent and either order is valid.
+
+**The slow member** (3 of 500, then none). The slower retries were the wrong suspect. The server had found its link degraded, but then
+both its peers restarted, and a period without peers lowered its score. It was appointed as a fit server, and needed 3 s to find the
+fault again. The first fix let a manager round trip beyond the longest lease count alone. A slow manager leader then made every server
+without peers unfit (seed 61087761). That link now keeps a verdict, and a peer must confirm a new one.
+
+## Searching below the deadline
+
+One seed in 50,000 missed the deadline, so each clean run of 100,000 seeds said little, and each failure cost minutes to find.
+
+| Method | Result |
+|---|---|
+| A generator whose lasting outage starts right after a burst (`outage-swarm`) | No failure in 60,000 seeds; 5 of 120,000 took over 7 s. It was expected to raise the rate a hundredfold and did not. It is kept because a seed costs half as much |
+| A private build with a deadline of 6 or 6.5 s | 18 of 120,000 and 9 of 150,000 seeds, with a few recurring causes |
+| Each of those plans with 300 to 3,000 latency seeds, at the real deadline | Four plans missed it, in 0.2 to 3% of their runs |
+
+Each row below compares the builds just before and after its change.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Backups waited three more grace periods after the primary had reported a degraded link, and that primary still evicted healthy backups | They refuse at once, and it evicts nobody | 200, 116, 35 and 6 of 200 over 5 s (four plans) | 13, 0, 0, 0 |
+| With an eviction timeout of 400 ms, a saturated primary tolerated log writes of 3.2 s | At most 1 s. The defaults give 960 ms and are unchanged | 104 of 200 over 5 s | 0 |
+| At 69% loss, a busy link had an overdue answer for only 3 to 250 ms per second, while the heartbeats were overdue for 550 to 1,000 ms. Detection took 10 s or more (`lossy_primary_with_busy_links`) | Heartbeats that are overdue for 500 ms make a period bad, if any peer is late and most peers report no impairment | 29 and 21 of 1,000 over 10 s (two plans) | 0 and 2 |
+| After its appointment, a server with round trips of 2.8 s needed two periods of answers from its new peers (`slow_server_without_peers_is_appointed`) | The manager's link raises the score to one below the threshold | 2 of 1,000 | 0 |
+| One report of service, between two lost leases, restarted the manager's 2 s (`brief_service_resets_the_stall_timeout`) | A relapse within 4 s continues the outage. Time in service does not count, or three unrelated failovers would start a copy | 6 and 3 of 1,500 (two plans) | 2 and 0 |
+| A lossy server that had just restarted lost its score in each period without a late peer (`lossy_server_returns_between_separated_members`) | Lost heartbeats also hold the score one below the threshold | 4 of 3,000 | 0 |
+
+Lost heartbeats alone were rejected as a verdict. If a network split cuts a third of the servers off from the managers only, their
+partitions serve today, and would stop wherever two members left.
+
+Two causes of 5 to 8 s remain, and missed the deadline in none of their runs. A manager leader with round trips of 650 ms keeps its
+role, so each change takes 1.3 s. A partition with two separated members and a third that is down gets its fourth target after up to
+3.5 s, not 2 s, because reports are a second apart. Starting that timeout at the appointment would also start needless copies
+earlier after a restart of a starved fleet.
