@@ -196,3 +196,10 @@ Two mistakes in the new load:
 
 The prepared pages of log writes are gone. `--scenario fleet --duration 2`, alternating on a busy machine, took 59, 34 and 29 s
 with them and 62, 33 and 61 s without, with equal trace hashes. The noise is far above the 4% of the main thread that they once saved.
+
+## Two registrations at one address
+
+A held link delivered the registration of a new store, and 2 ms later that of the dead store at the same address. The leader checked
+the second against a state that lacked the first, so the dead store replaced the running one, whose server exited. Concurrent drains
+had the same defect. The leader now allows one uncommitted registration per address, not per store
+(`concurrent_registrations_at_one_address`).

@@ -55,10 +55,11 @@ pub struct Leader {
     pub requests: PendingRequests,
     publisher: Publisher,
     supervisor: Supervisor,
-    /// The proposal in the Raft log for each partition, and the same for registrations: the precondition,
-    /// and the index of the entry. Retransmissions are dropped until that entry is applied.
+    /// The proposal in the Raft log for each partition: its precondition, and the index of the entry.
+    /// Retransmissions are dropped until that entry is applied.
     proposed_epochs: BTreeMap<PartitionId, (Epoch, u64)>,
-    proposed_registrations: BTreeMap<StoreId, u64>,
+    /// The same for the registration at each peer address. A second one would replace a store that it has not checked.
+    proposed_registrations: BTreeMap<Address, u64>,
     absence_timeout: Duration,
     last_turn_at: Instant,
     next_transfer_at: Instant,
@@ -135,10 +136,11 @@ impl Leader {
                 if self.permits_registration(consensus, sender.store, &info, now)
                     && state.is_registration_applicable(sender.store, boot_id, previous_incarnation)
                 {
+                    let peer_address = info.peer_address.clone();
                     let command =
                         Command::Register { store: sender.store, info, boot_id, previous_incarnation };
                     if let Some(index) = consensus.propose_command(host, &command) {
-                        self.proposed_registrations.insert(sender.store, index);
+                        self.proposed_registrations.insert(peer_address, index);
                         self.liveness.record_registration(sender.store, now);
                     }
                 }
@@ -306,7 +308,7 @@ impl Leader {
         fields.iter().map(|field| field.len()).sum::<usize>() <= MAX_STORE_INFO_BYTES
             && self
                 .proposed_registrations
-                .get(&store)
+                .get(&info.peer_address)
                 .is_none_or(|index| *index <= consensus.get_applied_index())
             && !replaced_stores.any(|other| self.liveness.is_recently_active(other, HEARTBEAT_WINDOW, now))
     }

@@ -228,7 +228,7 @@ mod tests {
     #[test]
     fn server_that_needs_a_slow_leader_sends_it_fewer_heartbeats() {
         let settings = ReplicationSettings::new(Default::default(), Vec::new());
-        for (round_trip_ms, expected_count) in [(1, 16), (50, 4), (900, 2)] {
+        for (round_trip_ms, expected_counts) in [(1, (16, 31)), (50, (4, 10)), (900, (2, 5))] {
             let (mut link, mut clock, start) = (ManagerLink::default(), Clock::default(), RunTime::default());
             link.record_answer(Address::new(), Duration::from_millis(round_trip_ms), start);
             let is_heartbeat_due = |&elapsed_ms: &u64| {
@@ -237,7 +237,11 @@ mod tests {
                 link.poll_heartbeat(&clock, &settings).is_some()
             };
             // After 400 ms without an answer, the age lengthens the interval too.
-            assert_eq!((0..400).filter(is_heartbeat_due).count(), expected_count);
+            let send_times_ms: Vec<u64> = (0..1_000).filter(is_heartbeat_due).collect();
+            assert_eq!(
+                (send_times_ms.partition_point(|&time| time < 400), send_times_ms.len()),
+                expected_counts
+            );
         }
     }
 }
