@@ -33,7 +33,8 @@ from recorder import (
 EPISODES = (
     "many,restart-all,wipe-two,few,long,many,drain,few,restart-all,many,no-managers,"
     "swap+burst,damage-tables,many+burst,idle,restart-all+burst,drain+burst,"
-    "undecided+pipelines,copy,many+pipelines,undecided,restart-all+pipelines"
+    "undecided+pipelines,copy,many+pipelines,undecided,restart-all+pipelines,"
+    "many+queue,swap+queue,long+queue"
 )
 
 
@@ -150,7 +151,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--episodes",
         default=EPISODES,
-        help="kinds of episodes, repeated; +burst or +pipelines adds load to one",
+        help="kinds of episodes, repeated; +burst, +pipelines or +queue adds load to one",
     )
     parser.add_argument("--servers", type=int, default=5, help="number of servers")
     parser.add_argument("--managers", type=int, default=5, help="number of managers")

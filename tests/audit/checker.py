@@ -43,10 +43,11 @@ class Operation:
 
 @dataclass(slots=True)
 class ExpiryRead:
-    """A read of a key whose only write, with the expiry time `deadline`, was acknowledged before `start`."""
+    """A read of a key whose only creation was acknowledged before `start`."""
 
     key: str
-    deadline: float
+    # The expiry time, or None if later commands change it.
+    deadline: float | None
     start: float
     end: float
     is_present: bool
@@ -152,11 +153,11 @@ def check_expiry(reads: Iterable[ExpiryRead]) -> Iterator[str]:
     for read in sorted(reads, key=lambda each: each.end):
         if not read.is_present:
             absent_since.setdefault(read.key, read.end)
-            if read.end < read.deadline - EXPIRY_TOLERANCE_SECONDS:
+            if read.deadline is not None and read.end < read.deadline - EXPIRY_TOLERANCE_SECONDS:
                 yield f"expiry: absent before the deadline: {read}"
         elif read.start > absent_since.get(read.key, math.inf):
             yield f"expiry: present after it was absent: {read}"
-        elif read.start > read.deadline + EXPIRY_TOLERANCE_SECONDS:
+        elif read.deadline is not None and read.start > read.deadline + EXPIRY_TOLERANCE_SECONDS:
             yield f"expiry: present after the deadline: {read}"
 
 

@@ -21,6 +21,10 @@ CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
 RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
 FAILOVER_SECONDS = 0.1
 PIPELINE_SLOT_COUNT = 128  # The number of commands that the proxy runs concurrently for one connection.
+QUEUE_HASH_KEY = LARGE_HASH_KEYS[0]
+QUEUE_WRITER_COUNT = 6
+CHANGING_TTL_HASH_KEY = "changing-ttl"
+CHANGING_TTL_MILLISECONDS = 25  # Shorter than a commit that waits for an eviction.
 CLOCK_OFFSET = time.time() - time.monotonic()
 
 
@@ -67,12 +71,26 @@ def build_write(hash_key: str, token: str) -> list[Command]:
     return [("MULTI",), *commands, ("EXEC",)]
 
 
+def build_padded_write(hash_key: str, token: str, size_class: str) -> list[Command]:
+    """Returns an append to the log. The size classes "bytes" and "mutations" make it a long request."""
+    commands: list[Command] = [("APPEND", f"{{{hash_key}}}log", token)]
+    if size_class == "bytes":
+        commands.append(("SET", f"{{{hash_key}}}padding", token * (40 << 10)))
+    elif size_class == "mutations":
+        fields = [each for index in range(1100) for each in (str(index), token)]
+        commands.append(("HSET", f"{{{hash_key}}}fields", *fields))
+    return [("MULTI",), *commands, ("EXEC",)]
+
+
 def parse_write(operation: Operation, reply: Any) -> None:
     if isinstance(reply, int):
         operation.write_counts = [reply // TOKEN_BYTES]
     else:
         assert not any(isinstance(each, ErrorReply) for each in reply), reply
-        operation.write_counts, operation.version = [reply[0] // TOKEN_BYTES, reply[2]], reply[1]
+        operation.write_counts = [reply[0] // TOKEN_BYTES]
+        if not operation.hash_key.startswith("pipeline"):
+            operation.write_counts.append(reply[2])
+            operation.version = reply[1]
 
 
 def build_read(hash_key: str, is_log_only: bool) -> list[Command]:
@@ -123,10 +141,9 @@ def classify_error(reply: ErrorReply) -> Outcome:
 
 
 @functools.cache
-def list_pipeline_hash_keys(period: int, partition_count: int) -> list[str]:
-    """Returns hash keys of one partition. Both change with `period`."""
+def list_pipeline_hash_keys(period: int, partition: int, partition_count: int) -> list[str]:
+    """Returns hash keys of `partition`, which change with `period`."""
     candidates = (f"pipeline-{period}-{index}" for index in itertools.count())
-    partition = period % partition_count
     matches = (each for each in candidates if compute_slot(each) * partition_count // 16384 == partition)
     return list(itertools.islice(matches, PIPELINE_SLOT_COUNT))
 
@@ -142,19 +159,28 @@ class Client:
 
     def execute_request(self, partition: int, commands: Sequence[Command]) -> tuple[Outcome, Any]:
         """Makes one attempt, and returns the reply of the last command or the first error."""
+        return self.execute_requests(partition, [commands])[0]
+
+    def execute_requests(
+        self, partition: int, requests: Sequence[Sequence[Command]]
+    ) -> list[tuple[Outcome, Any]]:
+        """Sends `requests` as one pipeline, and returns a result for each."""
         address = self.routes.setdefault(partition, self.random.choice(self.addresses))
         outcome: Outcome = "refused"
         try:
             if address not in self.connections:
                 self.connections[address] = Connection(address, self.timeout_seconds)
             outcome = "unknown"
-            replies = self.connections[address].execute_pipeline(commands)
+            replies = iter(self.connections[address].execute_pipeline(list(itertools.chain(*requests))))
         except OSError as error:
             if connection := self.connections.pop(address, None):
                 connection.close()
             del self.routes[partition]
             time.sleep(0.01)
-            return outcome, type(error).__name__
+            return [(outcome, type(error).__name__)] * len(requests)
+        return [self.classify_replies(partition, [next(replies) for _ in request]) for request in requests]
+
+    def classify_replies(self, partition: int, replies: list[Any]) -> tuple[Outcome, Any]:
         error_reply = next((each for each in replies if isinstance(each, ErrorReply)), None)
         if error_reply is None:
             return "ok", replies[-1]
@@ -173,12 +199,13 @@ class Recorder:
         self.is_stopping = threading.Event()
         self.is_running = threading.Event()
         self.is_running.set()
-        self.extra_load = ""  # Empty, "burst" or "pipelines".
+        self.extra_load = ""  # Empty, "burst", "pipelines" or "queue".
         self.threads: list[threading.Thread] = []
         self.token_numbers = itertools.count()
         self.once_requests: list[tuple[str, str]] = []
         self.expiring_keys: list[tuple[str, float]] = []
         self.delayed_hash_key = ""
+        self.changing_ttl_key = ""
         self.scan_count = 0
         self.start_time = get_time()
 
@@ -200,7 +227,12 @@ class Recorder:
         """Writes `token`, or reads if it is empty."""
         commands = build_write(hash_key, token) if token else build_read(hash_key, is_log_only)
         partition, start = self.get_partition(hash_key), get_time()
-        outcome, reply = client.execute_request(partition, commands)
+        return self.record_result(client, hash_key, token, start, client.execute_request(partition, commands))
+
+    def record_result(
+        self, client: Client, hash_key: str, token: str, start: float, result: tuple[Outcome, Any]
+    ) -> Operation:
+        partition, (outcome, reply) = self.get_partition(hash_key), result
         operation = Operation(
             hash_key, partition, client.kind, bool(token), start, get_time(), outcome, token
         )
@@ -243,12 +275,41 @@ class Recorder:
         while self.extra_load == "burst":
             self.record_operation(client, client.random.choice(LARGE_HASH_KEYS), self.create_token())
 
+    def send_queued_writes(self, client: Client) -> None:
+        while self.extra_load == "queue":
+            self.record_operation(client, QUEUE_HASH_KEY, self.create_token())
+
+    def choose_hash_key_beside_queue(self, index: int) -> str:
+        period, partition = int(get_time() - self.start_time) // 4, self.get_partition(QUEUE_HASH_KEY)
+        return list_pipeline_hash_keys(period, partition, self.partition_count)[index]
+
+    def send_request_beside_queue(self, client: Client) -> None:
+        """Sends a small request, mostly for an uncached key, to the partition of the queued writes."""
+        if self.extra_load == "queue":
+            hash_key = self.choose_hash_key_beside_queue(client.random.randrange(PIPELINE_SLOT_COUNT))
+            self.record_operation(client, hash_key, client.random.choice((self.create_token(), "")))
+
+    def send_mixed_pipeline(self, client: Client) -> None:
+        """Pipelines long and short requests to a server. Only those of other connections may be reordered."""
+        if self.extra_load != "queue":
+            return
+        hash_key, pipeline = self.choose_hash_key_beside_queue(0), self.create_token()
+        size_classes = client.random.choices(("read", "small", "bytes", "mutations"), (3, 3, 1, 1), k=8)
+        tokens = ["" if each == "read" else self.create_token() for each in size_classes]
+        requests = [
+            build_padded_write(hash_key, token, size_class) if token else build_read(hash_key, True)
+            for token, size_class in zip(tokens, size_classes, strict=True)
+        ]
+        partition, start = self.get_partition(hash_key), get_time()
+        for token, result in zip(tokens, client.execute_requests(partition, requests), strict=True):
+            self.record_result(client, hash_key, token, start, result).pipeline = pipeline
+
     def send_pipeline(self, client: Client) -> None:
         """Pipelines commands on many slots of one partition, so that the proxy fills a send window."""
         if self.extra_load != "pipelines":
             return
         period = int(get_time() - self.start_time) // 4
-        hash_keys = list_pipeline_hash_keys(period, self.partition_count)
+        hash_keys = list_pipeline_hash_keys(period, period % self.partition_count, self.partition_count)
         requests = [
             (hash_key, self.create_token() if client.random.random() < 0.7 else "")
             for hash_key in hash_keys + client.random.choices(hash_keys[-8:], k=32)
@@ -283,6 +344,33 @@ class Recorder:
         outcome, reply = client.execute_request(self.get_partition(key), [("GET", key)])
         if outcome == "ok":
             self.history.expiry_reads.append(ExpiryRead(key, deadline, start, get_time(), reply is not None))
+
+    def change_ttl(self, client: Client) -> None:
+        """Sets and removes a short TTL, so that it passes during a fault while its removal is uncommitted."""
+        key, partition, start = self.changing_ttl_key, self.get_partition(CHANGING_TTL_HASH_KEY), get_time()
+        if not key:
+            key = f"{{{CHANGING_TTL_HASH_KEY}}}{self.create_token()}"
+            if client.execute_request(partition, [("SET", key, 1)])[0] == "ok":
+                self.changing_ttl_key = key
+            return
+        outcome, reply = client.execute_request(partition, [("PEXPIRE", key, CHANGING_TTL_MILLISECONDS)])
+        if outcome == "ok":
+            self.history.expiry_reads.append(ExpiryRead(key, None, start, get_time(), reply == 1))
+            self.changing_ttl_key = key if reply == 1 else ""
+        client.execute_request(partition, [("PERSIST", key)])
+
+    def scan_changing_ttl(self, client: Client) -> None:
+        key, partition, start = self.changing_ttl_key, self.get_partition(CHANGING_TTL_HASH_KEY), get_time()
+        cursor = b"0"
+        while key:
+            command = ("RKV.PARTITION", partition, "SCAN", cursor, "MATCH", key, "COUNT", 10_000)
+            outcome, reply = client.execute_request(partition, [command])
+            if outcome != "ok":
+                return
+            cursor, keys = reply
+            if keys or cursor == b"0":
+                self.history.expiry_reads.append(ExpiryRead(key, None, start, get_time(), bool(keys)))
+                return
 
     def read_constant(self, client: Client) -> None:
         key = client.random.choice(CONSTANT_KEYS)
@@ -341,11 +429,17 @@ class Recorder:
             self.start_client(self.send_expiry_request, 0.003, kind, addresses, timeout_seconds)
             self.start_client(self.read_constant, 0.005, kind, addresses, timeout_seconds)
         self.start_client(self.scan_constants, 0.2, "proxy", [proxy])
+        self.start_client(self.change_ttl, 0.001, "cluster", servers, 2)
+        self.start_client(self.scan_changing_ttl, 0.02, "cluster", servers, 2)
+        for _ in range(QUEUE_WRITER_COUNT):
+            self.start_client(self.send_queued_writes, 0.05, "cluster", servers, 20)
         for _ in range(8):
             self.start_client(self.send_pipeline, 0.3, "proxy", [proxy])
         for _ in range(2):
             self.start_client(self.send_burst_requests, 0.05, "cluster", servers, 2)
             self.start_client(self.send_burst_requests, 0.05, "proxy", [proxy])
+            self.start_client(self.send_request_beside_queue, 0.02, "proxy", [proxy])
+            self.start_client(self.send_mixed_pipeline, 0.05, "cluster", servers, 20)
 
     def stop_clients(self) -> None:
         self.extra_load = ""

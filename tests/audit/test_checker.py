@@ -90,6 +90,7 @@ class CheckerTest(unittest.TestCase):
     def test_wrong_expiry(self) -> None:
         for read in (
             ExpiryRead("e", 5, 5.02, 5.03, True),
+            ExpiryRead("e", None, 5.02, 5.03, True),
             ExpiryRead("early", 5, 3, 4, False),
             ExpiryRead("late", 5, 6, 7, True),
         ):
