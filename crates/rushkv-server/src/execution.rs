@@ -168,8 +168,10 @@ impl Server {
                 return None;
             }
         }
-        // Under backpressure, a request with many bytes uses the write capacity for which others wait.
-        let is_large = request.frames.len() >= LARGE_TRANSFER_BYTES && !header.has_passed_long_queue;
+        // Under backpressure, a write with many bytes uses the write capacity for which others wait.
+        let is_large = request.frames.len() >= LARGE_TRANSFER_BYTES
+            && !header.has_passed_long_queue
+            && request.is_write();
         if is_large && self.waiting.has_queue(Wait::LongQueue(*partition)) {
             return Some(Wait::LongQueue(*partition));
         }

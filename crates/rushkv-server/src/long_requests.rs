@@ -4,8 +4,14 @@
 //! at a time, in the order of their arrival. Before each, the short requests that have arrived meanwhile run. A
 //! short request thus waits for one long request, however many are queued. See `journal/long-requests.md`.
 
-use crate::Server;
+use rushkv_types::Duration;
 
+use crate::Server;
+use crate::waiting::Wait;
+
+/// The time for which a native request keeps its position. It is below the client's default call timeout, because a
+/// longer queue would only execute calls that have already failed.
+pub(crate) const NATIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A long request yields to the loads and pipelines of short requests for at most this part of `hold_timeout`.
 const YIELD_TIMEOUT_DIVISOR: u32 = 4;
 
@@ -21,12 +27,12 @@ impl Server {
             // Later arrivals do not count, so a stream of short requests cannot starve the queue.
             let idle_since = idle_times.get(&partition).copied().unwrap_or(self.now);
             let is_yielding = self.now - idle_since < self.settings.hold_timeout / YIELD_TIMEOUT_DIVISOR;
-            if self.waiting.has_held_request(partition, idle_since)
-                || is_yielding && self.waiting.has_active_request(partition, idle_since)
-            {
+            let is_blocked = self.waiting.has_held_request(Wait::Route(partition), idle_since)
+                || is_yielding && self.waiting.has_active_request(partition, idle_since);
+            // A read needs no write capacity, so it passes the writes that wait for it.
+            let allows_write = !self.waiting.has_held_request(Wait::WriteCapacity(partition), idle_since);
+            if is_blocked || !self.waiting.start_long_request(partition, allows_write, self.now) {
                 self.long_queue_idle_times.insert(partition, idle_since);
-            } else {
-                self.waiting.start_long_request(partition, self.now);
             }
         }
     }

@@ -85,6 +85,12 @@ pub(crate) struct Request<'a> {
     pub commands: &'a [Command<'a>],
 }
 
+impl Request<'_> {
+    pub(crate) fn is_write(&self) -> bool {
+        self.commands.iter().any(|command| command.is_write())
+    }
+}
+
 /// A copy of a request that waits.
 pub(crate) struct ParkedRequest {
     pub header: RequestHeader,
@@ -92,6 +98,7 @@ pub(crate) struct ParkedRequest {
     pub held_since: Instant,
     /// The time of the request's latest fragment, or else `held_since`.
     pub progressed_at: Instant,
+    pub is_write: bool,
     watch_bytes: usize,
     /// The watches, followed by the frames.
     bytes: Vec<u8>,
@@ -104,6 +111,7 @@ impl ParkedRequest {
             header: request.header,
             held_since: request.header.received_at,
             progressed_at: request.header.received_at,
+            is_write: request.is_write(),
             watch_bytes: request.watches.len(),
             bytes,
         }

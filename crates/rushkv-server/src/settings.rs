@@ -37,8 +37,7 @@ pub struct ServerSettings {
     pub max_turn_duration: Duration,
     /// How long a request may wait before it is refused with `TRYAGAIN`.
     pub hold_timeout: Duration,
-    /// How long a logged write may wait for its outcome before it is answered with `UNCERTAIN`. A long native
-    /// request may also wait this long behind other long requests.
+    /// How long a logged write may wait for its outcome before it is answered with `UNCERTAIN`.
     pub write_timeout: Duration,
     /// How long a connection may stay unauthenticated.
     pub authentication_timeout: Duration,

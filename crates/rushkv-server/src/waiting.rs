@@ -15,6 +15,7 @@ use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, PartitionId};
 
+use crate::long_requests::NATIVE_QUEUE_TIMEOUT;
 use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
@@ -169,12 +170,10 @@ impl WaitingRequests {
         self.queues.range(Wait::LongQueue(0)..).map_while(get_partition).collect()
     }
 
-    /// Returns whether a request that arrived by `time` waits for the route or the write capacity of `partition`.
-    pub(crate) fn has_held_request(&self, partition: PartitionId, time: Instant) -> bool {
-        [Wait::Route(partition), Wait::WriteCapacity(partition)]
-            .iter()
-            .filter_map(|wait| self.queues.get(wait)?.requests.front())
-            .any(|request| request.header.received_at <= time)
+    /// Returns whether the first request that waits for `wait` arrived by `time`.
+    pub(crate) fn has_held_request(&self, wait: Wait, time: Instant) -> bool {
+        let first = self.queues.get(&wait).and_then(|queue| queue.requests.front());
+        first.is_some_and(|request| request.header.received_at <= time)
     }
 
     /// Returns whether a request for the cache of `partition` that arrived by `time` waits for the store or for
@@ -187,16 +186,24 @@ impl WaitingRequests {
         })
     }
 
-    /// Makes the first long request of `partition` runnable, and restarts its hold timeout.
-    pub(crate) fn start_long_request(&mut self, partition: PartitionId, now: Instant) {
+    /// Makes the first long request of `partition` runnable, and restarts its hold timeout. Without `allows_write`,
+    /// only reads count. Returns whether there was one.
+    pub(crate) fn start_long_request(
+        &mut self,
+        partition: PartitionId,
+        allows_write: bool,
+        now: Instant,
+    ) -> bool {
         let wait = Wait::LongQueue(partition);
         let requests = &mut self.queues.get_mut(&wait).expect("the partition has a queue").requests;
-        let mut request = requests.pop_front().expect("a stored queue is not empty");
+        let index = requests.iter().position(|request| allows_write || !request.is_write);
+        let Some(mut request) = index.and_then(|index| requests.remove(index)) else { return false };
         if requests.is_empty() {
             self.queues.remove(&wait);
         }
         (request.header.has_passed_long_queue, request.held_since, request.progressed_at) = (true, now, now);
         self.runnable.push_front(request);
+        true
     }
 
     #[inline]
@@ -282,7 +289,7 @@ impl WaitingRequests {
 fn get_timeout(settings: &ServerSettings, wait: Wait, request: &ParkedRequest) -> Duration {
     match (wait, request.header.origin.destination) {
         // The native client would retry at once, and the request would only lose its position.
-        (Wait::LongQueue(_), Destination::Tag(_)) => settings.write_timeout,
+        (Wait::LongQueue(_), Destination::Tag(_)) => NATIVE_QUEUE_TIMEOUT,
         _ => settings.hold_timeout,
     }
 }

@@ -163,3 +163,22 @@ fn check_small_writes_beside_large_values(adjust_plan: impl Fn(&mut Plan)) {
         script.wait_until(|script| count_finished(script, &writes) == writes.len());
     });
 }
+
+#[test]
+fn long_read_passes_writes_that_wait_for_capacity() {
+    let adjust_plan = |plan: &mut Plan| (plan.tuning.page_elements, plan.tuning.segment_bytes) = (4, 1 << 20);
+    run_adjusted_script(adjust_plan, |script| {
+        let members: String = (0..200).map(|index| format!(" {index} member{index}")).collect();
+        assert_eq!(script.execute_command(&format!("ZADD {{s}}:large{members}")), "200");
+        script.inject_fault(&script.list_members()[1..], FaultKind::StallDisk, 2_000);
+        // These exceed the write capacity, so the last ones wait in the long queue.
+        let command = format!("SET {{large}}:value {}", "x".repeat(1 << 20));
+        let writes: Vec<_> = (0..11).map(|_| script.submit_command(&command)).collect();
+        script.wait_for_probe("server_hold_queue_full");
+        script.run_for(200);
+        let read = script.submit_command("ZCOUNT {s}:large 1 150");
+        assert!(script.wait_for_probe("store_request_offloaded") < 50);
+        assert_eq!(script.wait_for_reply(read), "150");
+        assert_eq!(count_finished(script, &writes), 0);
+    });
+}
