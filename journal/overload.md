@@ -118,3 +118,28 @@ with them, at a goodput of 90 to 110%. In the traces the backlog was gone after 
 even before the overload, so these runs cannot show the target. The first of them had many long turns and 81 evictions, for which we blamed the
 [scaled turn budget](restarts-under-load.md). A budget of an eighth instead of a third of the turn then had as many long turns (397 against 390, and
 439 without scaling), so the third stayed.
+
+## Large replies raised their own budget
+
+After the [scaled turn budget](restarts-under-load.md) was added, the simulated `overload` had up to 41 evictions instead of 8. The other suspect,
+the smaller share of slack in the eviction timeout, was not involved: the slack was zero whenever a backup was late. The timeline showed two groups.
+
+- 7 to 11 evictions follow each `admin status` of the script, whose reply takes one turn of 100 ms on a processor that is 20 times slower. They remain.
+- The others hit saturated backups that lagged by 120 to 170 ms. A hot server's turns over 20 ms had a median of 27 ms and a maximum of 66 ms, and spent
+  three quarters of that on output. `TurnShare` counted writing replies as other work. Replies cost about ten times as much as their requests, so a larger
+  budget made the next one larger still.
+
+Simulated, seed 1. The last column is the second overload of `--size small`, in which nearly all servers saturate.
+
+| Version | Evictions in the two overloads | Saturated goodput ratio; longest read outage |
+|---|---|---|
+| 5a95fee | 11 and 41 | 1.63; 58 ms |
+| Primaries tolerate a saturated backup for 480 ms instead of 120 | 10 and 28 | Not run |
+| No write to a client extends the budget | Not run | 1.43; 29 ms |
+| **Writes of 16 KiB or more do not extend it** | 10 and 9 | 1.45; 25 ms |
+
+The third row undid the purpose of the scaling: with 90 clients and expensive system calls, the read p99 was back at the 169 ms of a fixed budget. A small
+write has a fixed cost, which a larger budget amortizes. A large write has a cost per byte, which it does not.
+
+The shorter turns cost 11% of the goodput when all servers saturate, and 0.4% at full size. With seed 2 there are 10 and 17 evictions, of which 6
+occur during the overload. The change was not measured with real processes.

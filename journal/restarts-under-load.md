@@ -79,4 +79,18 @@ sent heartbeats and proposals to all five every 25 ms, which saturated the leade
 | Before | 10.5 and 12.4 s |
 | Retries follow the round trip | 6.2 and 6.6 s |
 
-A change that let the map publisher make up its idle link time was also tried, and not kept. The fix has not run at the full rate or on real machines.
+A change that let the map publisher make up its idle link time was also tried, and not kept. At the full rate, the simulated outage
+is 6.6 s at 5a95fee (seed 1), and 6.3 and 7.0 s at 17e9be2 (seeds 1 and 2), with no failed request. The fix has not run on real machines.
+
+## The clients' queues in a simulated power loss
+
+On `loopback`, `power-loss` failed 2.4 million requests. Its four clients each sent 212,500 ops/s, so their `max_call_count` held 2.5 s of a 6 s outage.
+The same build failed none with the 90 clients of `small-machines`.
+
+| Option | Verdict |
+|---|---|
+| A default of 2 million calls | It would suit only a process that sends a quarter of the whole peak, and would let every other client use up to four times the memory in an outage. Not built |
+| A larger `max_call_count` in the scenario | The scenarios are meant to test the default settings. Not built |
+| **One client per 50,000 ops/s in this scenario** | Chosen. With 17 clients the outage is 6.2 s and no request fails. The total rate, the faults and the targets are the same |
+
+The documentation of the client now states the rate up to which the defaults cover an outage of 10 s.

@@ -106,3 +106,21 @@ depended on its redirects, because the servers to which they subscribe learn of 
 A sweep of the map after every change fixes that, but costs the manager a frame per server and change. The former primary now sends
 the new routes to its own native clients (`departures.rs`). That involves only the clients that could be misdirected, and replaces a
 call and its redirect with one frame. The longest read outage in that scenario is now 2.2 ms (simulated, 300 servers, 20 trials).
+
+## Many swaps at once
+
+The simulated `rebalance` added 14.4 ms, against a limit of 10. The timeline showed two causes.
+
+- Each server in a round of swaps receives the map changes of the whole round. With 64 swaps among 300 servers, that exceeds the 1 MB that the leader
+  may send in a burst. An appointment came up to 10 ms after its proposal, and up to 8 ms after the former primary had been demoted.
+- In that gap the new primary redirects. The client counted this as a refusal, and allowed one retry per 5 ms. Each call that was denied a retry doubled
+  its backoff. The worst partition served again after 10 ms, but its write outage lasted 21 ms.
+
+| Simulated, 651 swaps | Added outage, seeds 1 and 2 | Time until balanced |
+|---|---|---|
+| 5a95fee | 14.4 ms (seed 1) | 0.8 s |
+| The client allows a burst of 64 retries | 8.2 and 7.3 ms | 0.8 s |
+| And at most 32 swaps are in progress | 0.7 and 0.1 ms | 1.5 s |
+
+A large rebalancing takes twice as long. `shifting-load --duration 5` still balances within its 10 s, with 151 swaps and a busiest server at 1.05.
+A successor that holds requests instead of redirecting them was not built, because it cannot tell when the swap has been proposed.
