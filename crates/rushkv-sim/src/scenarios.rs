@@ -119,9 +119,6 @@ impl FleetOptions {
     }
 }
 
-/// The default `max_call_count` of a native client holds 10 s of arrivals at this rate.
-const MAX_QUEUED_OPS_PER_S_PER_CLIENT: u64 = 50_000;
-
 impl Scenario {
     /// Returns the plan for `seed`.
     pub fn create_plan(self, seed: u64, options: &FleetOptions) -> Plan {
@@ -145,13 +142,6 @@ impl Scenario {
         }
         // Scenarios about a single copy move every byte through the product's code.
         let scale = if matches!(self, Self::PartitionCopy | Self::DoubleFailure) { 1 } else { 256 };
-        let rate_ops_per_s = options.rate.unwrap_or(rate);
-        // While all servers are down, the clients' queues must hold every arrival.
-        let min_client_count = if self == Self::PowerLoss {
-            rate_ops_per_s.div_ceil(MAX_QUEUED_OPS_PER_S_PER_CLIENT)
-        } else {
-            0
-        };
         Plan {
             format_version: PLAN_FORMAT_VERSION,
             seed,
@@ -180,9 +170,9 @@ impl Scenario {
             benchmark: Some(Benchmark {
                 scenario: self,
                 size: options.size,
-                rate_ops_per_s,
+                rate_ops_per_s: options.rate.unwrap_or(rate),
                 duration_s: options.duration,
-                client_count: options.hardware.count_clients(server_count).max(min_client_count as usize),
+                client_count: options.hardware.count_clients(server_count),
                 joining_server_count,
                 padding: Padding { replica_bytes, scale },
             }),
