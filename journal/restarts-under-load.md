@@ -91,6 +91,6 @@ The same build failed none with the 90 clients of `small-machines`.
 |---|---|
 | A default of 2 million calls | It would suit only a process that sends a quarter of the whole peak, and would let every other client use up to four times the memory in an outage. Not built |
 | A larger `max_call_count` in the scenario | The scenarios are meant to test the default settings. Not built |
-| **One client per 50,000 ops/s in this scenario** | Chosen. With 17 clients the outage is 6.2 s and no request fails. The total rate, the faults and the targets are the same |
+| One client per 50,000 ops/s in this scenario (ba89b14) | With 17 clients the outage is 6.2 s and no request fails. Reverted, because it changes the workload of a failing test. The miss stands |
 
 The documentation of the client now states the rate up to which the defaults cover an outage of 10 s.
