@@ -208,7 +208,8 @@ passing run keeps no history.
 5. **Small writes starved beside large ones.** A request that returned from a load joined the end of its partition's queue, so
    each load cost it a whole round of large writes. Blocked requests now wake in the order of their arrival. Beside six
    writers of large sorted sets, without faults, the median small write fell from 1.55 s to 0.8 s (one run each).
-6. **Open: a queue of large writes can delay a partition's requests for over 10 s.** The first guess was that finding 5
+6. **A queue of large writes delayed a partition's requests for over 10 s** ([fixed](long-requests.md#a-queue-of-large-writes) for small
+   requests). The first guess was that finding 5
    explained all of seed 203. On overloaded cores a large write took 1 to 2 s instead of 0.12 s, and five or six waited in one
    partition. The partition kept completing writes. It also wasted work: a write whose client has gone, or whose 4 s hold
    timeout passes while it runs, still logs all its fragments but the last, and its retry starts again. One completed write
@@ -235,7 +236,7 @@ passing run keeps no history.
    | Three more runs before the fix | 0.95 to 1.69, 7 | 6.7 to 7.5 |
    | Three more with both changes | 0, 0 | 3.3 to 4.0 |
 
-   Finding 6 remains. The longest large write took 14.6 s in the fourth row, and 7.5 s in the second. With sets of 50,000 members the queue
+   Finding 6 remained. The longest large write took 14.6 s in the fourth row, and 7.5 s in the second. With sets of 50,000 members the queue
    always exceeds the hold timeout, and 15 to 26 requests failed in every build.
 9. **A mixed cluster keeps finding 7.** A server of 3fe2f00 neither withdraws a proposal nor confirms a withdrawal. In two of four
    `undecided` episodes during an upgrade, some partitions waited 12 to 13 s, until the managers returned.

@@ -89,3 +89,50 @@ throughout it. The unmodified benchmark, at a load average of 94 to 143, served 
 A server counts as drained once it is neither a member nor a target. If it is evicted during the copy, `admin drain` returns while
 the copy continues. That follows from the code and fits the trial's write p99 of 139 ms; we did not reproduce it. The trial now also
 waits for the third member.
+
+## An urgent copy on saturated cores
+
+The scans and imports ran in the bulk lane, at nice 10. Beside one busy loop per core, they used 7.7 CPU-seconds and waited 145 for a
+core. They now have their own lane at nice 0. The read lane would have needed no new one, but urgent copies could occupy all its threads.
+
+Six servers and the generator shared four cores, at 4,000 ops/s, with four busy loops and caches that a restart had emptied. The
+first three rows ran alternately, and so did the last two.
+
+| Version | Serving after, s |
+|---|---|
+| Before | 37, 39, 35 |
+| The lane | 16.3, 20, 17.3 |
+| And a window of 32 chunks instead of 8 | 24, 15.7, 13.8 |
+| Before | 34, 36, 30 |
+| And the manager counts a report's progress before its stall timeout | 13.2, 12.2, 15.2 |
+
+A larger window had gained nothing above, but here a round trip includes two waits for the scheduler. Its gain is near the noise. In
+the trial of 24 s, the survivor copied to two learners. The manager added a target whenever the first report with progress arrived
+after 2 s. That follows from the code and a unit test; the event log had merged the two plans.
+
+**Without busy loops, alternating trials show no gain**, each on a new cluster:
+
+| Load | Before, s | After, s | Requests over 5 ms, in thousands: before; after |
+|---|---|---|---|
+| 4,000 ops/s | 5.8, 7.2, 6.6 | 7.4, 5.6, 5.9 | 7, 10, 9; 14, 9, 10 |
+| 40,000 ops/s | 8.7, 7.4, 9.4 | 9.0, 7.8, 8.0 | 187, 140, 245; 314, 219, 215 |
+
+Earlier, three consecutive trials at 40,000 ops/s took 14.7, 28 and 14.5 s before, and 7.9, 10.2 and 11.7 s with the lane and the
+window. Those ran 15 minutes apart on a shared host, so they prove little.
+
+The rest is CPU time: 3.0 s to scan, 3.9 s to import, and at most 3 s in the two event loops. With the busy loops, the copy's fair
+share was about 0.8 cores, which gives 1 + 10 / 0.8 = 13.5 s. Of the first two items, LZ4 compression is 27%, checksums 10%, and reads
+and writes in the kernel a third. We did not try imports without compression, whose tables could stay uncompressed indefinitely.
+Opening the snapshot at nice 5 took only 0.3 s.
+
+## One table writer
+
+Imports had their own writer, which fell back to the page cache after any error of its `open`. Now one function writes all tables,
+either through a file in memory or with direct I/O, and only `EINVAL` selects the fallback. Checkpoints under `--direct-io` use the
+direct path too; we did not measure that. Three paced copies per version, in the order ABBAAB on four cores at 4,000 ops/s, followed the
+falling load of the host and not the version:
+
+| Writers | MB/s | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| Two | 91, 106, 110 | 7.7, 3.2, 2.2 | 14.9, 7.4, 4.4 |
+| One | 99, 103, 112 | 5.4, 4.9, 1.7 | 14.3, 10.8, 3.8 |

@@ -111,3 +111,43 @@ Their column omits the first large write of each cluster, beside which they took
 
 Six runs with 100 ms, including all with 4 MiB, ended in a redirect. Delaying the syncs of all servers at once moved primaries
 within 2 s; we did not trace why. The benchmark now writes for 6 s before it measures.
+
+## A queue of large writes
+
+Blocked requests woke in the order of their arrival. Once the queue exceeded the hold timeout, a small write was refused before it
+reached the front, or during its load there, and its retry started last. So it failed indefinitely.
+
+| Option | Why not, or why |
+|---|---|
+| Two classes of tickets in the store | The store sees neither write backpressure nor the pipelined requests of a connection |
+| Let a retry keep its position, by the expiry of its envelope | In an overload the first call would always be one whose client has given up |
+| A queue per partition in the server (chosen) | The store only reports that a request is long. It replaces the store's rule about older loads |
+
+Large values starved small calls in three more queues: that for write capacity, the hold limit of a native connection, and the
+client's send queue. Each got one rule. On real processes we measured them only together. In the scripts of `large_writes.rs`, at most
+3 large values precede a small write. Without one of the rules, the test stops at 21, 4 and 4 respectively (simulated).
+
+`benchmarks/large_write_queue.py`, three servers on one core, the versions alternately. Small requests use the writers' proxy. A
+request fails after 15 s.
+
+| Load | Version | Slowest small write, s | Slowest small read, s | Large writes per second | Large writes that failed |
+|---|---|---|---|---|---|
+| 8 `ZUNIONSTORE`s | Before | Failed in all three | 1.0, 1.6, 1.4 | 1.31, 0.90, 1.14 | 1, 4, 2 |
+| | After | 1.9, 1.7, 1.2 | 1.0, 1.2, 1.0 | 0.87, 0.83, 0.92 | 1, 1, 0 |
+| 24 `SET`s of 8 MB | Before | Failed in all three | 5.4, 8.8, 7.1 | 2.6, 2.1, 2.4 | 2, 3, 2 |
+| | After | 1.6, 1.1, 1.4 | 0.8, 0.6, 1.1 | 2.3, 2.8, 2.3 | 2, 1, 3 |
+
+The first load lost about a fifth of its throughput in these runs, but not in two later pairs (0.86 and 0.97 before, 0.78 and 0.99
+after). We did not find a cause. The remaining failures are a queue that itself needs about 10 s of the core. A write of over 1,024
+mutations now runs twice on the event loop. Loading 400 MB with `MSET`s of 2,000 keys took 5.1, 4.6 and 4.2 s before, and 5.6, 4.2
+and 4.7 s after. The audit's seed 601 (4 servers, 4 partitions, only `+burst` episodes, 150 s on four cores) had no violation, and a
+longest outage of 3.2 s.
+
+The first version, which the figures above measure, had two bugs that 15,000 swarm seeds missed:
+
+- Long reads yielded to writes that waited for capacity, so a stalled partition started one per 4 s. The audit found it.
+- The timeout in the queue was `write_timeout`, which some plans set to 500 ms. Calls then lost their position again and again.
+  A saved regression plan and `long_requests_lose_their_queue_position.json` showed it (33 of 400 latency seeds, now 0).
+
+With both fixes, one more run of each load had a slowest small write of 1.4 and 1.6 s, at 1.31 and 2.5 large writes per second. The
+audit's seed 602 (120 s) had 0 violations, and a longest outage of 3.17 s.
