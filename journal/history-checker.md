@@ -90,3 +90,12 @@ None of this can accept a wrong history, because a pass still needs a complete o
 A connection's `WATCH` is a call that adds a watch to the state, and a change or an expiry of the key removes it. Comparing times instead would
 miss a write that began before the `WATCH` and took effect after it. A finished scan becomes one read per name, lasting from its first page
 to its last, so the search needs no notion of a cursor.
+
+## A key that no reply showed as expired
+
+Seed 1047967 of `outage-swarm` was a false alarm. Two writes ran before a key's deadline, the second removed its TTL, and both took 2 s to
+commit. Reads of another key ordered them after a transaction that named the key, started after the deadline, and was aborted by its watch.
+The model expired every overdue key that a call names, so the writes found nothing. An aborted transaction reads none of its keys.
+
+A special case for aborts would have left the same error in `SMOVE` without a source and in similar commands. The key may now stay
+whenever the call gives the same reply and changes nothing, with the key and without it. A reply that shows an overdue key is still rejected.

@@ -127,7 +127,8 @@ impl<'a> State<'a> {
     }
 
     /// Returns every state and reply that can follow if `call` takes effect within `time`. There is one for
-    /// each choice of the keys that have expired by then.
+    /// each choice of the keys that have expired by then. A call after a key's deadline must not see the key. If its reply
+    /// is the same either way, as in an aborted transaction, it fixes nothing, and a pending write may still find the key.
     pub fn list_successors(
         &self,
         call: &Call<'a>,
@@ -151,7 +152,18 @@ impl<'a> State<'a> {
             let expected = Transition { state: &mut state, call, time, expiry_tolerance }.execute_call();
             (state, expected)
         };
-        states.into_iter().map(execute_call).collect()
+        let has_overdue_key = states.iter().all(|state| state.objects.len() < self.objects.len());
+        let mut successors: Vec<_> = states.iter().cloned().map(execute_call).collect();
+        if has_overdue_key {
+            let (state, expected) = execute_call(self.clone());
+            let is_equivalent = |(before, (after, reply)): (&Self, &(Self, Expected))| {
+                *reply == expected && after.objects == before.objects
+            };
+            if state.objects == self.objects && states.iter().zip(&successors).any(is_equivalent) {
+                successors.push((state, expected));
+            }
+        }
+        successors
     }
 
     fn get_version(&self, key: &str) -> VersionBound {

@@ -81,6 +81,16 @@ fn detects_early_late_and_undone_expiry() {
 }
 
 #[test]
+fn call_that_does_not_observe_an_overdue_key_leaves_it_to_a_pending_write() {
+    // The read of `{k}n` orders the pending write after the call in question.
+    let script = "0 1 SET {k}a x PX 100 -> \"OK\"
+                  50 900 INCR {k}n; PERSIST {k}a -> [1, 1]
+                  500 501 ? -> null
+                  600 601 GET {k}n -> null";
+    assert_nonlinearizable(script, "WATCH {k}b 7; DEL {k}a", "GET {k}a");
+}
+
+#[test]
 fn tolerances_widen_the_accepted_times() {
     let history = parse_script("0 1 SET k x PX 100 -> \"OK\" \n 60 61 GET k -> null");
     let settings = CheckSettings { expiry_tolerance: Duration::from_millis(50), ..CheckSettings::default() };
