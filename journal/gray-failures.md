@@ -208,7 +208,17 @@ Each row below compares the builds just before and after its change.
 Lost heartbeats alone were rejected as a verdict. If a network split cuts a third of the servers off from the managers only, their
 partitions serve today, and would stop wherever two members left.
 
-Two causes of 5 to 8 s remain, and missed the deadline in none of their runs. A manager leader with round trips of 650 ms keeps its
-role, so each change takes 1.3 s. A partition with two separated members and a third that is down gets its fourth target after up to
+A review found the price of the weaker rule that was chosen: with 2% loss everywhere, some peer is always late, so a server that is only cut
+off from the managers leaves too. With three of nine servers cut off, that doubled the copies, and did not add refused requests.
+
+A manager leader with round trips of 650 ms kept its role. That was first left alone, since 1,000 runs met the deadline. The next
+250,000 seeds of `outage-swarm` had a plan that missed it in 41 of 1,000: each change of targets raised the epoch, and voided a failover
+that was still on its way, five times in a row (`planned_moves_overtake_proposals_to_a_slow_leader`). Accepting a proposal across changes
+of targets would weaken the compare-and-swap. Stepping down above a fixed round trip would leave no leader where the followers are the slow
+ones. Each manager now announces its round trip to a majority, and a leader yields to one that is faster by 100 ms. A first version also
+required that manager to hear as many messages from servers, and still missed in 12 of 1,000, because servers send a follower nothing while
+the leader's answers keep arriving. Without that condition, 2,000 runs passed.
+
+One cause of 6 to 8 s remains, and missed the deadline in none of its runs. A partition with two separated members and a third that is down gets its fourth target after up to
 3.5 s, not 2 s, because reports are a second apart. Starting that timeout at the appointment would also start needless copies
 earlier after a restart of a starved fleet.

@@ -168,10 +168,16 @@ impl Consensus {
         successor.inspect(|id| self.node.transfer_leader(*id)).is_some()
     }
 
-    /// Passes the leadership to a manager that hears the servers much better, if there is one. If that has failed
-    /// in this term, it steps down.
+    /// Passes the leadership to a manager that hears the servers much better, or would commit much sooner. If that
+    /// has failed in this term, it steps down.
     pub fn transfer_to_reachable_manager(&mut self, host: &mut dyn Host, now: Instant) -> bool {
-        let successors = self.iter_successors(now).filter(|peer| peer.hello.reach.is_better_than(self.reach));
+        // The margin is the interval between hellos, which is the error of a round trip.
+        let margin = get_tick(&self.settings) * IDLE_HELLO_TICKS;
+        let round_trip = self.measure_quorum_round_trip(now);
+        let successors = self.iter_successors(now).filter(|peer| {
+            peer.hello.reach.is_better_than(self.reach)
+                || peer.hello.quorum_round_trip.is_some_and(|other| Some(other + margin) < round_trip)
+        });
         let successor = successors.max_by_key(|peer| peer.hello.reach).map(|peer| peer.id);
         let Some(id) = successor.filter(|_| self.node.raft.state == StateRole::Leader) else {
             return false;
@@ -186,6 +192,13 @@ impl Consensus {
             self.node.transfer_leader(id);
         }
         true
+    }
+
+    fn measure_quorum_round_trip(&self, now: Instant) -> Option<Duration> {
+        let voter_count = self.get_state().managers.values().filter(|record| record.is_voter).count();
+        let mut round_trips: Vec<_> = self.iter_successors(now).map(|peer| peer.round_trip).collect();
+        round_trips.sort_unstable();
+        round_trips.get((voter_count / 2).checked_sub(1)?).copied()
     }
 
     /// Returns the running voter with the longest known log.
@@ -220,6 +233,7 @@ impl Consensus {
             reach: self.reach,
             applied_index: self.get_applied_index(),
             members: self.get_state().managers.clone(),
+            quorum_round_trip: self.measure_quorum_round_trip(now),
         };
         let mut addresses = self.list_configured_addresses();
         addresses.extend(self.get_state().managers.values().map(|record| record.address.clone()));

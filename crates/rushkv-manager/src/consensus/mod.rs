@@ -175,7 +175,7 @@ impl Consensus {
         let is_same_group = envelope.group == own_group || envelope.group.is_none() || own_group.is_none();
         match envelope.body {
             Body::Hello(ref hello) => {
-                self.peers.record_hello(&envelope, hello);
+                self.peers.record_hello(&envelope, hello, now);
                 self.handle_hello(host, envelope.group, hello, now);
             }
             Body::Raft(message) if is_same_group => match message.decode_message(envelope.sender_id) {

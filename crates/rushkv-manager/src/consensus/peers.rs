@@ -15,6 +15,8 @@ use super::wire::{Body, Envelope, Hello, Stamp};
 use crate::state::{GroupId, ManagerId};
 
 const MAX_PEER_COUNT: usize = 32;
+/// One hello raises [`Announcement::round_trip`] by at most this part of the message lifetime.
+const ROUND_TRIP_RISE_DIVISOR: u32 = 25;
 
 /// A peer that has been silent for this long is forgotten.
 const PEER_RETENTION: Duration = Duration::from_secs(10);
@@ -27,6 +29,8 @@ pub struct Announcement {
     pub hello: Hello,
     /// A reading of this manager's clock that precedes the hello.
     pub not_before: Instant,
+    /// The round trip, plus up to one interval between hellos. It rises slowly, so a pause hardly changes it.
+    pub round_trip: Duration,
     stamp: Stamp,
 }
 
@@ -74,7 +78,7 @@ impl Peers {
     }
 
     /// Keeps the hello of a fresh `envelope`, unless a later one has arrived.
-    pub fn record_hello(&mut self, envelope: &Envelope, hello: &Hello) {
+    pub fn record_hello(&mut self, envelope: &Envelope, hello: &Hello, now: Instant) {
         let Some(peer) = self.peers.get_mut(&envelope.sender) else { return };
         let stamp = envelope.stamp;
         if peer
@@ -85,7 +89,11 @@ impl Peers {
             return;
         }
         let (id, group, not_before) = (envelope.sender_id, envelope.group, envelope.echo.time);
-        peer.announcement = Some(Announcement { id, group, hello: hello.clone(), not_before, stamp });
+        let previous_round_trip = peer.announcement.as_ref().map_or(Duration::ZERO, |old| old.round_trip);
+        let round_trip =
+            (now - not_before).min(previous_round_trip + self.lifetime / ROUND_TRIP_RISE_DIVISOR);
+        peer.announcement =
+            Some(Announcement { id, group, hello: hello.clone(), not_before, round_trip, stamp });
     }
 
     /// Iterates over the announcements that are younger than the message lifetime.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
-use rushkv_types::{Address, Instant};
+use rushkv_types::{Address, Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::storage::{LogPoint, build_snapshot};
@@ -67,6 +67,9 @@ pub struct Hello {
     pub applied_index: u64,
     /// The group's members as of `applied_index`.
     pub members: BTreeMap<ManagerId, ManagerRecord>,
+    /// The round trip in which the sender reaches a majority of the voters, if it does.
+    #[serde(deserialize_with = "rushkv_types::frame::deserialize_appended")]
+    pub quorum_round_trip: Option<Duration>,
 }
 
 /// A Raft entry, on the wire and on disk.

@@ -3,7 +3,7 @@
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 
-use crate::harness::{Script, run_script};
+use crate::harness::{MANAGERS, Script, run_script};
 
 fn list_machines(script: &Script) -> Vec<Endpoint> {
     (0..script.simulation.world.machines.len()).collect()
@@ -84,5 +84,15 @@ fn first_frame_of_a_new_primary_has_the_slack_of_the_network() {
         script.cut_link(&[first], &[second], 400);
         script.run_for(1_500);
         assert_eq!(script.count_probe("replication_failover_proposed"), failover_count);
+    });
+}
+
+#[test]
+fn manager_leader_keeps_its_role_if_all_managers_are_far_apart() {
+    run_script(|script| {
+        let election_count = script.count_probe("manager_leader_elected");
+        script.impair_link(&MANAGERS, &MANAGERS, LinkEffect::DelayMs(80), 5_000);
+        script.run_load(5_000);
+        assert_eq!(script.count_probe("manager_leader_elected"), election_count);
     });
 }
