@@ -31,6 +31,7 @@ reader per server that ignores `MOVED`. A second one repeatedly reads the last w
 | `copy` | As `wipe-two`. Then, up to four times, any server is killed as soon as a wiped one creates a table |
 | `upgrade-one`, `upgrade-rolling`, `upgrade-killed` | One node, each node in turn, or all nodes after a SIGKILL restart into `$RUSHKV_UPGRADE`. The proxy and `admin` stay at `$RUSHKV` |
 | `+pipelines` | Eight more proxy clients each pipeline 160 commands on 128 hash keys of one partition, which is sized to exceed the send window |
+| `+queue` | Six clients queue large writes in one partition. Two proxy clients send it small requests, and two pipeline long and short requests directly to its primary |
 | `+burst` | Four more clients write large objects without a pause, so that faults interrupt fragmented writes and checkpoints fall behind |
 
 The summary of a run lists the servers' event counters, which show the paths that it reached.
@@ -41,12 +42,13 @@ The summary of a run lists the servers' event counters, which show the paths tha
 |---|---|
 | P1 Durability | Every acknowledged token is in the final log, at the index of its reply |
 | P2 Linearizability | The indexes of reads and writes agree with real time, and each read names the token at its index |
-| P3 Order | A key's version grows with the index. A partition's write versions are unique and agree with real time. A proxy pipeline's commands on one hash key take effect in order |
+| P3 Order | A key's version grows with the index. A partition's write versions are unique and agree with real time. A pipeline's commands on one hash key take effect in order, through the proxy and on a server, also if only some are long requests |
 | P4 Atomicity | All keys of a hash key reflect the same writes, also a 1 MiB value and all 17,000 scores of a sorted set, through `ZUNIONSTORE`, `RENAME` and `ZREMRANGEBYRANK` |
 | P5 Availability; serving without managers | Every proxy request succeeds within 10 s. Time in episodes with several faulty nodes does not count |
 | Retryable errors | No token that only got `MOVED`, `TRYAGAIN` or `CLUSTERDOWN` is in a log. An undocumented error is a violation. `test_overload.py` checks the same for writes that the proxy's native client sheds |
 | Exactly-once | No token appears twice. Any client may repeat an `RKV.ONCE` request, also concurrently, and gets the first reply |
-| Expiry | A key expires within 50 ms of its deadline, and never returns |
+| Expiry | A key expires within 50 ms of its deadline, and never returns, also after a `SCAN` omitted it while its TTL changed |
+| Drains; reads under write backpressure | `test_slow_disks.py`: of five concurrent drains of five servers, two succeed. Long reads do not wait for write capacity |
 | Old, empty or damaged disks; healing | After each episode: three members everywhere and all managers voting within 90 s, `admin verify` passes, no node exits or panics |
 | Scans through the proxy | Each `SCAN` during faults returns all 2,048 constant keys. Afterwards `DBSIZE` equals `KEYS`, and `FLUSHALL` survives a restart of all nodes |
 | Backup and restore | A server is killed during each. The restored keys are checked as reads that lasted as long as the backup. A cluster with keys is refused |
@@ -57,12 +59,12 @@ authority against TLS; a node with foreign credentials; a locked data directory;
 running server; `init` with another partition count; an altered backup file; a data directory of the previous
 format and the reverse, both of which stop the server with both version numbers and mark no damage.
 
-Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full disk, `WATCH`, pipelines sent directly to a server, RESP3,
+Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full disk, `WATCH`, RESP3,
 `admin recover`, and the native client other than through the proxy.
 
 ## The checker can fail
 
-`test_checker.py` alters a correct history in 18 ways, and requires exactly the expected kind of violation for each. In a
+`test_checker.py` alters a correct history in 19 ways, and requires exactly the expected kind of violation for each. In a
 real run that rolled back all ten nodes together, which the assumptions exclude, the checker reported 3,916 lost writes,
 3,302 linearizability violations, 1,124 order violations and one early expiry.
 
@@ -191,6 +193,60 @@ passing run keeps no history.
 | The planner's bound of 108% instead of 113%; the copy benchmark's baseline and end; a repeated availability check | Stricter |
 | `bench --max-waiting` defaults to 3 s of arrivals, and the client sheds later | Product changes. Requests that used to fail now wait, so compare latencies too, not only failure counts |
 
+## The queue of long requests, scans and the table writer
+
+The checks of drains and scans were added for this review, and both fail on 5a95fee: it accepts all five drains, and its `SCAN`
+omits a key whose `PERSIST` is uncommitted. Two trial runs of `+queue` failed because of a parsing error in the recorder.
+
+Each seed ran once for 300 s on a7310ea, three at a time on 14 shared cores, with data in memory-backed files. An upgrade starts
+from 5a95fee, and its proxy stays at that build. Seeds 702 and 703 begin theirs after 6 s.
+
+| Seed | Servers, partitions; main episodes | Faults | Attempts | Outage, s | Violations |
+|---|---|---|---|---|---|
+| 701 | 5, 32; default | 370 | 331,300 | 2.39 | 0 |
+| 702 | 5, 32; `upgrade-rolling+pipelines` | 390 | 327,963 | 2.11 | 0 |
+| 703 | 5, 32; `upgrade-killed+burst` | 403 | 234,138 | 2.84 | 0 |
+| 704 | 4, 4; `+queue` throughout | 265 | 266,883 | 1.77 | 0 |
+| 705 | 5, 32; `upgrade-one` between other faults | 472 | 284,195 | 2.00 | **552**, from 3 scans of the old build |
+| 706 | 5, 32; `--io-uring`, `--direct-io` | 314 | 551,232 | 2.03 | 0 |
+| 707 | 6, 2,048; default | 259 | 401,848 | 1.48 | 0 |
+
+In seed 705, three scans omitted a key, and each later read that found it counts as a violation. Two scans preceded the upgrade of
+the first server. For the third, the redirects 0.5 s before and 2 s after it name a primary that still ran 5a95fee. So the scan bug
+remains until a partition's primary is upgraded.
+
+### Power loss on separate machines
+
+One run of 600 s on a7310ea. Five virtual machines of 3 cores each had a manager and a server with 256 MiB, two of them with
+`--direct-io`. There were 16 partitions and 1.2 to 1.5 GiB per copy. A sixth machine ran `rushkv chaos --address ... --seed 710
+--rate 2000 --expiry-tolerance 200`, and `bench` at 3,000 ops/s with 4,000-byte values, so that checkpoints ran almost continuously.
+The network is a user-space tunnel, and the machines' speed varies by up to a factor of 2.
+
+| Fault | Count |
+|---|---|
+| Power loss of all five machines for 1 s, which drops unsynced writes | 14. Four came within 0.7 s after a checkpoint, two during the copies to a replaced machine, and one during a split. Each interrupted a table write |
+| Split of one or two machines for 4 to 20 s | 5, one of them one-way |
+| Replacement of a machine; power loss of one for 12 s | 1 each |
+
+| Check | Result |
+|---|---|
+| History of 1,321,736 requests | No violation; longest outage 4.5 s |
+| 1,800,263 validated `bench` requests | None failed or wrong |
+| `admin verify`; node logs | Identical members; no error or panic |
+
+This power loss keeps `O_DIRECT` writes, and any fsync saves all creates and renames. The run therefore tests the sync of the
+buffered table writer, but hardly that of the direct one or of directories.
+
+## Changed checks since 5a95fee
+
+| Change | Judgment |
+|---|---|
+| 17 clients instead of 4 in the simulated power loss | **Weaker**: it changed the workload of a failing test. Reverted |
+| Heartbeats counted for 400 ms instead of 1 s (7e3e13c, just before 5a95fee) | **Weaker.** Both counts are checked now |
+| Stubborn sets, backjumping and equivalent reads in the history search | As strict: they only prune and reorder. Each step still checks real time, predecessors and the reply |
+| The store test of a long request that waits for older loads is gone | As strict: without that wait, `small_write_waits_for_only_one_write_of_a_queue` fails |
+| The model keeps an overdue key if a call's reply does not depend on it | Looser, and justified: such a history is legal under partition time. A reply that shows an overdue key still fails, and so does a revival. Judged from the code, without a replay of the seed |
+
 ## Findings
 
 1. **`admin verify` failed on a healthy cluster.** It keeps up to 512 comparisons open, and digests run at a low priority. On
@@ -240,3 +296,12 @@ passing run keeps no history.
    always exceeds the hold timeout, and 15 to 26 requests failed in every build.
 9. **A mixed cluster keeps finding 7.** A server of 3fe2f00 neither withdraws a proposal nor confirms a withdrawal. In two of four
    `undecided` episodes during an upgrade, some partitions waited 12 to 13 s, until the managers returned.
+10. **Long reads starved while writes waited for capacity.** The new queue started one per hold timeout. With both backups' disks stalled,
+    5 of 8 `ZCOUNT` calls on 20,000 members failed and the others took 4 to 14 s, against 1 to 5 ms on 5a95fee. Fixed in e5c6cbc.
+11. **A server that only lacks the managers can call its link degraded.** Simulated with 2% loss everywhere and 3 of 9 servers cut off from the
+    managers for 19 s, it did so in all 150 seeds, and in none on 5a95fee. Evictions rose from 1,652 to 7,926 and copies from 607 to 1,225. The
+    seeds with a hold timeout did not increase (4 against 6), and none had a violation. There was no false verdict in 20 seeds each of 2% loss,
+    10% loss, and 2% loss with dead or lossy managers.
+12. **On a7310ea, the two rules for a transfer of the manager leadership can alternate.** One manager is 80 ms from the other two, which reach
+    no server. The round trip moves the leadership to them, and their reach moves it back. In 20 simulated seeds of 30 s there were 118 extra
+    elections, and in two a request waited over 1.5 s. Neither happened on 6d9bd4c. No seed had a violation.
