@@ -211,7 +211,12 @@ impl Peer {
     /// Ends a period, and returns its measurements unless the peer may be down.
     pub fn take_link_sample(&mut self, now: RunTime) -> Option<LinkSample> {
         let sample = std::mem::take(&mut self.link_sample);
-        (self.is_current && self.get_silence(now) < LINK_TIMEOUT).then_some(sample)
+        self.is_answering(now).then_some(sample)
+    }
+
+    /// Returns whether the peer has answered recently enough for its reports and its link's measurements to count.
+    pub fn is_answering(&self, now: RunTime) -> bool {
+        self.is_current && self.get_silence(now) < LINK_TIMEOUT
     }
 
     /// Notes that the peer has synced `partition` up to `version`. If it thereby stops being late, returns

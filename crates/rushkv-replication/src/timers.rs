@@ -109,7 +109,8 @@ impl Replicator {
     fn assess_disk_and_link(&mut self) {
         let (now, context) = (self.context.clock.run_time, &mut self.context);
         let Context { peers, health, manager, settings, .. } = context;
-        health.disk.finish_period(peers.linked.iter().map(|&index| peers[index].disk_latency_ms));
+        let answering = peers.linked.iter().map(|&index| &peers[index]).filter(|peer| peer.is_answering(now));
+        health.disk.finish_period(answering.map(|peer| peer.disk_latency_ms));
         let linked = peers.linked.clone().into_iter();
         let samples: Vec<_> = linked.filter_map(|index| peers[index].take_link_sample(now)).collect();
         health.link.finish_period(&samples, manager.take_link_sample(), settings);

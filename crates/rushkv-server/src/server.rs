@@ -346,8 +346,7 @@ impl Server {
 
     /// Writes the replies of this turn, and passes the memory that this frees to whatever waits for it.
     fn flush_clients(&mut self, host: &mut dyn Host) {
-        // Any request that waits for the output of a connection may be its oldest.
-        self.clients.flush_connections(host, |id| self.waiting.wake_whole_queue(Wait::Output(id)));
+        self.clients.flush_connections(host, |id| self.waiting.wake_output_waiters(id, self.now));
         self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
         if self.clients.has_spare_memory() {
             self.waiting.wake_queue(Wait::Memory);

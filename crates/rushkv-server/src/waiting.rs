@@ -160,6 +160,15 @@ impl WaitingRequests {
         self.runnable.extend(self.queues.remove(&wait).unwrap_or_default().requests);
     }
 
+    /// Retries all requests that wait for the output of `connection`, since any of them may be the oldest. The client
+    /// caused that wait, so their hold timeouts restart.
+    pub(crate) fn wake_output_waiters(&mut self, connection: ConnectionId, now: Instant) {
+        for mut request in self.queues.remove(&Wait::Output(connection)).unwrap_or_default().requests {
+            (request.held_since, request.progressed_at) = (now, now);
+            self.runnable.push_back(request);
+        }
+    }
+
     /// Returns the partitions in which a long request waits for admission.
     #[inline]
     pub(crate) fn list_long_queues(&self) -> Vec<PartitionId> {

@@ -255,8 +255,8 @@ impl Consensus {
         if group.cluster != own_group.cluster || group.generation < own_group.generation {
             return;
         }
-        let is_removed =
-            hello.applied_index > self.get_applied_index() && !hello.members.contains_key(&self.node.raft.id);
+        let is_removed = hello.applied_index >= self.get_applied_index()
+            && !hello.members.contains_key(&self.node.raft.id);
         // A rebuilt group counts once it has a leader, because it is durable then.
         let is_obsolete = if group == own_group { is_removed } else { hello.is_leader };
         if is_obsolete {
