@@ -29,6 +29,7 @@ struct StartedJob {
     start_time: Time,
     /// The job became due while the disk was stalled.
     is_stalled: bool,
+    is_delayed: bool,
     job: Job,
 }
 
@@ -58,6 +59,19 @@ impl World {
         self.queue.push_event(end_time.max(self.now), Action::ResumeDisk(index));
     }
 
+    /// Ends the injected delay of a machine's disk. A job in progress keeps its latency, unless that is an outlier,
+    /// which would prolong the fault by up to ten times the delay.
+    pub fn end_disk_delay(&mut self, index: Endpoint) {
+        let machine = &mut self.machines[index];
+        let ((delay, _), run) = (std::mem::take(&mut machine.disk_delay), machine.get_run());
+        for job in
+            machine.process.iter().flat_map(|process| &process.jobs.started).filter(|job| job.is_delayed)
+        {
+            let action = Action::RunJob { machine: index, run, job_id: job.id };
+            self.queue.push_event(self.now.max(job.start_time + delay * 3 / 2), action);
+        }
+    }
+
     pub(super) fn submit_job(&mut self, index: Endpoint, lane: JobLane, submit_time: Time, job: Job) {
         let process = self.machines[index].process.as_mut().expect("only a running process submits jobs");
         process.jobs.waiting[lane as usize].push_back((submit_time, job));
@@ -76,14 +90,22 @@ impl World {
         jobs.next_id += 1;
         let start_time =
             submit_time.max(earliest_time) + if lane == JobLane::Bulk { machine.bulk_job_delay } else { 0 };
-        jobs.started.push(StartedJob { id: jobs.next_id, lane, start_time, is_stalled: false, job });
+        let (delay, delay_end) = machine.disk_delay;
+        let is_delayed = start_time < delay_end;
+        jobs.started.push(StartedJob {
+            id: jobs.next_id,
+            lane,
+            start_time,
+            is_stalled: false,
+            is_delayed,
+            job,
+        });
         let mean_latency_us = match lane {
             JobLane::Log => self.hardware.sync_latency_us,
             JobLane::EngineWrite => 4 * self.hardware.sync_latency_us,
             JobLane::Read | JobLane::Bulk | JobLane::UrgentCopy => self.hardware.read_latency_us,
         };
-        let (delay, delay_end) = machine.disk_delay;
-        let mean_latency = mean_latency_us * MICROSECOND + if start_time < delay_end { delay } else { 0 };
+        let mean_latency = mean_latency_us * MICROSECOND + if is_delayed { delay } else { 0 };
         let tail = self.hardware.get_calibration().disk_tail;
         let run_time = start_time + draw_latency(&mut machine.random, mean_latency, tail);
         self.queue.push_event(run_time, Action::RunJob { machine: index, run, job_id: jobs.next_id });
@@ -94,7 +116,8 @@ impl World {
         let is_stalled = self.now < machine.disk_stalled_until;
         let Some(process) = machine.get_process(run) else { return };
         let started = &mut process.jobs.started;
-        let position = started.iter().position(|job| job.id == job_id).expect("a due job has started");
+        // `end_disk_delay` schedules a job a second time.
+        let Some(position) = started.iter().position(|job| job.id == job_id) else { return };
         if is_stalled {
             started[position].is_stalled = true;
             return;

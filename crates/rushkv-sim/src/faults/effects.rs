@@ -292,7 +292,7 @@ impl Injector {
             world.freeze_process(machine, 0);
             world.stall_disk(machine, 0);
             world.machines[machine].device.is_full.set(false);
-            world.machines[machine].disk_delay = (0, 0);
+            world.end_disk_delay(machine);
             (self.machines[machine].down_until, self.machines[machine].disk_full_until) = (0, 0);
             self.set_timer(world, world.now, Timer::StartNode(machine));
         }
