@@ -203,3 +203,15 @@ A held link delivered the registration of a new store, and 2 ms later that of th
 the second against a state that lacked the first, so the dead store replaced the running one, whose server exited. Concurrent drains
 had the same defect. The leader now allows one uncommitted registration per address, not per store
 (`concurrent_registrations_at_one_address`).
+
+## Four failures in 300,000 seeds
+
+They came from the seeds from 90,000,000 and 91,000,000 at a7310ea. The [search below the deadline](gray-failures.md#searching-below-the-deadline)
+had shown none of them, so it finds slow recoveries, but not the states that never end. Each plan also failed at 17e9be2.
+
+| Plan | Cause | Fix |
+|---|---|---|
+| `manager_applies_its_own_removal` (1 of 100 latency seeds) | A manager that lost its disk during `admin init` was added and removed again. It rejoins when a manager with a *higher* applied index omits it, but a forming cluster logs nothing more. The removal is inferred from the fix; the timeline does not show it | An equal index counts too |
+| `silent_peer_excuses_a_slow_disk` (40 of 100) | A peer had a slow disk just before it was cut off. Its last report kept the primary's disk, at 217 ms, from being an outlier | Only peers that have answered within 2 s count |
+| `slow_reader_is_refused_after_waiting_for_output` (19 of 100) | A read that had waited for a slow client was past its hold timeout, so its next wait ended in a refusal. 1,995 refusals used up the link | The hold timeout restarts after a wait for output |
+| `disk_delay_outlasts_its_fault` (1 of 100) | The simulator applied its tenfold outliers to an injected disk delay of 1,260 ms, so one job was still running 10 s after the fault had ended | Simulator: at the end of the fault, a job keeps at most 1.5 times the delay |

@@ -163,3 +163,15 @@ Server CPU time per request on one hot key, in ns, as the median and range of se
 
 The noise exceeds the differences. Reuse was not built. It can gain only those 8 ns, and is not simpler: the RESP parser has state,
 and a request can change the size limit or the protocol of the next one, so parsed requests would have to be invalidated.
+
+## The queue of long requests and the budget for large replies
+
+Both add work to every turn, so 5a95fee and a7310ea ran alternately on an idle machine, three times each.
+
+| Rate | Write p99 before, ms | After | Cores before, after |
+|---|---|---|---|
+| 850,000 ops/s for 60 s | 3.7, 6.7, 7.9 | 3.6, 5.1, 4.1 | 7.0-7.2, 7.0-7.1 |
+| 1,150,000 ops/s for 10 s | 5.7, 12.9, 11.9 | 9.9, 295, 7.2 | 7.8-7.9, 7.5-7.7 |
+
+Five more pairs were meant to explain the 295 ms, but the host withheld CPU time in four of them, and both builds then took 100 ms or more.
+The remaining pair had 12 ms before and 17 ms after. There is no evidence of a cost at the peak rate; the outlier is unexplained.

@@ -1,4 +1,4 @@
-//! The named scenarios, and the plans that they generate. The scripts of all but the swarm are in
+//! The named scenarios, and the plans that they generate. The scripts of all but the swarms are in
 //! [`crate::fleet`].
 
 use clap::ValueEnum;
