@@ -94,9 +94,9 @@ impl Request<'_> {
 /// A copy of a request that waits.
 pub(crate) struct ParkedRequest {
     pub header: RequestHeader,
-    /// The start of the hold timeout: the time at which the request left the long queue or a wait for output, or else arrived.
+    /// The start of the hold timeout: the time at which the request left the long queue, or else arrived.
     pub held_since: Instant,
-    /// The time of the request's latest fragment, or else `held_since`.
+    /// The time of the request's latest fragment or wait for output, or else `held_since`.
     pub progressed_at: Instant,
     pub is_write: bool,
     watch_bytes: usize,

@@ -160,11 +160,11 @@ impl WaitingRequests {
         self.runnable.extend(self.queues.remove(&wait).unwrap_or_default().requests);
     }
 
-    /// Retries all requests that wait for the output of `connection`, since any of them may be the oldest. The client
-    /// caused that wait, so their hold timeouts restart.
+    /// Retries all requests that wait for the output of `connection`, since any of them may be the oldest. That wait does
+    /// not count against their next load.
     pub(crate) fn wake_output_waiters(&mut self, connection: ConnectionId, now: Instant) {
         for mut request in self.queues.remove(&Wait::Output(connection)).unwrap_or_default().requests {
-            (request.held_since, request.progressed_at) = (now, now);
+            request.progressed_at = now;
             self.runnable.push_back(request);
         }
     }
@@ -393,10 +393,12 @@ impl Server {
         }
         self.charge_turn(start);
         request.header.ticket = None;
+        let waiting_since =
+            if matches!(wait, Some(Wait::Load(_))) { request.progressed_at } else { request.held_since };
         match wait {
             None => self.release_request(&request),
             Some(wait @ Wait::Output(_)) => self.waiting.enqueue_request(wait, request),
-            Some(wait) if self.now - request.held_since >= get_timeout(&self.settings, wait, &request) => {
+            Some(wait) if self.now - waiting_since >= get_timeout(&self.settings, wait, &request) => {
                 self.expire_request(host, wait, &request)
             }
             Some(wait) if previous_wait == Some(wait) => self.waiting.restore_first_request(wait, request),
