@@ -305,3 +305,41 @@ buffered table writer, but hardly that of the direct one or of directories.
 12. **On a7310ea, the two rules for a transfer of the manager leadership can alternate.** One manager is 80 ms from the other two, which reach
     no server. The round trip moves the leadership to them, and their reach moves it back. In 20 simulated seeds of 30 s there were 118 extra
     elections, and in two a request waited over 1.5 s. Neither happened on 6d9bd4c. No seed had a violation.
+
+## Audit of bd325c8 and 3f6f238
+
+By a second model that wrote none of the product. Measured on 14 shared cores, two or three runs at once, for 300 s
+(3f6f238: 270 s), with 5 servers and 32 partitions.
+
+| Seed | Commit | Episodes | Faults | Attempts | Outage, s | Result |
+|---|---|---|---|---|---|---|
+| 801 | bd325c8 | Default | 369 | 304,905 | 2.16 | Passed |
+| 802 | bd325c8 | All `+queue` | 301 | 281,081 | 1.66 | **Failed**, finding 13 |
+| 803 | bd325c8 | `+pipelines`; 3 managers, with 32 wiped, old or damaged disks | 439 | 994,781 | 1.69 | Passed |
+| 804 | 3f6f238 | Default | 365 | 367,704 | 1.24 | Passed |
+| 805 | 3f6f238 | `+pipelines`, `+burst`, `+queue`; 3 managers | 563 | 484,483 | 1.49 | **Failed**, finding 13 |
+
+No history violates P1 to P5. The failed runs did not reach the checks of `FLUSHALL` and restore. Concurrent `tests/audit/run`
+commands race in `find_base_port`: two of three stopped in their unit tests, so all seeds but 803 ran `audit.py --base-port`.
+
+13. **`DBSIZE` did not reach the number of `KEYS` within the audit's 90 s.** Restarted copies of the data had 32 and 9 expired keys that
+    awaited the sweep. The counts agreed after 205 s and 140 s, and `KEYS` never changed. One partition held 19,160 and 9,003 keys, and
+    the sweep divides its 10 steps per second equally among partitions and keyspaces. No document gives a deadline, and the store is
+    unchanged since a7310ea. The check was neither relaxed nor rerun.
+14. **592097a multiplied the hold timeout.** A request also waits for output when replies are delayed behind another held request.
+    A pipeline to five unavailable partitions, followed by four reads of 300 kB, got `TRYAGAIN` after 4, 8, 12, 16 and 20 s. On
+    a7310ea, and with the fix 3f6f238, all five come after 4.0 s. No version reorders: only the first request of a connection and
+    partition is in a queue.
+15. **On 3f6f238, repeated abandonment of a fragmented write has no time limit.** Its next attempt is judged by `progressed_at`, which each
+    fragment advances. Found by reading. Up to eight loops of `admin verify` did not reproduce it: the write completed within 3.8 s.
+
+**`>=` in `handle_hello` cannot affect a member**, judged by reading. Equal applied indexes in one group imply equal member lists. A
+joining manager has no group until it installs a snapshot, and Raft refuses a snapshot that omits its receiver.
+
+**Ignoring silent peers added no false disk verdict** in four simulated plans with equal disks and frozen servers: 2 of 40 seeds had a verdict,
+against 3 before. It loses a true one. With one of three servers frozen, a disk of 50 ms is found slow in 0 of 10 seeds, against 10 before. No seed had a violation.
+
+**Seed 90046514 was no product bug.** In an instrumented replay with the old fault model, one delayed engine write of the wiped server-1 ran from
+5.81 to 16.92 s, although the faults had ended at 6.14 s. The server registered after it, and the partition was reconciled at 17.09 s.
+`end_disk_delay` changes no check or deadline, so the checks are as strict. The faults are slightly milder: a job in progress when an outage ends
+takes at most 1.5 times the delay, instead of 10.5 times. The old model fails 1 of 500 latency seeds of that plan, and the new one none.
