@@ -482,23 +482,36 @@ mod tests {
     use super::*;
     use crate::request::{Operation, RequestHeader};
 
+    fn create_request(arrival: u64) -> ParkedRequest {
+        let header = RequestHeader {
+            origin: Origin::new_ordered(Default::default()),
+            operation: Operation::Clear,
+            partition: 0,
+            slot: 0,
+            protocol: rushkv_resp::Protocol::Resp2,
+            envelope: None,
+            received_at: Instant(arrival),
+            ticket: None,
+            has_passed_long_queue: false,
+        };
+        let request = Request { header, watches: &[], frames: &[], commands: &[] };
+        ParkedRequest::new(&request)
+    }
+
+    #[test]
+    fn wait_for_output_restarts_the_timeout_of_loads_only() {
+        let (mut waiting, connection) = (WaitingRequests::new(1), Default::default());
+        waiting.enqueue_request(Wait::Output(connection), create_request(1));
+        waiting.wake_output_waiters(connection, Instant(9));
+        let request = waiting.runnable.pop_front().unwrap();
+        assert_eq!((request.held_since, request.progressed_at), (Instant(1), Instant(9)));
+    }
+
     #[test]
     fn writes_wait_for_capacity_in_the_order_of_their_arrival() {
         let mut waiting = WaitingRequests::new(1);
         for arrival in [2, 3, 1] {
-            let header = RequestHeader {
-                origin: Origin::new_ordered(Default::default()),
-                operation: Operation::Clear,
-                partition: 0,
-                slot: 0,
-                protocol: rushkv_resp::Protocol::Resp2,
-                envelope: None,
-                received_at: Instant(arrival),
-                ticket: None,
-                has_passed_long_queue: false,
-            };
-            let request = Request { header, watches: &[], frames: &[], commands: &[] };
-            waiting.enqueue_request(Wait::WriteCapacity(0), ParkedRequest::new(&request));
+            waiting.enqueue_request(Wait::WriteCapacity(0), create_request(arrival));
         }
         waiting.wake_partition(0);
         let woken = std::iter::from_fn(|| waiting.pop_woken_request());
