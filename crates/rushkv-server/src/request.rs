@@ -98,6 +98,8 @@ pub(crate) struct ParkedRequest {
     pub held_since: Instant,
     /// The time of the request's latest fragment or wait for output, or else `held_since`.
     pub progressed_at: Instant,
+    /// The end of the request's latest wait for output, or else its arrival.
+    pub output_ready_at: Instant,
     pub is_write: bool,
     watch_bytes: usize,
     /// The watches, followed by the frames.
@@ -111,6 +113,7 @@ impl ParkedRequest {
             header: request.header,
             held_since: request.header.received_at,
             progressed_at: request.header.received_at,
+            output_ready_at: request.header.received_at,
             is_write: request.is_write(),
             watch_bytes: request.watches.len(),
             bytes,

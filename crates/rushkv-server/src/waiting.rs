@@ -164,7 +164,7 @@ impl WaitingRequests {
     /// not count against their next load.
     pub(crate) fn wake_output_waiters(&mut self, connection: ConnectionId, now: Instant) {
         for mut request in self.queues.remove(&Wait::Output(connection)).unwrap_or_default().requests {
-            request.progressed_at = now;
+            (request.output_ready_at, request.progressed_at) = (now, now);
             self.runnable.push_back(request);
         }
     }
@@ -393,8 +393,11 @@ impl Server {
         }
         self.charge_turn(start);
         request.header.ticket = None;
-        let waiting_since =
-            if matches!(wait, Some(Wait::Load(_))) { request.progressed_at } else { request.held_since };
+        let waiting_since = if matches!(wait, Some(Wait::Load(_))) {
+            request.held_since.max(request.output_ready_at)
+        } else {
+            request.held_since
+        };
         match wait {
             None => self.release_request(&request),
             Some(wait @ Wait::Output(_)) => self.waiting.enqueue_request(wait, request),
@@ -504,7 +507,7 @@ mod tests {
         waiting.enqueue_request(Wait::Output(connection), create_request(1));
         waiting.wake_output_waiters(connection, Instant(9));
         let request = waiting.runnable.pop_front().unwrap();
-        assert_eq!((request.held_since, request.progressed_at), (Instant(1), Instant(9)));
+        assert_eq!((request.held_since, request.output_ready_at), (Instant(1), Instant(9)));
     }
 
     #[test]

@@ -17,6 +17,8 @@ const EVICTION_COST_PER_TURN: usize = 512;
 const EVICTION_BACKOFF: Duration = Duration::from_millis(50);
 /// The number of partitions that the sweep examines for keys with an expiry in one turn.
 const SWEEP_PARTITIONS_PER_TURN: usize = 64;
+/// An unfinished pass gets up to this many steps in a row, so a large partition gets more steps than a small one.
+const MAX_CONSECUTIVE_SWEEP_STEPS: usize = 32;
 
 /// The position of the clock hand among the partitions.
 #[derive(Default)]
@@ -120,9 +122,17 @@ impl Store {
         if now < self.sweep.deadline {
             return self.sweep.deadline;
         }
-        for _ in 0..self.promoted_partitions.len().min(SWEEP_PARTITIONS_PER_TURN) {
-            let id = self.find_next_partition(self.sweep.partition).expect("a partition is promoted");
-            self.sweep.partition = id;
+        let previous = self.partitions.get(self.sweep.partition as usize).and_then(Option::as_ref);
+        let continues_pass = previous.is_some_and(|partition| {
+            partition.sweep_cursors != [0; 2]
+                && !partition.sweep_step_count.is_multiple_of(MAX_CONSECUTIVE_SWEEP_STEPS)
+        });
+        for attempt in 0..self.promoted_partitions.len().min(SWEEP_PARTITIONS_PER_TURN) {
+            if attempt > 0 || !continues_pass {
+                self.sweep.partition =
+                    self.find_next_partition(self.sweep.partition).expect("a partition is promoted");
+            }
+            let id = self.sweep.partition;
             let partition = get_partition_mut(&mut self.partitions, id);
             let (promotion, state) = (partition.promotion, partition.cache.state);
             let mut keyspaces = [Keyspace::User, Keyspace::Hidden];
