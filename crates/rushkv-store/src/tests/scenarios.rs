@@ -248,6 +248,34 @@ fn the_sweep_deletes_expired_keys_that_nobody_reads() {
 }
 
 #[test]
+fn small_partitions_hardly_delay_the_sweep_of_a_large_one() {
+    let mut harness = open_harness(1 << 30);
+    for index in 0..10_000 {
+        harness.run_command(&format!("SET key{index} v{}", if index % 100 == 0 { " PX 100" } else { "" }));
+    }
+    restart_cold(&mut harness);
+    for offset in 1..=5 {
+        let payload = harness.log[0].clone();
+        let entries = crate::UnappliedEntries {
+            replica: rushkv_types::ReplicaId(1_000 + u64::from(offset)),
+            applied_version: 0,
+            last_version: 1,
+            payloads: Box::new(move |visit| visit(1, &payload)),
+        };
+        harness.store.promote_partition(&mut harness.host, PARTITION + offset, entries);
+    }
+    harness.wall_time += 100;
+    // One pass has 20 steps of five turns each.
+    for _ in 0..200 {
+        harness.run_turn();
+        let call = harness.build_call(None);
+        harness.log.extend(harness.store.delete_expired_keys(call).map(<[u8]>::to_vec));
+    }
+    harness.run_checkpoint();
+    assert_eq!(harness.store.get_key_count(PARTITION), Some(9_900));
+}
+
+#[test]
 fn a_checkpoint_merges_writes_and_deletes_only_large_collections_by_range() {
     let mut harness = open_harness(1 << 20);
     for _ in 0..100 {
