@@ -343,3 +343,19 @@ against 3 before. It loses a true one. With one of three servers frozen, a disk 
 5.81 to 16.92 s, although the faults had ended at 6.14 s. The server registered after it, and the partition was reconciled at 17.09 s.
 `end_disk_delay` changes no check or deadline, so the checks are as strict. The faults are slightly milder: a job in progress when an outage ends
 takes at most 1.5 times the delay, instead of 10.5 times. The old model fails 1 of 500 latency seeds of that plan, and the new one none.
+
+## Audit of cf7590f
+
+For finding 13, an unfinished pass of the sweep now gets up to 32 steps in a row. Finishing each pass first would hide a mass expiry
+elsewhere for ten minutes per 1.5 GB. A pause after each finished pass would delay small partitions on an idle server too. For finding 15,
+the end of a wait for output has its own field. A third model then repeated the two failed seeds, on 8 cores.
+
+| Seed | Episodes | Faults | Attempts | Outage, s | Result |
+|---|---|---|---|---|---|
+| 802 | `many`, `swap`, `long`, `few`, `restart-all` and `drain`, each `+queue` | 263 | 339,601 | 1.76 | **Failed**, finding 13 again |
+| 805 | `many+pipelines,restart-all+pipelines,few+burst,restart-all+burst,many+queue`, a guess at the earlier run; 3 managers | 456 | 419,496 | 3.25 | Passed |
+
+Neither history violates P1 to P5. A restarted copy of the data of seed 802 converged in 52 s instead of 205 s. Why the running cluster
+needed over 90 s is unknown. One suspect: a keyspace whose last expiring key is deleted during a pass keeps its cursor, so its partition
+then takes 32 steps at every visit, however small it is. Untried: reset that cursor, or keep an index of deadlines, which would make the
+sweep independent of the size of the values.
