@@ -215,3 +215,7 @@ had shown none of them, so it finds slow recoveries, but not the states that nev
 | `silent_peer_excuses_a_slow_disk` (40 of 100) | A peer had a slow disk just before it was cut off. Its last report kept the primary's disk, at 217 ms, from being an outlier | Only peers that have answered within 2 s count |
 | `slow_reader_is_refused_after_waiting_for_output` (19 of 100) | A read that had waited for a slow client was past its hold timeout, so its next wait ended in a refusal. 1,995 refusals used up the link | The timeout of loads restarts after a wait for output. Restarting every timeout was wrong: an audit found that a pipeline to five unavailable partitions was then refused after 4, 8, 12, 16 and 20 s |
 | `disk_delay_outlasts_its_fault` (1 of 100) | The simulator applied its tenfold outliers to an injected disk delay of 1,260 ms, so one job was still running 10 s after the fault had ended | Simulator: at the end of the fault, a job keeps at most 1.5 times the delay |
+
+Three runs of 100,000 seeds then passed, one on each of the following builds. A fourth found `managers_elect_nobody_after_a_promotion`, which is open.
+The leader loses its disk 5 ms after it has promoted a learner, and both survivors finish their verification but elect nobody. The suspect
+is that they disagree about the promotion. The plan also fails at 309dc2f, before the changes to the leadership transfer and to `handle_hello`.
