@@ -63,16 +63,21 @@ class DevCluster(contextlib.ExitStack):
     def __enter__(self) -> Self:
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="rushkv-test-")))
         self.secrets = self.directory / "secrets"
-        options = [f"--servers={self.server_count}", f"--partitions={self.partition_count}"]
-        options += [f"--base-port={find_base_port(self.server_count)}", f"--data-dir={self.directory}/data"]
         if self.is_secure:
             command = [os.environ["RUSHKV"], "credentials", "create", str(self.secrets)]
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self.start_nodes(find_base_port(self.server_count))
+        return self
+
+    def start_nodes(self, base_port: int) -> None:
+        options = [f"--servers={self.server_count}", f"--partitions={self.partition_count}"]
+        options += [f"--base-port={base_port}", f"--data-dir={self.directory}/data"]
+        if self.is_secure:
             options.append(f"--credentials={self.secrets}")
         nodes = json.loads(self.enter_context(run_subcommand("dev", "--json", *options)))["nodes"]
         self.servers = {node["address"]: node for node in nodes if node["role"] == "server"}
+        self.managers = {node["address"]: node for node in nodes if node["role"] == "manager"}
         self.address = ",".join(self.servers)
-        return self
 
     def run_admin(self, *arguments: str) -> str:
         command = [os.environ["RUSHKV"], "admin", f"--address={self.address}", *arguments]

@@ -1,0 +1,78 @@
+"""Opens the data directories, the users file and the backup that a release has written."""
+
+import json
+import os
+import signal
+import subprocess
+import tarfile
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+from dev_cluster import DevCluster
+from fixture import FixtureCluster, lock_ports, read_contents
+from redis import RedisCluster
+from redis.exceptions import NoPermissionError
+
+SOURCE_DIRECTORY = Path(__file__).parent
+FIXTURE_PATH = SOURCE_DIRECTORY / "e7d3e26.tar.xz"
+
+
+class StoredDataTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-test-")))
+        with tarfile.open(FIXTURE_PATH) as archive:
+            archive.extraction_filter = getattr(tarfile, "data_filter", None)
+            archive.extractall(self.directory)
+        self.expected = json.loads((self.directory / "expected.json").read_text())
+        # `RKV.ONCE` records and TTLs expire, so the nodes run with the wall clock of the fixture's creation.
+        library_path = self.directory / "wall_clock_offset.so"
+        offset_option = f"-DOFFSET_SECONDS={self.expected['time_seconds'] - int(time.time())}"
+        source_path = SOURCE_DIRECTORY / "wall_clock_offset.c"
+        subprocess.run(["cc", "-shared", "-fPIC", offset_option, source_path, "-o", library_path], check=True)
+        self.enterContext(patch.dict(os.environ, LD_PRELOAD=str(library_path)))
+
+    def assert_contents(self, client: Any, expected_contents: Any, field_names: list[str]) -> None:
+        contents = read_contents(client)
+        self.assertEqual(sorted(contents), sorted(expected_contents))
+        for key, expected in expected_contents.items():
+            different_fields = [name for name in field_names if contents[key][name] != expected[name]]
+            self.assertEqual(different_fields, [], key)
+
+    def test_killed_cluster_opens(self) -> None:
+        self.enterContext(lock_ports())
+        # The second start reads whatever the first one has migrated or written.
+        for start_count in (1, 2):
+            with FixtureCluster(self.directory) as cluster:
+                cluster.wait_until_healthy()
+                cluster.run_admin("verify")
+                client = cluster.connect_client()
+                for command in self.expected["once_commands"]:
+                    self.assertEqual(client.execute_command(*command), 1, command)
+                self.assertEqual(client.incr("added"), start_count)
+                client.delete("added")
+                self.assert_contents(
+                    client, self.expected["contents"], ["type", "value", "expires_at", "version"]
+                )
+                client.set("added", start_count)
+
+                reader = cluster.connect_client("reader")
+                self.assertEqual(reader.get("table:0"), b"1")
+                self.assertRaises(NoPermissionError, reader.get, "log:0")
+                self.assertRaises(NoPermissionError, reader.incr, "table:0")
+                for node in cluster.servers.values():
+                    os.kill(node["pid"], signal.SIGKILL)
+
+    def test_backup_restores(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        cluster.run_admin("restore", str(self.directory / "backup"))
+        host, port = next(iter(cluster.servers)).split(":")
+        with RedisCluster(host, int(port), protocol=2) as client:
+            self.assert_contents(client, self.expected["backup_contents"], ["type", "value", "expires_at"])
+
+
+if __name__ == "__main__":
+    unittest.main()
