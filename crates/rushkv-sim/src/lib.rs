@@ -5,7 +5,8 @@
 //! 1. The nodes start, and the operator creates the cluster.
 //! 2. Clients send requests while the injector runs the fault schedule.
 //! 3. The faults end, except for the plan's outages. Every recoverable partition must serve within 10 s.
-//! 4. The outages end. The cluster must serve and become healthy, and no running node is restarted.
+//! 4. The outages end. The cluster must serve and become healthy, and no running node is restarted. The operator
+//!    recovers each partition that cannot recover by itself.
 //! 5. The auditor reads every key, and the whole history is checked against a model of the commands.
 //!
 //! Throughout, oracles check commits, leases, checkpoints and configurations after every turn.
@@ -23,6 +24,7 @@ pub mod fuzzing;
 mod oracles;
 mod phases;
 pub mod plan;
+mod repair;
 pub mod report;
 #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it runs outside the simulation")]
 mod runner;

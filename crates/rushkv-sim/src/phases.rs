@@ -4,12 +4,9 @@ use std::collections::BTreeSet;
 
 use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
-use rushkv_types::{
-    Configuration, Duration, Member, PartitionId, StoreId, StoreState, compute_slot, get_partition,
-};
+use rushkv_types::{Duration, PartitionId, StoreState, compute_slot, get_partition};
 
 use crate::clients::MAX_TTL;
-use crate::cluster::ClusterNode;
 use crate::driver::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::faults::MAX_WALL_CLOCK_SKEW_MS;
 use crate::plan::{Plan, Topology};
@@ -19,7 +16,7 @@ use crate::simulation::Simulation;
 /// The time within which a recoverable partition must serve.
 const SERVICE_DEADLINE: Time = 10 * SECOND;
 /// The time within which a cluster without faults must become healthy. It covers readmission backoff.
-const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
+pub(crate) const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
 /// The size of a `WRONGTYPE` error, which is the reply to most commands of the final reads.
 const AUDIT_REPLY_BYTES: u64 = 68;
 const ADMIN_RETRY_INTERVAL: Time = 100 * MILLISECOND;
@@ -33,7 +30,7 @@ struct ServiceProbe {
 
 impl ServiceProbe {
     fn new(partition: PartitionId, partition_count: u32, now: Time) -> Self {
-        let mut keys = (0..).map(|index| format!("{{probe.{index}}}:a"));
+        let mut keys = (0..).map(|index| format!("{{probe.{now}.{index}}}:a"));
         let is_in_partition =
             |key: &String| get_partition(compute_slot(key.as_bytes()), partition_count) == partition;
         let key = keys.find(is_in_partition).expect("every partition has a key");
@@ -86,20 +83,17 @@ impl Simulation {
         for _ in self.cluster.get_servers() {
             self.end_forgotten_drain()?;
         }
-        let mut is_complete = self.check_service(plan.topology.partition_count)?;
+        self.check_service(plan.topology.partition_count)?;
         // A graceful restart can outlast that check, because the server keeps serving until it exits.
         if self.injector.has_pending_shutdown() {
             let deadline = self.world.now + SERVICE_DEADLINE;
             self.wait_until(deadline, |simulation| !simulation.injector.has_pending_shutdown())?;
-            is_complete = self.check_service(plan.topology.partition_count)? || is_complete;
+            self.check_service(plan.topology.partition_count)?;
         }
         self.clients.set_load_enabled(&mut self.world, false);
-        if self.check_convergence(plan.topology.partition_count, is_complete)? {
-            self.wait_for_host_spread(&plan.topology)?;
-            self.read_all_keys()?;
-        } else {
-            self.world.count_probe("sim_partition_needs_operator", 0, self.world.now);
-        }
+        self.repair_cluster(plan)?;
+        self.wait_for_host_spread(&plan.topology)?;
+        self.read_all_keys()?;
         self.check_client_history(plan)
     }
 
@@ -138,25 +132,6 @@ impl Simulation {
         self.execute_admin_request(&request).map(drop)
     }
 
-    /// Requires the cluster to become healthy if all partitions serve, which `is_complete` states. Returns whether it
-    /// is healthy.
-    ///
-    /// The operator acts in one case, and only after the cluster has had its whole deadline: a recovery needs two
-    /// logs, and the second is on a quarantined server.
-    fn check_convergence(&mut self, partition_count: u32, is_complete: bool) -> Result<bool, Violation> {
-        if !is_complete && self.find_quarantined_witness().is_none() {
-            return Ok(false);
-        }
-        let Err(violation) = self.wait_for_health() else { return Ok(true) };
-        let witness =
-            self.find_quarantined_witness().filter(|_| violation.kind == ViolationKind::Convergence);
-        let request = AdminRequest::Remove { server: witness.ok_or(violation)?.to_string() };
-        self.world.count_probe("sim_quarantined_server_removed", 0, self.world.now);
-        self.execute_admin_request(&request).map(drop)?;
-        self.check_service(partition_count)?;
-        self.wait_for_health().map(|_| true)
-    }
-
     /// Waits until the members of each partition are on different hosts, as far as there are enough. A healthy cluster
     /// may not be there yet, because a server that has just restarted receives no copy.
     fn wait_for_host_spread(&mut self, topology: &Topology) -> Result<(), Violation> {
@@ -176,23 +151,6 @@ impl Simulation {
         let Some(partition) = late_partition else { return Ok(()) };
         let message = format!("two members stay on one host, although there are {host_count} hosts");
         Err(Violation::new(ViolationKind::Configuration, Some(partition as PartitionId), message))
-    }
-
-    /// Returns a quarantined member of a partition whose only other member has restarted.
-    fn find_quarantined_witness(&self) -> Option<StoreId> {
-        let (world, cluster) = (&self.world, &self.cluster);
-        let is_quarantined = |member: &Member| {
-            let node =
-                cluster.find_store(world, member.store).and_then(|machine| cluster.nodes[machine].as_ref());
-            matches!(node, Some(ClusterNode::Quarantine(_)))
-                && cluster.map.get_current_member(member.store).is_some()
-        };
-        let find_witness = |configuration: &Configuration| {
-            let (quarantined, others): (Vec<_>, Vec<_>) =
-                configuration.iter_members().partition(is_quarantined);
-            quarantined.first().copied().filter(|_| others.len() == 1 && !cluster.map.is_current(others[0]))
-        };
-        cluster.map.partitions.iter().find_map(find_witness).map(|member| member.store)
     }
 
     /// Requires every recoverable partition to complete a write and a read within [`SERVICE_DEADLINE`].
@@ -219,7 +177,10 @@ impl Simulation {
 
     /// Waits until the manager reports a healthy and settled cluster, and every manager votes.
     pub fn wait_for_health(&mut self) -> Result<Box<ClusterStatus>, Violation> {
-        let deadline = self.world.now + CONVERGENCE_DEADLINE;
+        self.wait_for_health_until(self.world.now + CONVERGENCE_DEADLINE)
+    }
+
+    pub(crate) fn wait_for_health_until(&mut self, deadline: Time) -> Result<Box<ClusterStatus>, Violation> {
         loop {
             self.end_forgotten_drain()?;
             let result = self.execute_admin_request(&AdminRequest::Status)?;

@@ -322,6 +322,9 @@ pub struct Outage {
 pub enum OutageKind {
     /// The process is down.
     Stop(StopKind),
+    /// The process is down, and returns with an empty disk even if no other member is left. It is an ordinary stop
+    /// while another server lacks synced data.
+    LoseDisk,
     /// The process is suspended.
     Freeze,
     /// All jobs wait.

@@ -46,7 +46,7 @@ pub struct Simulation {
     /// The operator is running a recovery that accepts data loss.
     pub(crate) is_data_loss_permitted: bool,
     operator: Operator,
-    oracles: Oracles,
+    pub(crate) oracles: Oracles,
     turn_pool: TurnPool,
     random: Random,
 }

@@ -91,11 +91,16 @@ pub fn draw_plan(seed: u64) -> Plan {
         enable_large_values(&mut plan, choose_value(&mut random, &[32 << 10, 128 << 10, 512 << 10, 2 << 20]));
     }
     let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
-    let (mut faults, outages) = (generator.draw_schedule(), generator.draw_outages(60));
+    let (mut faults, mut outages) = (generator.draw_schedule(), generator.draw_outages(60));
     if generator.random.draw_chance(1, 8) {
         faults.extend(generator.draw_undecided_proposal());
-        faults.sort_by_key(|fault| fault.at_ms);
     }
+    if generator.random.draw_chance(1, 40) {
+        let (isolation, loss) = generator.draw_loss_of_all_members();
+        faults.push(isolation);
+        outages = vec![loss];
+    }
+    faults.sort_by_key(|fault| fault.at_ms);
     (plan.faults, plan.outages) = (faults, outages);
     plan
 }
@@ -373,6 +378,22 @@ impl FaultGenerator<'_> {
             },
             Fault { trigger, ..create_fault(at_ms, self.draw_server(), link_fault, outage_ms + 1_500) },
         ]
+    }
+
+    /// Isolates a member at the end of the fault phase, and then empties the disks of the remaining members. The
+    /// operator must recover from a log that is short or divergent, or from none.
+    fn draw_loss_of_all_members(&mut self) -> (Fault, Outage) {
+        let members = [
+            Target::Primary(self.partition),
+            Target::Backup(self.partition, 0),
+            Target::Backup(self.partition, 1),
+        ];
+        let duration_ms = self.random.draw_between(100, 1_500);
+        let (peers, direction) = (Target::Machines, LinkDirection::Both);
+        let kind = FaultKind::Link { peers, direction, effect: LinkEffect::Drop };
+        let target = choose_value(&mut self.random, &members[..2]);
+        let isolation = create_fault(self.plan.fault_phase_ms - duration_ms, target, kind, duration_ms);
+        (isolation, Outage { target: Target::Union(members.into()), kind: OutageKind::LoseDisk })
     }
 
     /// Draws the clock errors and link conditions that last for the whole fault phase.

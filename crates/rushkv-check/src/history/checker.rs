@@ -6,6 +6,7 @@ use std::fmt::{self, Write};
 use rushkv_types::{Duration, PartitionId, Version, get_hash_key, get_partition};
 use serde::Serialize;
 
+use super::command::Command;
 use super::model::Expected;
 use super::record::{History, Operation, Outcome, Reply, Timestamp};
 use super::scans::{derive_observations, find_page};
@@ -17,6 +18,7 @@ const TIME_RESOLUTION: Duration = Duration::from_millis(2);
 const MAX_VIOLATIONS: usize = 20;
 const MAX_CONTEXT_WRITES: usize = 7;
 const MAX_CONTEXT_READS: usize = 3;
+const MAX_CONTEXT_FAILED_WRITES: usize = 7;
 const MAX_LINE_CHARACTERS: usize = 400;
 
 /// The assumptions under which a history is checked.
@@ -184,7 +186,7 @@ fn check_hash_key(
         Verdict::Impossible { call_index, state, expected } => (
             ViolationKind::NotLinearizable,
             calls[call_index].operation.completed_at,
-            describe_counterexample(&calls, &calls[call_index], &state, &expected),
+            describe_counterexample(operations, &calls, &calls[call_index], &state, &expected),
         ),
         Verdict::Inconclusive => {
             let uncertain_count = calls.iter().filter(|call| call.reply.is_none()).count();
@@ -213,7 +215,9 @@ fn remove_unused_watches(calls: &mut Vec<Call<'_>>) {
 }
 
 /// Shows the call that cannot be linearized, a state that leads up to it, and the nearest related calls.
+/// Failed writes are no calls, but one that was applied may be the cause, so they are taken from `operations`.
 fn describe_counterexample(
+    operations: &[&Operation],
     calls: &[Call<'_>],
     failing: &Call<'_>,
     state: &State<'_>,
@@ -231,18 +235,27 @@ fn describe_counterexample(
             Some(object) => format!("  {key} = {}", format_line(format_args!("{object:?}"))),
         });
     }
-    let mut related: Vec<_> = calls
-        .iter()
-        .filter(|call| !std::ptr::eq(*call, failing) && call.time.earliest <= failing.time.latest)
-        .filter(|call| call.keys.iter().any(|key| failing.keys.contains(key)))
-        .map(|call| call.operation)
-        .collect();
+    let is_related = |operation: &&Operation| {
+        let commands = operation.request.get_commands().iter().map(|text| Command::parse_text(text));
+        !std::ptr::eq(*operation, failing.operation)
+            && operation.invoked_at <= failing.time.latest
+            && commands.flat_map(|command| command.list_keys()).any(|key| failing.keys.contains(&key))
+    };
+    let mut related: Vec<_> = calls.iter().map(|call| call.operation).filter(is_related).collect();
     related.sort_by_key(|operation| operation.completed_at);
     let (writes, reads): (Vec<_>, Vec<_>) =
         related.into_iter().partition(|operation| operation.request.is_write());
-    for (name, operations, max_count) in
-        [("writes", writes, MAX_CONTEXT_WRITES), ("reads", reads, MAX_CONTEXT_READS)]
-    {
+    let is_failed_write =
+        |operation: &&Operation| operation.outcome == Outcome::Failed && operation.request.is_write();
+    let mut failed_writes: Vec<_> =
+        operations.iter().copied().filter(is_failed_write).filter(is_related).collect();
+    failed_writes.sort_by_key(|operation| operation.completed_at);
+    let sections = [
+        ("writes", writes, MAX_CONTEXT_WRITES),
+        ("failed writes", failed_writes, MAX_CONTEXT_FAILED_WRITES),
+        ("reads", reads, MAX_CONTEXT_READS),
+    ];
+    for (name, operations, max_count) in sections.into_iter().filter(|section| !section.1.is_empty()) {
         append_line(format!("the latest {name} of these keys:"));
         for operation in &operations[operations.len().saturating_sub(max_count)..] {
             append_line(format!("  {}", format_line(operation)));

@@ -23,6 +23,7 @@ mod command;
 mod generator;
 mod model;
 mod record;
+mod rollback;
 mod scans;
 mod search;
 mod state;

@@ -55,6 +55,28 @@ fn detects_lost_write_and_stale_read() {
 }
 
 #[test]
+fn counterexample_shows_earlier_failed_writes_of_its_keys() {
+    let script = "0 1 SET {k}a x -> failed \n 0 1 SET {k}b y -> failed \n 2 3 GET {k}a -> \"x\" \n 4 5 SET {k}a z -> failed";
+    let report = check_history(&parse_script(script), &CheckSettings::default());
+    let description = &report.violations[0].description;
+    let expected =
+        "the latest failed writes of these keys:\n  [0.000000, 0.001000] client 0: SET {k}a x -> failed";
+    assert!(description.ends_with(expected), "{description}");
+}
+
+#[test]
+fn rollback_keeps_earlier_writes_and_forbids_later_ones() {
+    let settings = CheckSettings { partition_count: 1, ..CheckSettings::default() };
+    let script = "0 1 INCR k -> 1 \n 2 6 INCR k -> 2 \n 7 8 INCR k -> 3 \n 8 9 GET k -> \"3\"";
+    for (reply, is_valid) in [("null", false), ("\"1\"", true), ("\"2\"", true), ("\"3\"", false)] {
+        let mut history = parse_script(script);
+        history.roll_back_partition(0, 1, 5 * MILLISECOND);
+        history.merge_history(parse_script(&format!("20 21 GET k -> {reply}")));
+        assert_eq!(list_violations(&history, &settings).is_empty(), is_valid, "the final read is {reply}");
+    }
+}
+
+#[test]
 fn detects_torn_multi_key_write() {
     let script = "0 9 MSET {k}a x {k}b x -> uncertain \n 1 2 MGET {k}a {k}b -> ?";
     assert_nonlinearizable(script, r#"["x","x"]"#, r#"["x",null]"#);

@@ -238,6 +238,9 @@ pub struct PartitionRecovery {
     pub primary: Address,
     /// The last version that the server holds. Every later write is lost.
     pub last_version: u64,
+    /// The epoch of that version. A write that was acknowledged in a later epoch may be lost, whatever its version.
+    #[serde(default)]
+    pub last_epoch: Epoch,
     /// The highest version that the manager knows to be committed. Later ones may be committed too.
     pub known_committed_version: u64,
 }

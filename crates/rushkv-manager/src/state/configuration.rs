@@ -25,6 +25,7 @@ impl ClusterState {
             partition: recovery.partition,
             primary: self.get_address(recovery.primary.store).to_owned(),
             last_version: recovery.last_entry.version,
+            last_epoch: recovery.last_entry.epoch,
             known_committed_version: self.map.partitions[recovery.partition as usize].committed.version,
         }
     }

@@ -150,11 +150,16 @@ impl Clients {
         }
     }
 
+    /// Applies `edit`, which may remove operations. None may be in progress.
+    pub fn edit_history(&mut self, edit: impl FnOnce(&mut History)) {
+        assert_eq!(self.count_pending(), 0, "an operation outlived the timeout of its client");
+        edit(&mut self.history);
+        self.finished_flags.truncate(self.history.operations.len());
+    }
+
     /// Discards the history, and moves the load to hash keys that start with `namespace`.
     pub fn restart_history(&mut self, namespace: &str) {
-        assert_eq!(self.count_pending(), 0, "an operation outlived the timeout of its client");
-        self.history = History::default();
-        self.finished_flags.clear();
+        self.edit_history(|history| history.operations.clear());
         self.unresolved_write_counts.clear();
         for (index, client) in (0..).zip(&mut self.clients) {
             namespace.clone_into(&mut client.generator_settings.namespace);

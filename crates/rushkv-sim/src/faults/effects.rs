@@ -224,9 +224,15 @@ impl Injector {
         for outage in outages {
             let mut machines = self.resolve_target(scope, &outage.target, None);
             machines.retain(|&machine| machine < self.machines.len());
+            let kind = match outage.kind {
+                OutageKind::LoseDisk if self.has_unrepaired_loss(scope) => {
+                    OutageKind::Stop(StopKind::PowerLoss)
+                }
+                kind => kind,
+            };
             for &machine in &machines {
                 if self.permits_outage(scope, machine) {
-                    self.begin_outage(scope, machine, outage.kind, &machines);
+                    self.begin_outage(scope, machine, kind, &machines);
                 }
             }
         }
@@ -248,6 +254,11 @@ impl Injector {
         }
         match kind {
             OutageKind::Stop(stop_kind) => self.stop_node(scope, machine, stop_kind, Time::MAX),
+            OutageKind::LoseDisk => {
+                self.stop_node(scope, machine, StopKind::PowerLoss, Time::MAX);
+                self.record_data_loss(scope, machine, DataLoss::EmptyDisk);
+                self.replace_disk(scope, machine);
+            }
             OutageKind::Freeze => world.freeze_process(machine, Time::MAX),
             OutageKind::StallDisk => world.stall_disk(machine, Time::MAX),
             OutageKind::FillDisk => {

@@ -80,6 +80,15 @@ impl Injector {
             && cluster.map.partitions.iter().all(keeps_intact_member)
     }
 
+    pub(super) fn has_unrepaired_loss(&mut self, scope: &Scope<'_>) -> bool {
+        self.forget_repaired_losses(scope);
+        let has_loss = |machine: Endpoint| {
+            self.machines[machine].unrepaired_loss.is_some()
+                || scope.world.machines[machine].device.table_damage.is_some()
+        };
+        scope.cluster.get_servers().any(has_loss)
+    }
+
     /// Returns whether a wall clock may be shifted from `now` to `end_time`, and reserves that period for it
     /// if the shift is a jump.
     pub(super) fn reserve_wall_clock_shift(&mut self, shift_ms: i64, now: Time, end_time: Time) -> bool {

@@ -7,6 +7,7 @@ mod reference;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use reference::CommittedEntry;
 use reference::ReferenceLog;
 use rushkv_manager::Manager;
 use rushkv_replication::{ReplicaRole, ReplicaStatus, Replicator};
@@ -93,7 +94,7 @@ impl Oracles {
         let recovery_sample_interval =
             if plan.benchmark.is_some() { FLEET_RECOVERY_SAMPLE_INTERVAL } else { RECOVERY_SAMPLE_INTERVAL };
         let create_record = |_| PartitionRecord {
-            reference: ReferenceLog::new(plan.lost_partition.is_some()),
+            reference: ReferenceLog::new(plan.benchmark.is_none()),
             recovery_epoch: 0,
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
@@ -110,6 +111,11 @@ impl Oracles {
             map_hashes: BTreeMap::new(),
             manager_revisions: vec![0; machine_count],
         }
+    }
+
+    /// Returns the committed log of `partition`.
+    pub fn list_commits(&self, partition: PartitionId) -> Vec<CommittedEntry> {
+        self.partitions[partition as usize].reference.entries.clone()
     }
 
     /// Returns whether [`Self::check_turn`] of a server needs other nodes. Only the checks of a primary do.
@@ -320,7 +326,7 @@ impl PartitionRecord {
         for (entry, payload) in
             entries.iter_entries().take_while(|(entry, _)| entry.version <= status.commit_version)
         {
-            let result = self.reference.record_commit(entry, payload);
+            let result = self.reference.record_commit(entry, payload, world.now);
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
             }

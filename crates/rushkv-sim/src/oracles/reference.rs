@@ -10,10 +10,17 @@ use rushkv_types::storage::{
 use rushkv_types::{EntryId, ReplicaId, Version};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::driver::Time;
+
 const REFERENCE_REPLICA: ReplicaId = ReplicaId(1);
 
-struct CommittedEntry {
-    id: EntryId,
+/// One entry of a [`ReferenceLog`].
+#[derive(Clone)]
+pub struct CommittedEntry {
+    /// The epoch and the version.
+    pub id: EntryId,
+    /// The start of the turn in which a replica first committed the entry.
+    pub commit_time: Time,
     payload_hash: u64,
     /// The digest of the state after the entry.
     digest: u64,
@@ -22,7 +29,7 @@ struct CommittedEntry {
 #[derive(Default)]
 pub(super) struct ReferenceLog {
     /// The entry of version `v` is at index `v - 1`.
-    entries: Vec<CommittedEntry>,
+    pub entries: Vec<CommittedEntry>,
     engine: MemoryEngine,
     /// The last entries, while they are incomplete parts of a write.
     fragments: Vec<Vec<u8>>,
@@ -56,9 +63,9 @@ impl ReferenceLog {
     /// Forgets the entries after `version`, which a recovery with data loss has abandoned.
     pub fn truncate_after(&mut self, version: Version) {
         let old = std::mem::replace(self, Self::new(true));
-        let payloads = old.payloads.expect("only a plan with a lost partition accepts data loss");
+        let payloads = old.payloads.expect("no fleet scenario accepts data loss");
         for (entry, payload) in old.entries.iter().zip(payloads).take(version as usize) {
-            self.record_commit(entry.id, &payload).expect("the entry was recorded before");
+            self.record_commit(entry.id, &payload, entry.commit_time).expect("the entry was recorded before");
         }
     }
 
@@ -67,7 +74,7 @@ impl ReferenceLog {
     }
 
     /// Records that a replica has committed an entry. Returns whether it is the first to do so.
-    pub fn record_commit(&mut self, id: EntryId, payload: &[u8]) -> Result<bool, String> {
+    pub fn record_commit(&mut self, id: EntryId, payload: &[u8], commit_time: Time) -> Result<bool, String> {
         let (payload_hash, last) = (xxh3_64(payload), self.get_last_entry());
         match self.entries.get(id.version as usize - 1) {
             Some(known) if known.id != id => {
@@ -83,7 +90,7 @@ impl ReferenceLog {
             None => {
                 let digest =
                     self.apply_payload(payload).map_err(|error| format!("committed {id:?}: {error}"))?;
-                self.entries.push(CommittedEntry { id, payload_hash, digest });
+                self.entries.push(CommittedEntry { id, commit_time, payload_hash, digest });
                 self.payloads.iter_mut().for_each(|payloads| payloads.push(payload.to_vec()));
                 Ok(true)
             }

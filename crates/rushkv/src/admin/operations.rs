@@ -183,10 +183,13 @@ fn format_plan(is_paused: bool, moves: &[PlannedMove]) -> anyhow::Result<String>
 
 fn format_recovery(is_applied: bool, partitions: &[PartitionRecovery]) -> anyhow::Result<String> {
     let mut text = String::new();
-    for PartitionRecovery { partition, primary, last_version, known_committed_version } in partitions {
+    for PartitionRecovery { partition, primary, last_version, last_epoch, known_committed_version } in
+        partitions
+    {
         write!(
             text,
-            "partition {partition}: {primary} has versions up to {last_version}; later writes are lost"
+            "partition {partition}: {primary} has versions up to {last_version} in epoch {last_epoch}; \
+             writes with later versions, or acknowledged in later epochs, are lost"
         )?;
         match known_committed_version.saturating_sub(*last_version) {
             0 => writeln!(text, ", if there were any")?,

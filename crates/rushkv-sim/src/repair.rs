@@ -1,0 +1,148 @@
+//! The operator's steps for partitions that cannot recover by themselves, and the check of what those steps lose.
+//!
+//! The operator acts only on a partition that the managers report as stuck and that the fault policy does not require
+//! to serve. `admin remove` of a quarantined server must lose nothing. `admin recover --accept-data-loss` may lose only
+//! the entries after the last one that it announces.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest, PartitionRecovery};
+use rushkv_types::{PartitionId, StoreId};
+
+use crate::cluster::ClusterNode;
+use crate::driver::{SECOND, Time};
+use crate::oracles::CommittedEntry;
+use crate::phases::CONVERGENCE_DEADLINE;
+use crate::plan::Plan;
+use crate::report::{Violation, ViolationKind};
+use crate::simulation::Simulation;
+
+/// The time for which the cluster is unhealthy before each step. It exceeds the timeout of every client, so no request
+/// is in flight during a step.
+const OPERATOR_DELAY: Time = 20 * SECOND;
+/// The time for which `admin status` may still report a partition as healthy after its members have stopped.
+const DETECTION_DELAY: Time = 3 * SECOND;
+
+/// A recovery with data loss whose effect has not been checked yet.
+struct AcceptedLoss {
+    announcement: PartitionRecovery,
+    /// The committed log before the recovery.
+    entries: Vec<CommittedEntry>,
+    /// A running member had all of them.
+    has_intact_member: bool,
+}
+
+impl Simulation {
+    /// Requires the cluster to become healthy within [`CONVERGENCE_DEADLINE`], and takes the steps that it needs for
+    /// that. Rolls the history back to what an accepted data loss has left.
+    pub(crate) fn repair_cluster(&mut self, plan: &Plan) -> Result<(), Violation> {
+        let (injector, scope) = self.get_injector();
+        if !(0..plan.topology.partition_count).all(|partition| injector.is_recoverable(&scope, partition)) {
+            self.run_until(self.world.now + DETECTION_DELAY)?;
+        }
+        let deadline = self.world.now + CONVERGENCE_DEADLINE;
+        let mut losses = Vec::new();
+        while let Err(violation) = self.wait_for_health_until(deadline.min(self.world.now + OPERATOR_DELAY)) {
+            if violation.kind != ViolationKind::Convergence || self.world.now >= deadline {
+                return Err(violation);
+            }
+            let partitions = self.list_stuck_partitions()?;
+            if let Some(store) = partitions.iter().find_map(|&id| self.find_quarantined_member(id)) {
+                self.world.count_probe("sim_quarantined_server_removed", 0, self.world.now);
+                self.execute_admin_request(&AdminRequest::Remove { server: store.to_string() }).map(drop)?;
+                self.check_service(plan.topology.partition_count)?;
+            } else if !partitions.is_empty() {
+                self.check_client_history(plan)?;
+                losses.extend(self.recover_with_data_loss(partitions)?);
+            }
+        }
+        losses.iter().try_for_each(|loss| self.check_accepted_loss(plan, loss))
+    }
+
+    /// Returns the partitions that `admin recover` lists, except those that must recover without an operator.
+    fn list_stuck_partitions(&mut self) -> Result<Vec<PartitionId>, Violation> {
+        let request = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+        let Ok(AdminReply::Recovery { partitions, .. }) = self.execute_admin_request(&request)? else {
+            return Ok(Vec::new());
+        };
+        let (injector, scope) = self.get_injector();
+        let partitions = partitions.iter().map(|recovery| recovery.partition);
+        Ok(partitions.filter(|&partition| !injector.is_recoverable(&scope, partition)).collect())
+    }
+
+    fn find_quarantined_member(&self, partition: PartitionId) -> Option<StoreId> {
+        let cluster = &self.cluster;
+        let mut stores = cluster.map.partitions[partition as usize].iter_members().map(|member| member.store);
+        stores.find(|&store| {
+            let node =
+                cluster.find_store(&self.world, store).and_then(|machine| cluster.nodes[machine].as_ref());
+            matches!(node, Some(ClusterNode::Quarantine(_)))
+                && cluster.map.get_current_member(store).is_some()
+        })
+    }
+
+    fn recover_with_data_loss(
+        &mut self,
+        partitions: Vec<PartitionId>,
+    ) -> Result<Vec<AcceptedLoss>, Violation> {
+        self.is_data_loss_permitted = true;
+        let list_state =
+            |&partition| (self.oracles.list_commits(partition), self.has_intact_member(partition));
+        let states: Vec<_> = partitions.iter().map(list_state).collect();
+        let request = AdminRequest::Recover { partitions, accept_data_loss: true };
+        let announcements = match self.execute_admin_request(&request)? {
+            Ok(AdminReply::Recovery { is_applied: true, partitions }) => partitions,
+            result => {
+                let message = format!("{request:?} returned {result:?} directly after its preview");
+                return Err(Violation::new(ViolationKind::Convergence, None, message));
+            }
+        };
+        self.world.count_probe("sim_stuck_partition_recovered", 0, self.world.now);
+        let create_loss = |(announcement, (entries, has_intact_member))| AcceptedLoss {
+            announcement,
+            entries,
+            has_intact_member,
+        };
+        Ok(announcements.into_iter().zip(states).map(create_loss).collect())
+    }
+
+    fn has_intact_member(&self, partition: PartitionId) -> bool {
+        let (world, cluster) = (&self.world, &self.cluster);
+        cluster.map.partitions[partition as usize].iter_members().any(|member| {
+            cluster.map.get_current_member(member.store).is_some()
+                && cluster.find_intact_member(world, member).and_then(|m| cluster.get_replicator(m)).is_some()
+        })
+    }
+
+    fn check_accepted_loss(&mut self, plan: &Plan, loss: &AcceptedLoss) -> Result<(), Violation> {
+        let PartitionRecovery { partition, last_version, last_epoch, .. } = loss.announcement;
+        let entries = self.oracles.list_commits(partition);
+        let is_lost = |entry: &&CommittedEntry| {
+            entries.get(entry.id.version as usize - 1).is_none_or(|other| other.id != entry.id)
+        };
+        let Some(first_lost) = loss.entries.iter().find(is_lost) else { return Ok(()) };
+        // A primary commits the entries that it has inherited together with its own first entry.
+        let batch = loss.entries.iter().filter(|entry| entry.commit_time == first_lost.commit_time);
+        let commit_epoch = batch.map(|entry| entry.id.epoch).max();
+        if loss.has_intact_member
+            || (first_lost.id.version <= last_version && commit_epoch <= Some(last_epoch))
+        {
+            let message = format!(
+                "{:?} is lost after {:?}, and has_intact_member was {}",
+                first_lost.id, loss.announcement, loss.has_intact_member
+            );
+            return Err(Violation::new(ViolationKind::Durability, Some(partition), message));
+        }
+        let has_diverged = first_lost.id.version <= last_version;
+        let probe =
+            if has_diverged { "sim_recovery_from_divergent_log" } else { "sim_recovery_from_short_log" };
+        self.world.count_probe(probe, 0, self.world.now);
+        let (partition_count, commit_time) = (plan.topology.partition_count, first_lost.commit_time);
+        self.clients.edit_history(|history| {
+            history.roll_back_partition(partition, partition_count, commit_time);
+            // The divergent entries hold an unknown subset of the later writes.
+            if has_diverged {
+                history.remove_slots_written_since(partition, partition_count, commit_time);
+            }
+        });
+        Ok(())
+    }
+}
