@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_resp::parse_integer;
 use smallvec::SmallVec;
 
-use crate::error::{NOT_A_FLOAT, NOT_AN_INTEGER, Result, fail_with};
+use crate::error::{NOT_A_FLOAT, NOT_AN_INTEGER, Result, SYNTAX_ERROR, fail_with};
 
 /// An option name in lower case, for use in a `match`. An argument that is too long to be one becomes empty.
 pub(crate) struct Keyword {
@@ -44,6 +44,36 @@ pub(crate) fn parse_count(argument: &[u8], minimum: u64, message: &'static str) 
 /// Parses the count of a pop command.
 pub(crate) fn parse_pop_count(argument: &[u8]) -> Result<u64> {
     parse_count(argument, 0, "ERR value is out of range, must be positive")
+}
+
+/// The arguments of `LMPOP`, `ZMPOP` or their blocking forms.
+pub(crate) struct MultiPop<'a, E> {
+    pub(crate) keys: &'a [&'a [u8]],
+    pub(crate) end: E,
+    pub(crate) count: u64,
+}
+
+impl<'a, E> MultiPop<'a, E> {
+    /// Parses `numkeys key... end [COUNT count]`.
+    pub(crate) fn parse_arguments(
+        arguments: &'a [&'a [u8]],
+        parse_end: fn(&[u8]) -> Result<E>,
+    ) -> Result<Self> {
+        let key_count = parse_count(arguments[0], 1, "ERR numkeys should be greater than 0")?;
+        let Some((keys, [end, options @ ..])) = arguments[1..].split_at_checked(key_count as usize) else {
+            return fail_with(SYNTAX_ERROR);
+        };
+        let end = parse_end(end)?;
+        let count = match options {
+            [] => 1,
+            [option, count, rest @ ..] if option.eq_ignore_ascii_case(b"count") => {
+                let count = parse_count(count, 1, "ERR count should be greater than 0")?;
+                rest.is_empty().then_some(count).ok_or(SYNTAX_ERROR)?
+            }
+            _ => return fail_with(SYNTAX_ERROR),
+        };
+        Ok(Self { keys, end, count })
+    }
 }
 
 /// Parses a double that is not NaN. A value out of range becomes infinite or zero.

@@ -98,11 +98,13 @@ pub(crate) type ScoredMember<'a> = (&'a [u8], f64);
 /// A collection as it was when the command started. An absent key is a collection without members.
 #[derive(Clone, Copy)]
 pub(crate) struct Collection<'a> {
-    view: &'a dyn View,
+    pub(crate) view: &'a dyn View,
     pub(crate) key: Key<'a>,
     pub(crate) object_type: ObjectType,
     pub(crate) member_count: u64,
-    expires_at: Option<WallTime>,
+    pub(crate) expires_at: Option<WallTime>,
+    /// See [`Header::value`].
+    pub(crate) header_value: &'a [u8],
 }
 
 impl<'a> Collection<'a> {
@@ -203,6 +205,7 @@ impl<'a> Context<'a> {
             object_type,
             member_count: header.map_or(0, |header| header.member_count),
             expires_at: header.and_then(|header| header.expires_at),
+            header_value: header.map_or(&[], |header| header.value),
         })
     }
 
@@ -276,7 +279,7 @@ impl<'a> Context<'a> {
         self.save_removals(&collection, removed_count)
     }
 
-    /// Executes `HLEN`, `SCARD` or `ZCARD`.
+    /// Executes `HLEN`, `LLEN`, `SCARD` or `ZCARD`.
     pub(crate) fn write_member_count(&mut self, key: &[u8], object_type: ObjectType) -> Result {
         let member_count = self.open_collection(key, object_type)?.member_count;
         self.reply.write_unsigned(member_count);

@@ -62,6 +62,12 @@ fn describe_unknown_command(arguments: &[&[u8]]) -> CommandError {
     format!("ERR unknown command '{name}', with args beginning with: {quoted}").into()
 }
 
+/// Returns the keys that the first of `arguments` counts, or none if the count is invalid.
+fn get_counted_keys<'a>(arguments: &'a [&'a [u8]]) -> &'a [&'a [u8]] {
+    let key_count = parse_integer(arguments[0]).and_then(|count| usize::try_from(count).ok());
+    arguments[1..].get(..key_count.unwrap_or(0)).unwrap_or_default()
+}
+
 impl<'a> Command<'a> {
     /// Returns true if the command may change its keys.
     #[inline]
@@ -79,18 +85,15 @@ impl<'a> Command<'a> {
             KeyPositions::None => {}
             KeyPositions::Range { first: 1, last: 1, .. } => keys.push(arguments[1]),
             KeyPositions::Range { first, last, step } => {
-                let end = usize::try_from(last).map_or(arguments.len(), |last| last + 1);
+                let end = usize::try_from(last)
+                    .map_or_else(|_| arguments.len() + 1 - usize::from(last.unsigned_abs()), |last| last + 1);
                 keys.extend(arguments.iter().take(end).skip(first.into()).step_by(step.into()).copied());
             }
             KeyPositions::Counted { count_index } => {
-                let count_index = usize::from(count_index);
-                let key_count =
-                    parse_integer(arguments[count_index]).and_then(|count| usize::try_from(count).ok());
-                keys.extend_from_slice(&arguments[1..count_index]);
-                keys.extend_from_slice(
-                    arguments[count_index + 1..].get(..key_count.unwrap_or(0)).unwrap_or_default(),
-                );
+                keys.extend_from_slice(&arguments[1..count_index.into()]);
+                keys.extend_from_slice(get_counted_keys(&arguments[count_index.into()..]));
             }
+            KeyPositions::CountedAfterOperand => keys.extend_from_slice(get_counted_keys(&arguments[2..])),
             KeyPositions::Wrapper => {
                 keys.push(arguments[1]);
                 keys.extend(self.get_inner_command().iter().flat_map(Command::get_keys));
@@ -113,6 +116,7 @@ impl<'a> Command<'a> {
     }
 
     /// Returns the command that `RKV.IFVERSION` or `RKV.ONCE` wraps.
+    #[inline]
     pub(crate) fn get_inner_command(&self) -> Option<Self> {
         if self.spec.keys != KeyPositions::Wrapper {
             return None;

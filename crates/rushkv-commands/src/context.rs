@@ -8,6 +8,7 @@ use rushkv_types::{Version, WallTime};
 
 use crate::command::Command;
 use crate::error::{Failure, Result, WRONG_TYPE, fail_with};
+use crate::execute::RequestOptions;
 use crate::mutation::{Change, MutationBuffer};
 use crate::view::{Header, Key, ObjectType, View};
 
@@ -44,6 +45,7 @@ impl Environment {
 pub(crate) struct Context<'a> {
     pub(crate) view: &'a dyn View,
     pub(crate) environment: Environment,
+    pub(crate) options: &'a RequestOptions,
     pub(crate) reply: ReplyWriter<'a>,
     /// The offset in the reply buffer at which the reply of the request starts.
     pub(crate) reply_offset: usize,

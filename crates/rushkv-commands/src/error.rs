@@ -69,6 +69,8 @@ pub(crate) enum Failure {
     Miss,
     /// A key has expired, and must be deleted before the command runs.
     ExpiredKey,
+    /// A blocking command must wait. The request has no reply and no effect.
+    Blocked,
 }
 
 pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;

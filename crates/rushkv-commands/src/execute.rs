@@ -9,6 +9,7 @@ use crate::collection::encode_member_element;
 use crate::command::Command;
 use crate::context::{Context, Environment, check_output_size};
 use crate::error::{CommandError, Failure, Result};
+use crate::handlers::blocking::BlockingMode;
 use crate::mutation::MutationBuffer;
 use crate::once::{Admission, SessionSlot};
 use crate::overlay::{EmptyView, Overlay};
@@ -44,6 +45,24 @@ pub enum RequestBody<'a> {
     },
 }
 
+impl<'a> RequestBody<'a> {
+    /// Returns the command, or those of the transaction.
+    #[inline]
+    pub fn get_commands(&self) -> &[Command<'a>] {
+        match self {
+            Self::Command(command) => std::slice::from_ref(command),
+            Self::Transaction { commands, .. } => commands,
+        }
+    }
+}
+
+/// What the server adds to a request for some commands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RequestOptions {
+    /// Must be [`BlockingMode::Disabled`] for a transaction.
+    pub blocking_mode: BlockingMode,
+}
+
 /// A request whose keys are all in one slot.
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a> {
@@ -53,17 +72,21 @@ pub struct Request<'a> {
     pub envelope: Option<Envelope>,
     /// The encoding of the reply.
     pub protocol: Protocol,
+    /// See [`RequestOptions`].
+    pub options: RequestOptions,
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    /// Returns a request with the default options.
+    #[inline]
+    pub fn new(body: RequestBody<'a>, envelope: Option<Envelope>, protocol: Protocol) -> Self {
+        Self { body, envelope, protocol, options: RequestOptions::default() }
+    }
+
     /// Returns true if the request must run against the latest state, including uncommitted writes.
     #[inline]
     pub fn is_write(&self) -> bool {
-        self.envelope.is_some()
-            || match self.body {
-                RequestBody::Command(command) => command.is_write(),
-                RequestBody::Transaction { commands, .. } => commands.iter().any(Command::is_write),
-            }
+        self.envelope.is_some() || self.body.get_commands().iter().any(Command::is_write)
     }
 }
 
@@ -78,7 +101,7 @@ pub struct Outcome {
 ///
 /// The request must be logged exactly if it yields mutations. A read yields mutations if it meets a key whose
 /// deadline is after `partition_time` but not after `now`; the caller then runs it again as a write.
-/// After a [`Miss`], `reply` is unchanged and `mutations` is empty.
+/// After a [`Miss`], and if a command blocks, `reply` is unchanged and `mutations` is empty.
 pub fn execute_request(
     view: &dyn View,
     request: &Request<'_>,
@@ -90,6 +113,7 @@ pub fn execute_request(
     let mut execution = Execution {
         overlay: Overlay::new(view),
         environment: *environment,
+        options: &request.options,
         reply_offset: reply.len(),
         reply: ReplyWriter::new(reply, request.protocol),
         mutations,
@@ -109,7 +133,7 @@ pub fn execute_request(
 /// Executes a command that is executable and has no keys, such as `PING` or `COMMAND`.
 pub fn execute_keyless_command(command: Command<'_>, now: WallTime, reply: &mut ReplyWriter<'_>) {
     assert!(command.get_keys().is_empty(), "command {} has keys", command.spec.name);
-    let request = Request { body: RequestBody::Command(command), envelope: None, protocol: reply.protocol };
+    let request = Request::new(RequestBody::Command(command), None, reply.protocol);
     let environment = Environment { now, ..Environment::default() };
     execute_request(&EmptyView, &request, &environment, reply.buffer, &mut MutationBuffer::default())
         .expect("the empty view never misses");
@@ -119,6 +143,7 @@ pub fn execute_keyless_command(command: Command<'_>, now: WallTime, reply: &mut 
 enum Abort {
     Miss,
     Oversized(LimitError),
+    Blocked,
 }
 
 impl From<Miss> for Abort {
@@ -131,6 +156,7 @@ struct Execution<'a> {
     /// The view, plus the mutations that later commands of the request must see.
     overlay: Overlay<'a>,
     environment: Environment,
+    options: &'a RequestOptions,
     reply: ReplyWriter<'a>,
     reply_offset: usize,
     mutations: &'a mut MutationBuffer,
@@ -159,6 +185,10 @@ impl Execution<'_> {
                 self.run_body(body)?;
                 let version = self.environment.next_version;
                 let reply = &self.reply.buffer[self.reply_offset..];
+                if reply.is_empty() {
+                    // The command blocks, so a later attempt records the reply.
+                    return Ok(None);
+                }
                 session_slot.put_record(self.mutations, version, retain_until, reply);
                 if let Err(Failure::Oversized(error)) = check_output_size(reply, self.mutations) {
                     self.refuse_request(error);
@@ -179,6 +209,7 @@ impl Execution<'_> {
         match result {
             Ok(()) => {}
             Err(Abort::Oversized(error)) => self.refuse_request(error),
+            Err(Abort::Blocked) => self.discard_output(),
             Err(Abort::Miss) => {
                 self.refuse_request(self.overlay.get_base().check_load_limit().err().ok_or(Miss)?)
             }
@@ -251,6 +282,7 @@ impl Execution<'_> {
                     return Ok(());
                 }
                 Failure::Oversized(error) => return Err(Abort::Oversized(error)),
+                Failure::Blocked => return Err(Abort::Blocked),
                 Failure::Miss => {
                     self.probe_arguments(command);
                     return Err(Abort::Miss);
@@ -265,6 +297,7 @@ impl Execution<'_> {
         let mut context = Context {
             view: self.overlay.get_view(),
             environment: self.environment,
+            options: self.options,
             reply: ReplyWriter::new(self.reply.buffer, self.reply.protocol),
             reply_offset: self.reply_offset,
             mutations: self.mutations,

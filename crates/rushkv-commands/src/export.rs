@@ -3,7 +3,7 @@
 //! | Object | Commands |
 //! |---|---|
 //! | string | `SET`, with `PXAT` if it expires |
-//! | collection | any number of `HSET`, `SADD` or `ZADD`, then `PEXPIREAT` if it expires |
+//! | collection | any number of `HSET`, `SADD`, `ZADD` or `RPUSH`, then `PEXPIREAT` if it expires |
 //!
 //! The expiry of a collection comes last, so that it cannot remove only the first members during a replay.
 
@@ -13,7 +13,7 @@ use crate::collection::{MEMBERS_START, SCORES_START, decode_member_element};
 use crate::{DecodeError, Header, ObjectType};
 
 /// The names of all commands that an export contains.
-pub const EXPORT_COMMAND_NAMES: [&str; 5] = ["set", "hset", "sadd", "zadd", "pexpireat"];
+pub const EXPORT_COMMAND_NAMES: [&str; 6] = ["set", "hset", "sadd", "zadd", "rpush", "pexpireat"];
 
 /// The range of the elements that hold each member of a collection once.
 pub const MEMBER_ELEMENTS: std::ops::Range<&[u8]> = MEMBERS_START..SCORES_START;
@@ -32,6 +32,7 @@ pub fn export_members(
         ObjectType::String => return Err(DecodeError),
         ObjectType::Hash => (b"HSET", members.iter().flat_map(|field| [field.name, field.value]).collect()),
         ObjectType::Set => (b"SADD", members.iter().map(|member| member.name).collect()),
+        ObjectType::List => (b"RPUSH", members.iter().map(|item| item.value).collect()),
         ObjectType::SortedSet => {
             // `Debug` writes the shortest text that parses to the same double.
             scores = members.iter().map(|member| format!("{:?}", member.get_score())).collect();

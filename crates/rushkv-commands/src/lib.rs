@@ -18,6 +18,7 @@ mod execute;
 mod export;
 mod glob;
 mod handlers;
+mod list;
 mod mutation;
 mod once;
 mod overlay;
@@ -30,9 +31,12 @@ mod view;
 pub use command::{Command, resolve_command};
 pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
 pub use error::{CommandError, SYNTAX_ERROR};
-pub use execute::{Outcome, Request, RequestBody, Watch, execute_keyless_command, execute_request};
+pub use execute::{
+    Outcome, Request, RequestBody, RequestOptions, Watch, execute_keyless_command, execute_request,
+};
 pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
 pub use glob::match_glob;
+pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };

@@ -69,6 +69,10 @@ impl<'a> Header<'a> {
         write_varint(output, self.version);
         match self.object_type {
             ObjectType::String => write_bytes(output, self.value),
+            ObjectType::List => {
+                write_varint(output, self.member_count);
+                write_bytes(output, self.value);
+            }
             _ => write_varint(output, self.member_count),
         }
     }
@@ -224,6 +228,7 @@ fn read_header<'a>(input: &mut &'a [u8]) -> Option<Header<'a>> {
     let version = read_varint(input)?;
     let (member_count, value) = match object_type {
         ObjectType::String => (0, read_bytes(input)?),
+        ObjectType::List => (read_varint(input)?, read_bytes(input)?),
         _ => (read_varint(input)?, &[][..]),
     };
     Some(Header { object_type, expires_at, version, member_count, value })

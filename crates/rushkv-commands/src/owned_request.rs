@@ -5,7 +5,7 @@ use rushkv_resp::native::Envelope;
 use rushkv_types::Version;
 
 use crate::command::Command;
-use crate::execute::{Request, RequestBody, Watch};
+use crate::execute::{Request, RequestBody, RequestOptions, Watch};
 use crate::mutation::{read_bytes, write_bytes};
 use crate::spec::CommandSpec;
 
@@ -19,6 +19,7 @@ pub struct OwnedRequest {
     watches: Option<Vec<(Vec<u8>, Version, Version)>>,
     envelope: Option<Envelope>,
     protocol: Protocol,
+    options: RequestOptions,
 }
 
 impl OwnedRequest {
@@ -39,6 +40,7 @@ impl OwnedRequest {
             watches: watches.map(|watches| watches.iter().map(copy_watch).collect()),
             envelope: request.envelope,
             protocol: request.protocol,
+            options: request.options,
         }
     }
 
@@ -59,6 +61,6 @@ impl OwnedRequest {
             Some(_) => RequestBody::Transaction { commands: &commands, watches: &watches },
             None => RequestBody::Command(commands[0]),
         };
-        visit(&Request { body, envelope: self.envelope, protocol: self.protocol })
+        visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options: self.options })
     }
 }

@@ -27,7 +27,7 @@ pub(crate) enum Access {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum KeyPositions {
     None,
-    /// Each `step`-th argument from `first` to `last`. A `last` of -1 is the last argument.
+    /// Each `step`-th argument from `first` to `last`. A negative `last` counts from the end.
     Range {
         first: u8,
         last: i8,
@@ -37,8 +37,17 @@ pub(crate) enum KeyPositions {
     Counted {
         count_index: u8,
     },
+    /// Argument 2 counts the keys after it. Argument 1 is no key.
+    CountedAfterOperand,
     /// Argument 1, and the keys of the command that starts at argument 3.
     Wrapper,
+}
+
+/// Which argument is the timeout of a blocking command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TimeoutPosition {
+    First,
+    Last,
 }
 
 /// Where the fields or members that a command looks up are.
@@ -76,6 +85,7 @@ pub struct CommandSpec {
     pub(crate) access: Access,
     pub(crate) keys: KeyPositions,
     pub(crate) members: MemberPositions,
+    pub(crate) timeout: Option<TimeoutPosition>,
     pub(crate) handler: Option<Handler>,
 }
 
@@ -113,11 +123,14 @@ impl CommandSpec {
             Access::Write => (vec!["write"], "@write"),
             Access::Admin => (vec!["admin"], "@admin"),
         };
-        if matches!(self.keys, KeyPositions::Counted { .. }) {
+        flags.extend(self.timeout.map(|_| "blocking"));
+        if matches!(self.keys, KeyPositions::Counted { .. } | KeyPositions::CountedAfterOperand) {
             flags.push("movablekeys");
         }
         let positions = match self.keys {
-            KeyPositions::None | KeyPositions::Counted { count_index: 1 } => [0, 0, 0],
+            KeyPositions::None
+            | KeyPositions::Counted { count_index: 1 }
+            | KeyPositions::CountedAfterOperand => [0, 0, 0],
             KeyPositions::Range { first, last, step } => [first.into(), last.into(), step.into()],
             KeyPositions::Counted { .. } | KeyPositions::Wrapper => [1, 1, 1],
         };

@@ -3,15 +3,17 @@
 //! The lookup is an open-addressing hash table that is built at compile time.
 
 use crate::handlers::{
-    algebra, expiry, hashes, keyless, keys, ranges, sampling, sets, sorted_sets, strings, versions,
+    algebra, blocking, expiry, hashes, keyless, keys, lists, ranges, sampling, sets, sorted_sets, strings,
+    versions,
 };
 use crate::once;
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
-use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions};
+use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, TimeoutPosition};
 
 const ONE_KEY: KeyPositions = KeyPositions::Range { first: 1, last: 1, step: 1 };
 const TWO_KEYS: KeyPositions = KeyPositions::Range { first: 1, last: 2, step: 1 };
 const ALL_KEYS: KeyPositions = KeyPositions::Range { first: 1, last: -1, step: 1 };
+const KEYS_BEFORE_TIMEOUT: KeyPositions = KeyPositions::Range { first: 1, last: -2, step: 1 };
 const KEY_VALUE_PAIRS: KeyPositions = KeyPositions::Range { first: 1, last: -1, step: 2 };
 const KEY_AFTER_SUBCOMMAND: KeyPositions = KeyPositions::Range { first: 2, last: 2, step: 1 };
 const COUNTED_KEYS: KeyPositions = KeyPositions::Counted { count_index: 1 };
@@ -39,6 +41,8 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_write("append", 3, strings::execute_append),
     define_read("strlen", 2, strings::execute_strlen),
     define_read("getrange", 4, strings::execute_getrange),
+    define_read("substr", 4, strings::execute_getrange),
+    define_write("delifeq", 3, strings::execute_delifeq),
     define_write("setrange", 4, strings::execute_setrange),
     // Hashes.
     define_read("hget", 3, hashes::execute_hget).with_members(At(2)),
@@ -116,6 +120,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_read("type", 2, keys::execute_type),
     define_write("rename", 3, keys::execute_rename).with_keys(TWO_KEYS),
     define_write("renamenx", 3, keys::execute_renamenx).with_keys(TWO_KEYS),
+    define_write("copy", -3, keys::execute_copy).with_keys(TWO_KEYS),
     define_read("memory", -2, keys::execute_memory).with_keys(KEY_AFTER_SUBCOMMAND),
     define_write("expire", -3, expiry::execute_expire),
     define_write("pexpire", -3, expiry::execute_pexpire),
@@ -126,6 +131,34 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_read("expiretime", 2, expiry::execute_expiretime),
     define_read("pexpiretime", 2, expiry::execute_pexpiretime),
     define_write("persist", 2, expiry::execute_persist),
+    // Lists.
+    define_write("lpush", -3, lists::execute_lpush),
+    define_write("rpush", -3, lists::execute_rpush),
+    define_write("lpushx", -3, lists::execute_lpushx),
+    define_write("rpushx", -3, lists::execute_rpushx),
+    define_write("lpop", -2, lists::execute_lpop),
+    define_write("rpop", -2, lists::execute_rpop),
+    define_write("lmpop", -4, lists::execute_lmpop).with_keys(COUNTED_KEYS),
+    define_write("lmove", 5, lists::execute_lmove).with_keys(TWO_KEYS),
+    define_write("rpoplpush", 3, lists::execute_rpoplpush).with_keys(TWO_KEYS),
+    define_read("llen", 2, lists::execute_llen),
+    define_read("lindex", 3, lists::execute_lindex),
+    define_read("lrange", 4, lists::execute_lrange),
+    define_read("lpos", -3, lists::execute_lpos),
+    define_write("lset", 4, lists::execute_lset),
+    define_write("linsert", 5, lists::execute_linsert),
+    define_write("lrem", 4, lists::execute_lrem),
+    define_write("ltrim", 4, lists::execute_ltrim),
+    // Blocking commands.
+    define_write("blpop", -3, blocking::execute_blpop).with_timeout_after(KEYS_BEFORE_TIMEOUT),
+    define_write("brpop", -3, blocking::execute_brpop).with_timeout_after(KEYS_BEFORE_TIMEOUT),
+    define_write("blmove", 6, blocking::execute_blmove).with_timeout_after(TWO_KEYS),
+    define_write("brpoplpush", 4, blocking::execute_brpoplpush).with_timeout_after(TWO_KEYS),
+    define_write("blmpop", -5, blocking::execute_blmpop).with_timeout_before_counted_keys(),
+    define_write("bzpopmin", -3, blocking::execute_bzpopmin).with_timeout_after(KEYS_BEFORE_TIMEOUT),
+    define_write("bzpopmax", -3, blocking::execute_bzpopmax).with_timeout_after(KEYS_BEFORE_TIMEOUT),
+    define_write("bzmpop", -5, blocking::execute_bzmpop).with_timeout_before_counted_keys(),
+    define_read("rkv.await", -3, blocking::execute_await).with_timeout_after(KEYS_BEFORE_TIMEOUT),
     // Versions and exactly-once execution.
     define_read("rkv.version", 2, versions::execute_version),
     define_write("rkv.ifversion", -4, versions::execute_ifversion).with_keys(KeyPositions::Wrapper),
@@ -177,6 +210,7 @@ const fn define_server(name: &'static str, arity: i8, access: Access) -> Command
         access,
         keys: KeyPositions::None,
         members: MemberPositions::None,
+        timeout: None,
         handler: None,
     }
 }
@@ -196,6 +230,14 @@ const fn define_write(name: &'static str, arity: i8, handler: Handler) -> Comman
 impl CommandSpec {
     const fn with_keys(self, keys: KeyPositions) -> Self {
         Self { keys, ..self }
+    }
+
+    const fn with_timeout_after(self, keys: KeyPositions) -> Self {
+        Self { keys, timeout: Some(TimeoutPosition::Last), ..self }
+    }
+
+    const fn with_timeout_before_counted_keys(self) -> Self {
+        Self { keys: KeyPositions::CountedAfterOperand, timeout: Some(TimeoutPosition::First), ..self }
     }
 
     const fn with_members(self, members: MemberPositions) -> Self {

@@ -52,18 +52,20 @@ pub enum ObjectType {
     Set = 2,
     /// A sorted set, with two elements per member. The highest scores are the last elements.
     SortedSet = 3,
+    /// A list, with one element per item, in order.
+    List = 4,
 }
 
 impl ObjectType {
     /// Returns the type whose discriminant is `byte`.
     #[inline]
     pub fn from_byte(byte: u8) -> Option<Self> {
-        [Self::String, Self::Hash, Self::Set, Self::SortedSet].get(usize::from(byte)).copied()
+        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List].get(usize::from(byte)).copied()
     }
 
     /// Returns the name that `TYPE` reports.
     pub fn get_name(self) -> &'static str {
-        ["string", "hash", "set", "zset"][self as usize]
+        ["string", "hash", "set", "zset", "list"][self as usize]
     }
 }
 
@@ -76,9 +78,9 @@ pub struct Header<'a> {
     pub expires_at: Option<WallTime>,
     /// The version of the last write.
     pub version: Version,
-    /// The number of fields or members of a collection, at least 1. It is 0 for a string.
+    /// The number of fields, members or items of a collection, at least 1. It is 0 for a string.
     pub member_count: u64,
-    /// The value of a string. It is empty for a collection.
+    /// The value of a string. For a list it holds the range of its elements. Otherwise it is empty.
     pub value: &'a [u8],
 }
 

@@ -1,6 +1,8 @@
 //! The execution of a request in its partition: the route, the store, the lease and the log.
 
-use rushkv_commands::{Command, MAX_REPLY_BYTES, RequestBody, Watch, execute_keyless_command};
+use rushkv_commands::{
+    BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, Watch, execute_keyless_command,
+};
 use rushkv_replication::Route;
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
 use rushkv_resp::native::{Envelope, Watches};
@@ -230,10 +232,13 @@ impl Server {
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
         let partition = header.partition;
-        let request = rushkv_commands::Request { body, envelope: header.envelope, protocol: header.protocol };
+        let options = RequestOptions { blocking_mode: self.get_blocking_mode(header, body) };
+        let request =
+            rushkv_commands::Request { body, envelope: header.envelope, protocol: header.protocol, options };
         let mut call = Call {
             ticket: header.ticket,
-            sees_pending,
+            // The write that wakes a blocked request is still pending.
+            sees_pending: sees_pending || options.blocking_mode != BlockingMode::Disabled,
             allows_long_request: header.has_passed_long_queue,
             ..self.create_call(partition)
         };
@@ -254,6 +259,7 @@ impl Server {
                     let entry = self.replicator.append_entry(partition, payload);
                     self.now = host.read_clock();
                     self.counters.writes += 1;
+                    self.waiting.wake_blocked_requests(&self.clients, header.slot, body, self.now);
                     self.await_commit(header, Dependency::OwnEntry(entry), entry.version, reply);
                     return None;
                 }
@@ -266,6 +272,9 @@ impl Server {
         };
         if !self.confirm_read(host, partition) {
             return Some(Wait::Route(partition));
+        }
+        if reply.is_empty() {
+            return Some(Wait::Keys);
         }
         if reply.len() >= LARGE_TRANSFER_BYTES && !self.clients.has_spare_memory() {
             host.count_event("server_large_reply_deferred");
@@ -427,6 +436,9 @@ impl Server {
         else {
             return;
         };
+        if command.get_blocking_condition().is_some() {
+            return;
+        }
         let (wall_time, duration) =
             (self.replicator.get_wall_time(self.now), self.now - request.header.received_at);
         self.slow_log.record_request(wall_time, duration, command.arguments, &connection.description);

@@ -19,6 +19,7 @@
 //! - The requests of one RESP connection take effect in order within a partition, and are answered in order.
 //! - A turn executes a bounded number of requests, so client load cannot starve beacons and acknowledgements.
 
+mod blocking;
 mod clients;
 mod commits;
 mod connection;

@@ -101,6 +101,8 @@ pub(crate) struct ParkedRequest {
     /// The end of the request's latest wait for output, or else its arrival.
     pub output_ready_at: Instant,
     pub is_write: bool,
+    /// The position among the blocked requests, once the request has blocked.
+    pub blocking_order: Option<u64>,
     watch_bytes: usize,
     /// The watches, followed by the frames.
     bytes: Vec<u8>,
@@ -115,6 +117,7 @@ impl ParkedRequest {
             progressed_at: request.header.received_at,
             output_ready_at: request.header.received_at,
             is_write: request.is_write(),
+            blocking_order: None,
             watch_bytes: request.watches.len(),
             bytes,
         }

@@ -252,6 +252,7 @@ impl Server {
                 self.promoted_partitions.remove(&partition);
                 self.orphan_uncommitted_replies(host, partition);
                 self.waiting.wake_whole_queue(Wait::LongQueue(partition));
+                self.wake_blocked_partition(partition);
                 self.waiting.wake_partition(partition);
             }
             Notification::RouteChanged(partition) => self.waiting.wake_partition(partition),

@@ -15,6 +15,7 @@ use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, PartitionId};
 
+use crate::blocking::BlockedRequests;
 use crate::long_requests::NATIVE_QUEUE_TIMEOUT;
 use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
@@ -36,6 +37,8 @@ pub(crate) enum Wait {
     Memory,
     /// An earlier request of the same connection and partition is parked.
     Predecessor,
+    /// The keys of a blocking command are absent. See [`crate::blocking`].
+    Keys,
 }
 
 impl Wait {
@@ -49,6 +52,7 @@ impl Wait {
             Self::LongQueue(_) => "has a queue of long requests",
             Self::Load(_) => "is waiting for the disk",
             Self::Memory => "has a large reply, and the server is short of memory for it",
+            Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_) | Self::Predecessor => "was not reached before the timeout",
         }
     }
@@ -71,13 +75,14 @@ struct WaitQueue {
 
 /// All parked requests.
 pub(crate) struct WaitingRequests {
-    /// The non-empty queues for all reasons but [`Wait::Load`] and [`Wait::Predecessor`].
+    /// The non-empty queues for all reasons but [`Wait::Load`], [`Wait::Predecessor`] and [`Wait::Keys`].
     queues: BTreeMap<Wait, WaitQueue>,
     /// The queues whose first request should be tried again.
     woken: VecDeque<Wait>,
     loading: HashMap<Ticket, ParkedRequest>,
     /// Requests that wait only for turn budget.
-    runnable: VecDeque<ParkedRequest>,
+    pub runnable: VecDeque<ParkedRequest>,
+    pub blocked: BlockedRequests,
     sequences: HashMap<(ConnectionId, PartitionId), Sequence>,
     request_count: usize,
 }
@@ -96,6 +101,7 @@ impl WaitingRequests {
             woken: VecDeque::new(),
             loading: create_hash_map(seed),
             runnable: VecDeque::new(),
+            blocked: BlockedRequests::default(),
             sequences: create_hash_map(seed),
             request_count: 0,
         }
@@ -259,6 +265,7 @@ impl WaitingRequests {
                 let (origin, partition) = (request.header.origin, request.header.partition);
                 self.update_sequence(origin, partition, |sequence| sequence.followers.push_back(request));
             }
+            Wait::Keys => self.blocked.insert_request(request),
             // A request that has already waited in the store keeps its position among later arrivals.
             Wait::WriteCapacity(_) | Wait::LongQueue(_) => {
                 let requests = &mut self.queues.entry(wait).or_default().requests;
@@ -310,7 +317,7 @@ impl Server {
             (request.header.origin, request.header.partition, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
         let is_held = match wait {
-            Wait::Route(_) | Wait::WriteCapacity(_) => true,
+            Wait::Route(_) | Wait::WriteCapacity(_) | Wait::Keys => true,
             Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
             _ => false,
         };
@@ -319,6 +326,7 @@ impl Server {
             return self.refuse_request(host, origin, partition, wait.describe_reason());
         }
         let mut parked = ParkedRequest::new(request);
+        connection.raise_blocking_barrier(request);
         connection.parked_count += 1;
         connection.parked_bytes += parked.get_memory_bytes();
         parked.header.origin = self.defer_reply(origin);
@@ -400,7 +408,7 @@ impl Server {
         };
         match wait {
             None => self.release_request(&request),
-            Some(wait @ Wait::Output(_)) => self.waiting.enqueue_request(wait, request),
+            Some(wait @ (Wait::Output(_) | Wait::Keys)) => self.waiting.enqueue_request(wait, request),
             Some(wait) if self.now - waiting_since >= get_timeout(&self.settings, wait, &request) => {
                 self.expire_request(host, wait, &request)
             }
@@ -442,6 +450,7 @@ impl Server {
     /// connections, and retries the first request of every partition's queues.
     pub(crate) fn expire_waiting_requests(&mut self, host: &mut dyn Host, now: Instant) {
         let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
+        self.wake_due_blocked_requests();
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };

@@ -76,7 +76,7 @@ impl Benchmark {
     fn run_request(&mut self, frame: &[u8]) {
         let arguments = split_arguments(frame);
         let body = RequestBody::Command(resolve_command(&arguments).expect("the command is valid"));
-        let request = Request { body, envelope: None, protocol: Protocol::Resp2 };
+        let request = Request::new(body, None, Protocol::Resp2);
         let next_version = Some(self.version + 1);
         let call = Call {
             partition: 0,

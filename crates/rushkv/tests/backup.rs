@@ -43,17 +43,19 @@ impl Database {
             b"hash" => self.execute_command(&[b"HGETALL", key]),
             b"set" => self.execute_command(&[b"SMEMBERS", key]),
             b"zset" => self.execute_command(&[b"ZRANGE", key, b"0", b"-1", b"WITHSCORES"]),
+            b"list" => self.execute_command(&[b"LRANGE", key, b"0", b"-1"]),
             _ => self.execute_command(&[b"GET", key]),
         };
         [object_type, self.execute_command(&[b"PEXPIRETIME", key]), contents]
     }
 
-    /// Adds `member_count` members to `key` with `command`, which is `HSET`, `SADD` or `ZADD`.
+    /// Adds `member_count` members to `key` with `command`, which is `HSET`, `SADD`, `ZADD` or `LPUSH`.
     fn fill_collection(&self, command: &str, key: &str, member_count: usize) {
         for first_index in (0..member_count).step_by(500) {
             let mut arguments = vec![command.to_owned(), key.to_owned()];
             for index in first_index..member_count.min(first_index + 500) {
-                arguments.extend((command != "SADD").then(|| (index as f64 / 7.0).to_string()));
+                arguments
+                    .extend(matches!(command, "HSET" | "ZADD").then(|| (index as f64 / 7.0).to_string()));
                 arguments.push(format!("member-{index:040}"));
             }
             self.execute_command(&arguments);
@@ -85,6 +87,7 @@ fn write_varied_keys(database: &Database) -> Vec<Vec<u8>> {
         &[b"SET", b"\0\xff\r\n", b"*1\r\n\0"],
         &[b"SET", &long_key, &long_value],
         &[b"HSET", b"fields", b"", b"", &long_key, &long_value],
+        &[b"RPUSH", b"items", b"", &long_value, b"", b"a"],
         &[b"ZADD", b"scores", b"-inf", b"a", b"inf", b"b", b"5e-324", b"c", b"1.7976931348623157e308", b"d"],
     ];
     let mut keys = Vec::new();
@@ -92,7 +95,7 @@ fn write_varied_keys(database: &Database) -> Vec<Vec<u8>> {
         database.execute_command(command);
         keys.push(command[1].to_vec());
     }
-    for command in ["HSET", "SADD", "ZADD"] {
+    for command in ["HSET", "SADD", "ZADD", "LPUSH"] {
         for member_count in [1, 255, 256, 257, 512, 30_000] {
             let key = format!("{command}:{member_count}");
             database.fill_collection(command, &key, member_count);

@@ -1,12 +1,12 @@
 //! Commands on keys of any type.
 
 use super::keyless::describe_unknown_subcommand;
-use crate::arguments::{ArgumentMap, parse_i64};
+use crate::arguments::{ArgumentMap, Keyword, parse_i64};
 use crate::collection::{MEMBERS_START, SCORES_END};
 use crate::context::Context;
 use crate::error::{CommandError, Result, SYNTAX_ERROR, fail_with};
 use crate::mutation::Change;
-use crate::view::{ElementScan, Key};
+use crate::view::{ElementScan, Header, Key};
 
 /// The assumed size of the prefix and bookkeeping of one header or element in the storage engine.
 const RECORD_OVERHEAD_BYTES: u64 = 24;
@@ -53,7 +53,29 @@ pub(crate) fn execute_renamenx(context: &mut Context<'_>, arguments: &[&[u8]]) -
     Ok(())
 }
 
-/// Copies `source` with all its elements, and deletes it. Returns false if nothing changed.
+pub(crate) fn execute_copy(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let (mut options, mut may_replace) = (&arguments[3..], false);
+    while let Some(option) = options.split_off_first() {
+        match Keyword::new(option).as_bytes() {
+            b"replace" => may_replace = true,
+            b"db" if parse_i64(options.split_off_first().ok_or(SYNTAX_ERROR)?)? == 0 => {}
+            b"db" => return fail_with("ERR DB index is out of range"),
+            _ => return fail_with(SYNTAX_ERROR),
+        }
+    }
+    let (source, destination) = (arguments[1], arguments[2]);
+    if source == destination {
+        return fail_with("ERR source and destination objects are the same");
+    }
+    let is_copied = match context.get_header(source)? {
+        Some(header) => copy_key(context, (source, header), destination, may_replace)?,
+        None => false,
+    };
+    context.reply.write_integer(is_copied.into());
+    Ok(())
+}
+
+/// Returns false if nothing changed.
 fn rename_key(
     context: &mut Context<'_>,
     source: &[u8],
@@ -61,6 +83,20 @@ fn rename_key(
     may_replace: bool,
 ) -> Result<bool> {
     let header = context.get_header(source)?.ok_or("ERR no such key")?;
+    let is_copied = copy_key(context, (source, header), destination, may_replace)?;
+    if is_copied {
+        context.delete_key(source, &header);
+    }
+    Ok(is_copied)
+}
+
+/// Copies `source` with all its elements. Returns false if nothing changed.
+fn copy_key(
+    context: &mut Context<'_>,
+    (source, header): (&[u8], Header<'_>),
+    destination: &[u8],
+    may_replace: bool,
+) -> Result<bool> {
     match context.get_header(destination)? {
         Some(_) if !may_replace || source == destination => return Ok(false),
         Some(replaced_header) => context.delete_key(destination, &replaced_header),
@@ -78,7 +114,6 @@ fn rename_key(
         context.check_output_size()
     })?;
     context.put_header(destination, header);
-    context.delete_key(source, &header);
     Ok(true)
 }
 

@@ -4,10 +4,12 @@
 //! checks matters.
 
 pub(crate) mod algebra;
+pub(crate) mod blocking;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keyless;
 pub(crate) mod keys;
+pub(crate) mod lists;
 pub(crate) mod ranges;
 pub(crate) mod sampling;
 mod selection;

@@ -143,7 +143,7 @@ impl<'a> Selection<'a> {
 
 /// Converts inclusive ranks into an offset and a count within `member_count` members.
 #[inline]
-fn resolve_ranks(first: i64, last: i64, member_count: u64) -> (u64, u64) {
+pub(super) fn resolve_ranks(first: i64, last: i64, member_count: u64) -> (u64, u64) {
     let length = member_count as i64;
     let first = if first < 0 { (first + length).max(0) } else { first };
     let last = if last < 0 { last + length } else { last.min(length - 1) };

@@ -3,10 +3,10 @@
 use smallvec::SmallVec;
 
 use super::selection::{compute_rank, visit_ranks};
-use crate::arguments::{ArgumentMap, Keyword, parse_count, parse_pop_count, parse_score};
+use crate::arguments::{ArgumentMap, Keyword, MultiPop, parse_pop_count, parse_score};
 use crate::collection::{Collection, ScoredMember};
 use crate::context::Context;
-use crate::error::{CommandError, Result, SYNTAX_ERROR, fail_with};
+use crate::error::{CORRUPT_DATA, CommandError, Result, SYNTAX_ERROR, fail_with};
 use crate::scan::scan_collection;
 use crate::view::ObjectType::SortedSet;
 
@@ -172,16 +172,14 @@ pub(crate) fn execute_zrevrank(context: &mut Context<'_>, arguments: &[&[u8]]) -
     write_rank(context, arguments, true)
 }
 
-/// Removes up to `count` members from one end, and replies with them. `is_nested` makes each an array.
-fn pop_members(
+/// Removes `count` members from one end, and writes them without an array header. `is_nested` makes each an array.
+pub(super) fn pop_member_run(
     context: &mut Context<'_>,
     set: &Collection<'_>,
     is_max: bool,
     count: u64,
     is_nested: bool,
 ) -> Result {
-    let count = count.min(set.member_count);
-    let array_offset = context.reply.buffer.len();
     let mut removed_count = 0;
     visit_ranks(set, is_max, 0, count, |(member, score)| {
         if is_nested {
@@ -193,10 +191,20 @@ fn pop_members(
         removed_count += 1;
         context.check_output_size()
     })?;
-    context
-        .reply
-        .insert_array_header(array_offset, if is_nested { removed_count } else { removed_count * 2 });
-    context.save_removals(set, removed_count as u64)
+    if removed_count == count { context.save_removals(set, count) } else { fail_with(CORRUPT_DATA) }
+}
+
+/// Removes up to `count` members from one end, and replies with an array of them.
+fn pop_members(
+    context: &mut Context<'_>,
+    set: &Collection<'_>,
+    is_max: bool,
+    count: u64,
+    is_nested: bool,
+) -> Result {
+    let count = count.min(set.member_count);
+    context.reply.write_array_header(count as usize * if is_nested { 1 } else { 2 });
+    pop_member_run(context, set, is_max, count, is_nested)
 }
 
 fn pop_from_key(context: &mut Context<'_>, arguments: &[&[u8]], is_max: bool) -> Result {
@@ -217,33 +225,31 @@ pub(crate) fn execute_zpopmax(context: &mut Context<'_>, arguments: &[&[u8]]) ->
     pop_from_key(context, arguments, true)
 }
 
-pub(crate) fn execute_zmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    let key_count = parse_count(arguments[1], 1, "ERR numkeys should be greater than 0")?;
-    let Some((keys, [end, options @ ..])) = arguments[2..].split_at_checked(key_count as usize) else {
-        return fail_with(SYNTAX_ERROR);
-    };
-    let is_max = match Keyword::new(end).as_bytes() {
-        b"min" => false,
-        b"max" => true,
-        _ => return fail_with(SYNTAX_ERROR),
-    };
-    let count = match options {
-        [] => 1,
-        [option, count, rest @ ..] if option.eq_ignore_ascii_case(b"count") => {
-            let count = parse_count(count, 1, "ERR count should be greater than 0")?;
-            rest.is_empty().then_some(count).ok_or(SYNTAX_ERROR)?
-        }
-        _ => return fail_with(SYNTAX_ERROR),
-    };
-    for key in keys {
+pub(super) fn parse_is_max(argument: &[u8]) -> Result<bool> {
+    match Keyword::new(argument).as_bytes() {
+        b"min" => Ok(false),
+        b"max" => Ok(true),
+        _ => fail_with(SYNTAX_ERROR),
+    }
+}
+
+/// Pops from the first of the keys that exists, and replies. Returns false, without a reply, if none exists.
+pub(super) fn pop_from_first_set(context: &mut Context<'_>, pop: &MultiPop<'_, bool>) -> Result<bool> {
+    for key in pop.keys {
         let set = context.open_collection(key, SortedSet)?;
         if set.member_count > 0 {
             context.reply.write_array_header(2);
             context.reply.write_bulk(key);
-            return pop_members(context, &set, is_max, count, true);
+            return pop_members(context, &set, pop.end, pop.count, true).and(Ok(true));
         }
     }
-    context.reply.write_null_array();
+    Ok(false)
+}
+
+pub(crate) fn execute_zmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    if !pop_from_first_set(context, &MultiPop::parse_arguments(&arguments[1..], parse_is_max)?)? {
+        context.reply.write_null_array();
+    }
     Ok(())
 }
 

@@ -187,6 +187,13 @@ pub(crate) fn execute_getdel(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
     Ok(())
 }
 
+pub(crate) fn execute_delifeq(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let header = get_string(context, arguments[1])?.filter(|header| header.value == arguments[2]);
+    header.iter().for_each(|header| context.delete_key(arguments[1], header));
+    context.reply.write_integer(header.is_some().into());
+    Ok(())
+}
+
 pub(crate) fn execute_getex(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let expiry = parse_options(&arguments[2..], false)?.expiry;
     let deadline = expiry.compute_deadline(&context.environment, "getex")?;

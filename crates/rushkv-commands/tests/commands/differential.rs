@@ -146,7 +146,10 @@ fn are_replies_equivalent(arguments: &[&[u8]], actual: &[u8], expected: &[u8]) -
             actual.abs_diff(expected) <= tolerance
         }
         _ if normalize_reply(arguments, actual) == normalize_reply(arguments, expected) => true,
-        _ => arguments[0][0] == b'Z' && are_scores_equivalent(&format_reply(actual), &format_reply(expected)),
+        _ => {
+            matches!(arguments[0], [b'Z', ..] | [b'B', b'Z', ..])
+                && are_scores_equivalent(&format_reply(actual), &format_reply(expected))
+        }
     }
 }
 
@@ -175,6 +178,10 @@ struct Comparison<'a> {
 
 impl Comparison<'_> {
     fn compare_command(&mut self, arguments: &[&[u8]]) -> Result<(), String> {
+        // Inside a transaction, Valkey does not block either.
+        if resolve_command(arguments).is_ok_and(|command| command.get_blocking_condition().is_some()) {
+            return self.compare_transaction(&[arguments.to_vec()]);
+        }
         let actual = self.partition.run_command(arguments, None);
         if arguments[0] == b"SPOP" && actual[0] != b'-' {
             return self.mirror_pop(arguments, &actual);

@@ -65,8 +65,7 @@ fn visit_requests(mut measure: impl FnMut(&str, &mut dyn FnMut())) {
             black_box(command.compute_slot().unwrap());
             let envelope =
                 command.is_write().then_some(Envelope { sequence: 1, expires_at: 1, ..Envelope::default() });
-            let request =
-                Request { body: RequestBody::Command(command), envelope, protocol: Protocol::Resp2 };
+            let request = Request::new(RequestBody::Command(command), envelope, Protocol::Resp2);
             reply.clear();
             execute_request(&partition, &request, &Environment::default(), &mut reply, &mut mutations)
                 .unwrap();

@@ -6,4 +6,5 @@ mod generator;
 mod guarantees;
 mod hot_paths;
 mod limits;
+mod lists;
 mod partition;

@@ -90,7 +90,7 @@ impl Partition {
     }
 
     fn run_request(&mut self, body: RequestBody<'_>, envelope: Option<Envelope>) -> Vec<u8> {
-        let request = Request { body, envelope, protocol: self.protocol };
+        let request = Request::new(body, envelope, self.protocol);
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             now: self.now,

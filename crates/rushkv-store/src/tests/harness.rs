@@ -39,7 +39,7 @@ pub fn dump_replica(engine: &MemoryEngine) -> Vec<(Vec<u8>, Vec<u8>)> {
 pub fn with_request<T>(command: &str, run: impl FnOnce(&Request<'_>) -> T) -> T {
     let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
     let body = RequestBody::Command(resolve_command(&arguments).unwrap());
-    run(&Request { body, envelope: None, protocol: Protocol::Resp2 })
+    run(&Request::new(body, None, Protocol::Resp2))
 }
 
 pub struct Harness {

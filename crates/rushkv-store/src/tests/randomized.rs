@@ -28,11 +28,14 @@ const TEMPLATES: &[(char, &str)] = &[
     ('z', "ZREVRANGE K 0 N"), ('z', "ZRANGE K N 1N WITHSCORES"), ('z', "ZRANGEBYSCORE K N 1N"),
     ('z', "ZREVRANGEBYSCORE K 1N N LIMIT 1 N"), ('z', "ZPOPMIN K"), ('z', "ZPOPMAX K 2"), ('z', "ZSCORE K M"),
     ('z', "ZRANK K M"), ('z', "ZADD K N M N M N M N M"), ('e', "SADD K M M M"), ('e', "SINTER K K"), ('e', "SREM K M"),
+    ('l', "RPUSH K M M M M"), ('l', "LPUSH K M M V"), ('l', "LPOP K"), ('l', "RPOP K 2"), ('l', "LRANGE K N 1N"),
+    ('l', "LMOVE K K LEFT RIGHT"), ('l', "LINSERT K AFTER M M"), ('l', "LREM K -2 M"), ('l', "LTRIM K N 1N"),
 ];
 const RARE_TEMPLATES: &[&str] = &[
     "DEL A",
     "SET A V",
     "RENAME A A",
+    "COPY A A REPLACE",
     "PEXPIRE A 1N",
     "PERSIST A",
     "RKV.VERSION A",
@@ -110,7 +113,7 @@ impl Simulation {
         match word {
             "K" => format!("{key_type}{}", random.draw_below(self.key_count)).into_bytes(),
             "A" => {
-                let key_type = ['s', 'h', 'z', 'e'][random.draw_below(4) as usize];
+                let key_type = ['s', 'h', 'z', 'e', 'l'][random.draw_below(5) as usize];
                 self.draw_argument("K", key_type)
             }
             // Members are often prefixes or immediate successors of each other.
@@ -176,7 +179,7 @@ impl Simulation {
             [command] => RequestBody::Command(command),
             _ => RequestBody::Transaction { commands: &commands, watches: &watches },
         };
-        let request = Request { body, envelope: test_request.envelope, protocol: Protocol::Resp2 };
+        let request = Request::new(body, test_request.envelope, Protocol::Resp2);
         let call = Call { sees_pending: test_request.sees_pending, ..self.harness.build_call(ticket) };
         if let Some(ticket) = self.check_request(call, &request, &mut test_request.job_results) {
             test_request.attempt_count += 1;

@@ -1,5 +1,6 @@
 //! End-to-end tests of a server's client port, on real clusters.
 
+mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
 mod limits;

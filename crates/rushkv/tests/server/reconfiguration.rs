@@ -8,7 +8,7 @@ use crate::common::{Cluster, PlainClient, Role, TIMEOUT, wait_until};
 use crate::{fetch_info_field, find_primary, parse_redirect, start_single_partition_cluster};
 
 /// Runs `command` on `address` or wherever that redirects to, until it is not refused.
-fn execute_with_retries(address: &str, command: &str) -> String {
+pub fn execute_with_retries(address: &str, command: &str) -> String {
     wait_until(TIMEOUT, || {
         let mut reply = PlainClient::connect(address).execute_command(command);
         if let Some(primary) = parse_redirect(&reply) {
@@ -20,7 +20,7 @@ fn execute_with_retries(address: &str, command: &str) -> String {
     .unwrap()
 }
 
-fn list_other_servers(cluster: &Cluster, address: &str) -> Vec<String> {
+pub fn list_other_servers(cluster: &Cluster, address: &str) -> Vec<String> {
     cluster
         .list_nodes(Role::Server)
         .into_iter()
@@ -28,7 +28,7 @@ fn list_other_servers(cluster: &Cluster, address: &str) -> Vec<String> {
         .collect()
 }
 
-fn wait_for_parked_requests(client: &mut PlainClient, expected_count: u64) {
+pub fn wait_for_parked_requests(client: &mut PlainClient, expected_count: u64) {
     wait_until(TIMEOUT, || {
         let parked_count = fetch_info_field(client, "parked_requests");
         ensure!(

@@ -1,0 +1,161 @@
+//! Commands that wait for one of their keys to exist.
+//!
+//! A handler makes one attempt. The server keeps the request, and repeats it after a write to one of the keys.
+
+use rushkv_types::Duration;
+
+use super::{lists, sorted_sets};
+use crate::arguments::{MultiPop, parse_saturating_double};
+use crate::command::Command;
+use crate::context::Context;
+use crate::error::{Failure, Result, fail_with};
+use crate::list::End;
+use crate::spec::TimeoutPosition;
+use crate::view::ObjectType;
+
+/// What a blocking command does if all its keys are absent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BlockingMode {
+    /// It replies like the command that does not block, as inside a transaction or a script.
+    #[default]
+    Disabled,
+    /// The request yields neither a reply nor a mutation.
+    Enabled,
+    /// It replies that its timeout has passed.
+    TimedOut,
+}
+
+/// What a blocking command waits for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockingCondition<'a> {
+    /// One of these keys must exist.
+    pub keys: Vec<&'a [u8]>,
+    /// `None` means no timeout.
+    pub timeout: Option<Duration>,
+}
+
+impl<'a> Command<'a> {
+    /// Returns what the command, or the one that it wraps, waits for. Returns `None` if it cannot block.
+    #[inline]
+    pub fn get_blocking_condition(&self) -> Option<BlockingCondition<'a>> {
+        let Some(position) = self.spec.timeout else {
+            return self.get_inner_command()?.get_blocking_condition();
+        };
+        let timeout_index = if position == TimeoutPosition::First { 1 } else { self.arguments.len() - 1 };
+        let timeout = parse_timeout(self.arguments[timeout_index]).ok()?;
+        let mut keys = self.get_keys().into_vec();
+        if matches!(self.spec.name, "blmove" | "brpoplpush") {
+            keys.truncate(1);
+        }
+        Some(BlockingCondition { keys, timeout })
+    }
+}
+
+fn parse_timeout(argument: &[u8]) -> Result<Option<Duration>> {
+    let seconds = parse_saturating_double(argument).ok_or("ERR timeout is not a float or out of range")?;
+    match (seconds * 1000.0).ceil() {
+        0.0 => Ok(None),
+        ..0.0 => fail_with("ERR timeout is negative"),
+        milliseconds if milliseconds >= i64::MAX as f64 => fail_with("ERR timeout is out of range"),
+        milliseconds => Ok(Some(Duration::from_millis(milliseconds as u64))),
+    }
+}
+
+/// Blocks or replies with null, unless the attempt `has_replied`.
+fn finish_attempt(context: &mut Context<'_>, has_replied: bool) -> Result {
+    match context.options.blocking_mode {
+        _ if has_replied => {}
+        BlockingMode::Enabled => return Err(Failure::Blocked),
+        BlockingMode::Disabled | BlockingMode::TimedOut => context.reply.write_null_array(),
+    }
+    Ok(())
+}
+
+/// Executes a command whose arguments are keys and a timeout. `attempt` returns whether it replied for a key.
+fn attempt_keys(
+    context: &mut Context<'_>,
+    arguments: &[&[u8]],
+    attempt: impl Fn(&mut Context<'_>, &[u8]) -> Result<bool>,
+) -> Result {
+    let (timeout, keys) = arguments[1..].split_last().expect("the arity includes the timeout");
+    parse_timeout(timeout)?;
+    for key in keys {
+        if attempt(context, key)? {
+            return Ok(());
+        }
+    }
+    finish_attempt(context, false)
+}
+
+fn pop_list_item(context: &mut Context<'_>, key: &[u8], end: End) -> Result<bool> {
+    let Some(items) = lists::pop_from_key(context, key, end, 1)? else { return Ok(false) };
+    context.reply.write_array_header(2);
+    context.reply.write_bulk(key);
+    context.reply.write_bulk(items[0].value);
+    Ok(true)
+}
+
+pub(crate) fn execute_blpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    attempt_keys(context, arguments, |context, key| pop_list_item(context, key, End::Left))
+}
+
+pub(crate) fn execute_brpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    attempt_keys(context, arguments, |context, key| pop_list_item(context, key, End::Right))
+}
+
+fn pop_scored_member(context: &mut Context<'_>, key: &[u8], is_max: bool) -> Result<bool> {
+    let set = context.open_collection(key, ObjectType::SortedSet)?;
+    if set.member_count > 0 {
+        context.reply.write_array_header(3);
+        context.reply.write_bulk(key);
+        sorted_sets::pop_member_run(context, &set, is_max, 1, false)?;
+    }
+    Ok(set.member_count > 0)
+}
+
+pub(crate) fn execute_bzpopmin(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    attempt_keys(context, arguments, |context, key| pop_scored_member(context, key, false))
+}
+
+pub(crate) fn execute_bzpopmax(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    attempt_keys(context, arguments, |context, key| pop_scored_member(context, key, true))
+}
+
+/// `RKV.AWAIT key... timeout` replies with the first key that exists. It is a read, so a client can abandon it.
+pub(crate) fn execute_await(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    attempt_keys(context, arguments, |context, key| {
+        Ok(context.get_header(key)?.inspect(|_| context.reply.write_bulk(key)).is_some())
+    })
+}
+
+fn move_item(context: &mut Context<'_>, arguments: &[&[u8]], ends: [End; 2]) -> Result {
+    parse_timeout(arguments[arguments.len() - 1])?;
+    let is_moved = lists::move_item(context, arguments, ends)?;
+    if !is_moved && context.options.blocking_mode == BlockingMode::Disabled {
+        context.reply.write_null();
+        return Ok(());
+    }
+    finish_attempt(context, is_moved)
+}
+
+pub(crate) fn execute_blmove(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    move_item(context, arguments, [lists::parse_end(arguments[3])?, lists::parse_end(arguments[4])?])
+}
+
+pub(crate) fn execute_brpoplpush(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    move_item(context, arguments, [End::Right, End::Left])
+}
+
+pub(crate) fn execute_blmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let pop = MultiPop::parse_arguments(&arguments[2..], lists::parse_end)?;
+    parse_timeout(arguments[1])?;
+    let has_replied = lists::pop_from_first_list(context, &pop)?;
+    finish_attempt(context, has_replied)
+}
+
+pub(crate) fn execute_bzmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let pop = MultiPop::parse_arguments(&arguments[2..], sorted_sets::parse_is_max)?;
+    parse_timeout(arguments[1])?;
+    let has_replied = sorted_sets::pop_from_first_set(context, &pop)?;
+    finish_attempt(context, has_replied)
+}
