@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use rushkv_manager::admin::PartitionStatus;
 use rushkv_types::Random;
 use serde::Serialize;
 
@@ -58,7 +59,7 @@ pub enum Fault {
     KillAllManagers,
     /// SIGKILL and restart of every process.
     KillAll,
-    /// SIGKILL of every process, after which two servers return with empty disks.
+    /// SIGKILL of every process, after which two servers return with empty disks and the operator accepts single logs.
     KillAllAndWipeTwo,
 }
 
@@ -205,17 +206,33 @@ impl Injection<'_> {
             self.cluster.restart_nodes(bystanders)?;
             sleep(SETTLING_DELAY);
             let status = wait_until(HEALING_TIMEOUT, || self.cluster.fetch_status())?;
-            let is_survivable = status.partitions.iter().all(|partition| {
-                partition.backups.iter().chain([&partition.primary]).any(|member| !addresses.contains(member))
-            });
-            if is_survivable {
+            let count_survivors = |partition: &PartitionStatus| {
+                let members = partition.backups.iter().chain([&partition.primary]);
+                members.filter(|member| !addresses.contains(member)).count()
+            };
+            if status.partitions.iter().all(|partition| count_survivors(partition) > 0) {
                 servers.iter().try_for_each(|name| self.cluster.wipe_node(name))?;
-                return self.cluster.restart_nodes(servers);
+                self.cluster.restart_nodes(servers)?;
+                let blocked = status
+                    .partitions
+                    .iter()
+                    .filter(|partition| !bystanders.is_empty() && count_survivors(partition) == 1);
+                return self.accept_single_logs(blocked);
             }
             self.cluster.restart_nodes(servers)?;
             sleep(SETTLING_DELAY);
             self.cluster.wait_until_healthy(HEALING_TIMEOUT)?;
         }
         bail!("after each of {MAX_WIPE_ATTEMPTS} kills, {servers:?} were the only members of a partition")
+    }
+
+    /// Recovers `partitions` from their only restarted member. Its disk is intact, so the history must show no loss.
+    fn accept_single_logs<'a>(&self, partitions: impl Iterator<Item = &'a PartitionStatus>) -> Result<()> {
+        let ids: Vec<_> = partitions.map(|partition| partition.id.to_string()).collect();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let arguments = ["recover", "--accept-data-loss", "--partitions", &ids.join(",")];
+        wait_until(HEALING_TIMEOUT, || self.cluster.run_admin(&arguments)).map(drop)
     }
 }

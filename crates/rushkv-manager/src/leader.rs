@@ -11,10 +11,11 @@ use rushkv_types::{
 
 use crate::ManagerSettings;
 use crate::admin::PendingRequests;
+use crate::commit_reports::CommitReports;
 use crate::consensus::Consensus;
 use crate::liveness::Liveness;
 use crate::publisher::Publisher;
-use crate::state::{ClusterState, Command, Effects};
+use crate::state::{ClusterState, Command, Effects, Release};
 use crate::supervisor::{Findings, Supervisor, inspect_cluster};
 use crate::view::ClusterView;
 
@@ -53,6 +54,7 @@ pub struct Leader {
     pub address: Address,
     pub liveness: Liveness,
     pub requests: PendingRequests,
+    commit_reports: CommitReports,
     publisher: Publisher,
     supervisor: Supervisor,
     /// The proposal in the Raft log for each partition: its precondition, and the index of the entry.
@@ -91,6 +93,7 @@ impl Leader {
             address: settings.address.clone(),
             liveness: Liveness::new(settings, now),
             requests: PendingRequests::default(),
+            commit_reports: CommitReports::default(),
             publisher: Publisher::default(),
             supervisor: Supervisor::default(),
             proposed_epochs: BTreeMap::new(),
@@ -113,19 +116,24 @@ impl Leader {
         let ToManager { cluster, sender, reply_address, map_revision, request } = message;
         let state = consensus.get_state();
         if let ManagerRequest::Heartbeat(Heartbeat { sent_at, .. }) = request {
-            let reply = ManagerReply::Heartbeat { sent_at, wall_time: Some(host.read_wall_clock()) };
-            let frame = encode_server_frame(state, &self.address, reply);
-            host.send_frame(&reply_address, FrameLane::Control, &frame);
+            let reply =
+                ManagerReply::Heartbeat { store: sender.store, sent_at, wall_time: host.read_wall_clock() };
+            self.send_reply(host, state, &reply_address, reply);
         }
         if let ManagerRequest::Release { request_id } = request {
-            if self.liveness.permits_release(&state.map, &reply_address, now) {
-                let frame = encode_server_frame(state, &self.address, ManagerReply::Release { request_id });
-                host.send_frame(&reply_address, FrameLane::Control, &frame);
+            let members = state.map.stores.values().map(|record| record.member);
+            let working_members = members.filter(|member| self.liveness.is_working(*member, now)).collect();
+            let release = Release { store: sender.store, working_members, reply_address, request_id };
+            if state.permits_release(&release) {
+                consensus.propose_command(host, &Command::Release(release));
             }
             return;
         }
         if cluster.is_some() && cluster != state.group.map(|group| group.cluster) {
             return host.count_event("manager_foreign_store_refused");
+        }
+        if self.refuse_copy(host, state, sender, &reply_address, now) {
+            return host.count_event("manager_store_copy_refused");
         }
         self.publisher.record_revision(sender.store, &reply_address, map_revision, state.map.revision, now);
         match request {
@@ -178,7 +186,7 @@ impl Leader {
         }
     }
 
-    /// Checks that this manager is fit to lead.
+    /// Checks that this manager is fit to lead, and records the reported commits.
     pub fn run_timers(&mut self, host: &mut dyn Host, consensus: &mut Consensus, now: Instant) {
         self.detect_freeze(now);
         // Raft refuses proposals during a transfer, so one that fails is not repeated at once.
@@ -187,6 +195,9 @@ impl Leader {
             && consensus.transfer_to_reachable_manager(host, now)
         {
             self.next_transfer_at = now + self.absence_timeout;
+        }
+        for command in self.commit_reports.take_commands(now) {
+            consensus.propose_command(host, &command);
         }
         // An idle leader writes nothing, so it would not notice the stalled disk that blocks its jobs.
         if self.supervisor.poll_overdue_run(now) {
@@ -216,6 +227,9 @@ impl Leader {
         effects.evicted_stores.iter().for_each(|store| self.liveness.record_eviction(*store, now));
         effects.event_names.iter().for_each(|name| host.count_event(name));
         effects.descriptions.iter().for_each(|description| tracing::info!("{description}"));
+        for Release { reply_address, request_id, .. } in &effects.releases {
+            self.send_reply(host, state, reply_address, ManagerReply::Release { request_id: *request_id });
+        }
         self.advance_requests(host, consensus, now);
         if !effects.involved_stores.is_empty() {
             self.supervisor.request_run();
@@ -261,6 +275,35 @@ impl Leader {
         }
     }
 
+    fn send_reply(&self, host: &mut dyn Host, state: &ClusterState, address: &str, reply: ManagerReply) {
+        host.send_frame(address, FrameLane::Control, &encode_server_frame(state, &self.address, reply));
+    }
+
+    /// Returns whether `sender` is an unregistered process whose store may still run at another address. Its data
+    /// directory is then a copy, which must not displace the original.
+    fn refuse_copy(
+        &self,
+        host: &mut dyn Host,
+        state: &ClusterState,
+        sender: Member,
+        reply_address: &str,
+        now: Instant,
+    ) -> bool {
+        let Member { store, incarnation: 0 } = sender else { return false };
+        let Some(address) = state.map.stores.get(&store).map(|record| &record.info.peer_address) else {
+            return false;
+        };
+        if address == reply_address || !self.liveness.is_recently_active(store, self.absence_timeout, now) {
+            return false;
+        }
+        // A new leader assumes that every store runs. Only a heartbeat proves it.
+        if self.liveness.get_silence(store, now) < self.liveness.get_listening_duration(now) {
+            let reply = ManagerReply::StoreInUse { store, address: address.clone() };
+            self.send_reply(host, state, reply_address, reply);
+        }
+        true
+    }
+
     fn detect_freeze(&mut self, now: Instant) {
         let gap = now - std::mem::replace(&mut self.last_turn_at, now);
         if gap >= self.absence_timeout / 2 {
@@ -287,6 +330,9 @@ impl Leader {
             self.liveness.detect_receive_failure(&state.map, sender.store, map_revision, now);
         let snapshot_count =
             heartbeat.report.as_ref().map_or(0, |report| report.replaced_replica_count.min(1 << 40));
+        if let Some(report) = &heartbeat.report {
+            self.commit_reports.add_reports(state, sender, &report.primaries);
+        }
         if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {
             self.supervisor.request_run();
         }

@@ -9,6 +9,7 @@
 //! | `consensus` | Raft, its files, and the rules for managers that return with an old or empty disk |
 //! | `leader` | Server messages, handled by the leader of one term |
 //! | `publisher` | Map deltas to servers |
+//! | `commit_reports` | Batches the primaries' committed entries into the commit floors |
 //! | `liveness`, `load`, `reach` | Soft state from heartbeats |
 //! | `supervisor`, `recovery` | The background job that places, recovers and plans partitions |
 //! | [`admin`] | Administrative requests |
@@ -16,6 +17,7 @@
 //! Timeouts affect only when a command is proposed. Each command is checked against the state when applied.
 
 pub mod admin;
+mod commit_reports;
 mod consensus;
 mod leader;
 mod liveness;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, ReplicaPosition, StoreReport};
-use rushkv_types::{ClusterMap, Configuration, Duration, Instant, Member, PartitionId, StoreId, StoreState};
+use rushkv_types::{ClusterMap, Duration, Instant, Member, PartitionId, StoreId};
 
 use crate::ManagerSettings;
 use crate::load::LoadTable;
@@ -274,27 +274,13 @@ impl Liveness {
             || self.stores.get(&store).is_some_and(|activity| now - activity.working_at < period)
     }
 
-    /// Returns whether the data of the store at `peer_address` may be deleted: it is no member, and every partition
-    /// has two verified members that work. A store may hold a replica of a partition that no longer targets it. An
-    /// unknown address may belong to another cluster.
-    pub fn permits_release(&self, map: &ClusterMap, peer_address: &str, now: Instant) -> bool {
-        let is_working = |member: &Member| {
-            map.is_current(*member)
-                && self.stores.get(&member.store).is_some_and(|activity| {
-                    activity.incarnation == member.incarnation
-                        && !activity.is_unfit
-                        && activity.heard_at.is_some_and(|time| now - time < self.absence_timeout)
-                })
-        };
-        let records = map.stores.values().filter(|record| record.info.peer_address == peer_address);
-        let stores =
-            records.filter(|record| record.state != StoreState::Replaced).map(|record| record.member.store);
-        let stores: Vec<StoreId> = stores.collect();
-        let is_needed = |configuration: &Configuration| {
-            stores.iter().any(|&store| configuration.contains_store(store))
-                || configuration.iter_members().filter(is_working).count() < 2
-        };
-        !stores.is_empty() && !map.partitions.iter().any(is_needed)
+    /// Returns whether `member` is fit and has sent a heartbeat within the absence timeout.
+    pub fn is_working(&self, member: Member, now: Instant) -> bool {
+        self.stores.get(&member.store).is_some_and(|activity| {
+            activity.incarnation == member.incarnation
+                && !activity.is_unfit
+                && activity.heard_at.is_some_and(|time| now - time < self.absence_timeout)
+        })
     }
 
     /// Returns a view of every store in `map`.

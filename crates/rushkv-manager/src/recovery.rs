@@ -3,6 +3,9 @@
 //! A restarted member may have an old disk, so one log alone proves nothing. Two do: every committed entry
 //! was on every member, and at most one disk is assumed to be old. Any two members also include a backup,
 //! whose restart ended the old primary's lease and its ability to commit.
+//!
+//! An empty, removed or damaged disk says nothing about the others, so it never stands in for the second log. Neither
+//! does the commit floor, which lags behind the last acknowledged write. It only refuses logs.
 
 use std::collections::BTreeMap;
 
@@ -24,17 +27,28 @@ pub enum Assessment {
     NotNeeded,
     /// The recovery is safe. It should wait for `delay`, in case another member answers.
     Possible { recovery: Recovery, delay: Duration },
-    /// These members must answer, or be removed.
-    WaitingFor(Vec<StoreId>),
-    /// Every remaining log is damaged or ends below a committed entry.
-    DataLost,
+    /// Another member must answer, or an operator must accept the risk of data loss.
+    Blocked(Evidence),
+}
+
+/// What the members of a blocked partition have reported.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    /// The member with the latest log, and the last entry of that log.
+    pub latest_log: Option<(StoreId, EntryId)>,
+    /// Members that have not answered.
+    pub silent_stores: Vec<StoreId>,
+    /// Members that are replaced or removed.
+    pub gone_stores: Vec<StoreId>,
+    /// Members whose logs are damaged.
+    pub damaged_stores: Vec<StoreId>,
 }
 
 /// Decides whether and how `partition` can be recovered without data loss.
 pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessment {
     let assessment = assess_witnesses(view, partition, StoreView::find_position);
     // An unfit store may be unable to serve, so its log counts only if the partition would otherwise wait.
-    if matches!(assessment, Assessment::WaitingFor(_))
+    if matches!(assessment, Assessment::Blocked(_))
         && let Assessment::Possible { recovery, .. } =
             assess_witnesses(view, partition, StoreView::find_reported_position)
     {
@@ -53,44 +67,39 @@ fn assess_witnesses(
     if configuration.iter_members().any(|member| view.is_working_member(member)) {
         return Assessment::NotNeeded;
     }
-    let mut witnesses = Vec::new();
-    let mut silent_stores = Vec::new();
+    let (mut witnesses, mut evidence) = (Vec::new(), Evidence::default());
     for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
-        let Some(current) = map.get_current_member(member.store) else { continue };
+        let Some(current) = map.get_current_member(member.store) else {
+            evidence.gone_stores.push(member.store);
+            continue;
+        };
         match find_position(&view.stores[&member.store], partition) {
             Some(position) if position.epoch == configuration.epoch && current != member => {
                 witnesses.push((current, position));
+                evidence.damaged_stores.extend(position.is_damaged.then_some(member.store));
             }
-            _ => silent_stores.push(member.store),
+            _ => evidence.silent_stores.push(member.store),
         }
     }
-    let intact_count = witnesses.iter().filter(|(_, position)| !position.is_damaged).count();
-    if intact_count < 2 && !silent_stores.is_empty() {
-        return Assessment::WaitingFor(silent_stores);
-    }
+    let intact_count = witnesses.len() - evidence.damaged_stores.len();
     // A damaged log is still a prefix of what its store held, so it may be chosen once all have answered.
     let candidates =
-        witnesses.iter().filter(|(_, position)| !position.is_damaged || silent_stores.is_empty());
+        witnesses.iter().filter(|(_, position)| !position.is_damaged || evidence.silent_stores.is_empty());
     let best =
         candidates.max_by_key(|(member, position)| rank_position(view, configuration, *member, position));
-    match best {
-        Some(&(primary, position)) if intact_count > 0 && position.last_entry >= configuration.committed => {
-            let get_delay = |store: &StoreId| match view.stores[store].is_up && !view.stores[store].is_unfit {
-                true => STARTING_WITNESS_TIMEOUT,
-                false => ABSENT_WITNESS_TIMEOUT,
-            };
-            Assessment::Possible {
-                recovery: Recovery {
-                    partition,
-                    base_epoch: configuration.epoch,
-                    primary,
-                    last_entry: position.last_entry,
-                },
-                delay: silent_stores.iter().map(get_delay).max().unwrap_or_default(),
-            }
-        }
-        _ if silent_stores.is_empty() => Assessment::DataLost,
-        _ => Assessment::WaitingFor(silent_stores),
+    let Some(&(primary, &ReplicaPosition { last_entry, .. })) = best else {
+        return Assessment::Blocked(evidence);
+    };
+    if intact_count < 2 || last_entry < view.state.get_commit_floor(partition) {
+        return Assessment::Blocked(Evidence { latest_log: Some((primary.store, last_entry)), ..evidence });
+    }
+    let get_delay = |store: &StoreId| match view.stores[store].is_up && !view.stores[store].is_unfit {
+        true => STARTING_WITNESS_TIMEOUT,
+        false => ABSENT_WITNESS_TIMEOUT,
+    };
+    Assessment::Possible {
+        recovery: Recovery { partition, base_epoch: configuration.epoch, primary, last_entry },
+        delay: evidence.silent_stores.iter().map(get_delay).max().unwrap_or_default(),
     }
 }
 

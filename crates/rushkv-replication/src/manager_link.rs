@@ -19,6 +19,8 @@ const ADMIN_TIMEOUT: Duration = Duration::from_secs(15);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A manager pushes no map to a server that has been silent for 1 s, so this bound also counts a freeze.
 const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(900);
+/// Refusals of the registration that last this long cannot come from the last heartbeats of a stopped process.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A proposal whose outcome is unknown.
 pub(crate) struct OpenProposal {
@@ -49,6 +51,8 @@ pub(crate) struct ManagerLink {
     pub link_sample: LinkSample,
     /// The shortest round trip of the last period that had any.
     base_round_trip: Duration,
+    /// When a manager first answered that the store runs at another address.
+    refused_since: Option<RunTime>,
     needs_contact: bool,
     needs_report: bool,
     reported_at: RunTime,
@@ -82,6 +86,11 @@ impl ManagerLink {
         self.link_sample.record_round_trip(round_trip);
         self.answered_at = Some(now);
         self.unanswered_since = None;
+    }
+
+    /// Records that the store runs at another address, and returns whether that has lasted [`REFUSAL_TIMEOUT`].
+    pub fn record_refusal(&mut self, now: RunTime) -> bool {
+        now - *self.refused_since.get_or_insert(now) >= REFUSAL_TIMEOUT
     }
 
     /// Returns the leader's wall clock, unless its address has the same host part as one of `addresses`.

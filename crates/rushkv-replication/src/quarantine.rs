@@ -5,7 +5,8 @@
 //!
 //! 1. The server finds the damage, writes [`DAMAGED_MARKER`], hands over its partitions and exits.
 //! 2. A [`Quarantine`] runs in its place. It neither serves nor registers, so it is no witness for a recovery. When
-//!    the manager confirms that no partition needs the store, it renames the marker to [`RELEASED_MARKER`] and exits.
+//!    the managers have committed that no partition needs the store, it renames the marker to [`RELEASED_MARKER`] and
+//!    exits. It cannot open the engine, so it takes the store id from the name of an empty file.
 //! 3. The driver empties the data directory, and the server starts as a new store.
 //!
 //! See `journal/damaged-tables.md`.
@@ -14,7 +15,7 @@ use rushkv_types::control::{FromManager, ManagerReply, ManagerRequest, ToManager
 use rushkv_types::driver::{Event, FrameLane, Host, JobLane, Node};
 use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
-use rushkv_types::{Address, Duration, Instant, Member};
+use rushkv_types::{Address, Duration, Instant, Member, StoreId};
 
 use crate::ReplicationSettings;
 
@@ -22,6 +23,8 @@ use crate::ReplicationSettings;
 pub const DAMAGED_MARKER: &str = "damaged";
 /// The file that permits the deletion of the store. It must be deleted last.
 pub const RELEASED_MARKER: &str = "released";
+/// Precedes the store id in a file name.
+const STORE_MARKER_PREFIX: &str = "store-";
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -40,8 +43,24 @@ pub fn mark_damage(disk: &dyn Disk, cause: &StorageError) {
     }
 }
 
+fn read_store_marker(disk: &dyn Disk) -> StorageResult<Option<StoreId>> {
+    Ok(disk.list_files()?.iter().find_map(|(name, _)| name.strip_prefix(STORE_MARKER_PREFIX)?.parse().ok()))
+}
+
+/// Durably records the id of the store outside its engine.
+pub(crate) fn write_store_marker(disk: &dyn Disk, store: StoreId) -> StorageResult<()> {
+    let build_name = |store: StoreId| format!("{STORE_MARKER_PREFIX}{store}");
+    match read_store_marker(disk)? {
+        Some(previous) if previous == store => return Ok(()),
+        Some(previous) => disk.rename_file(&build_name(previous), &build_name(store))?,
+        None => disk.write_at(&build_name(store), 0, &[])?,
+    }
+    disk.sync_directory()
+}
+
 /// The node that runs instead of a server whose store is damaged.
 pub struct Quarantine {
+    store: StoreId,
     peer_address: Address,
     managers: Vec<Address>,
     /// Distinguishes the answer from a delayed one to an earlier run.
@@ -52,18 +71,26 @@ pub struct Quarantine {
 
 impl Quarantine {
     /// Creates the node for the server that `settings` describes. `seed` must differ between starts.
-    pub fn new(settings: &ReplicationSettings, seed: u64) -> Self {
+    pub fn open(settings: &ReplicationSettings, disk: &dyn Disk, seed: u64) -> StorageResult<Self> {
+        let store = read_store_marker(disk)?.ok_or_else(|| {
+            StorageError::Corrupt(
+                "the store is damaged and its id is unknown; empty the data directory once `rushkv admin status` \
+                 shows that every partition serves"
+                    .to_owned(),
+            )
+        })?;
         tracing::warn!(
             "the store has a damaged table; it will be emptied and rebuilt once every partition has two other \
              working members. To run with the damaged data instead, delete the file log/{DAMAGED_MARKER} and restart"
         );
-        Self {
+        Ok(Self {
+            store,
             peer_address: settings.info.peer_address.clone(),
             managers: settings.managers.clone(),
             request_id: seed,
             next_request_at: Instant::ZERO,
             is_released: false,
-        }
+        })
     }
 
     fn is_release(&self, frame: &[u8]) -> bool {
@@ -104,7 +131,7 @@ impl Node for Quarantine {
             self.next_request_at = now + REQUEST_INTERVAL;
             let message = ToManager {
                 cluster: None,
-                sender: Member::default(),
+                sender: Member { store: self.store, incarnation: 0 },
                 reply_address: self.peer_address.clone(),
                 map_revision: 0,
                 request: ManagerRequest::Release { request_id: self.request_id },

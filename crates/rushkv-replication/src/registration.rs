@@ -27,31 +27,43 @@ impl Replicator {
     }
 
     pub(crate) fn handle_manager_message(&mut self, host: &mut dyn Host, message: FromManager) {
+        let own_store = self.context.member.store;
+        // A manager also sends to the addresses of its former servers, so only an answer to this store introduces it.
+        let is_answer = matches!(message.reply, ManagerReply::Heartbeat { store, .. } if store == own_store);
         let checkpoint = &mut self.context.checkpoint;
         match (checkpoint.cluster, message.cluster) {
-            (Some(local), Some(remote)) if local != remote => {
-                if !self.is_registered() {
-                    host.stop_node(Err(format!(
-                        "the data directory belongs to cluster {local}, but manager {} serves cluster {remote}",
-                        message.sender
-                    )));
-                }
-                return;
-            }
-            (None, Some(remote)) => {
+            (Some(local), Some(remote)) if local == remote => {}
+            (None, Some(remote)) if is_answer => {
                 checkpoint.cluster = Some(remote);
                 checkpoint.is_requested = true;
             }
-            _ => {}
+            (Some(local), Some(remote)) if is_answer && !self.is_registered() => {
+                return host.stop_node(Err(format!(
+                    "the data directory belongs to cluster {local}, but manager {} serves cluster {remote}",
+                    message.sender
+                )));
+            }
+            // The random request id shows that the reply is meant for this process.
+            (None, _) | (_, None) if matches!(message.reply, ManagerReply::Admin { .. }) => {}
+            _ => return host.count_event("replication_foreign_manager_ignored"),
         }
         match message.reply {
-            ManagerReply::Heartbeat { sent_at, wall_time } if message.cluster.is_some() => {
+            ManagerReply::Heartbeat { sent_at, wall_time, .. } if is_answer => {
                 let Context { manager, clock, .. } = &mut self.context;
                 manager.record_answer(message.sender, clock.now - sent_at, clock.run_time);
-                manager.wall_sample =
-                    wall_time.map(|time| WallSample::new(time, clock.now - sent_at, clock.now));
+                manager.wall_sample = Some(WallSample::new(wall_time, clock.now - sent_at, clock.now));
             }
-            ManagerReply::Heartbeat { .. } | ManagerReply::Release { .. } => {}
+            ManagerReply::StoreInUse { store, address } if store == own_store && !self.is_registered() => {
+                if self.context.manager.record_refusal(self.context.clock.run_time) {
+                    host.stop_node(Err(format!(
+                        "store {store} is running at {address}, so this data directory is a copy; start with an \
+                         empty data directory, or stop that server first"
+                    )));
+                }
+            }
+            ManagerReply::Heartbeat { .. }
+            | ManagerReply::StoreInUse { .. }
+            | ManagerReply::Release { .. } => {}
             ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {
                 host.count_event("replication_invalid_frame")
             }
@@ -181,6 +193,7 @@ impl Replicator {
             primaries.push(PrimaryReport {
                 partition: replica.partition,
                 epoch: replica.epoch,
+                committed: replica.log.get_id(replica.commit_version).unwrap_or_default(),
                 is_serving,
                 is_blocked,
                 copies: copies.collect(),

@@ -13,6 +13,7 @@ use crate::jobs::Completion;
 use crate::map_relay::MapRelay;
 use crate::messages::{Envelope, FrameHeader};
 use crate::peers::LocalState;
+use crate::quarantine::write_store_marker;
 use crate::replica::{Replica, Replicas, Role};
 use crate::shared_log::SharedLog;
 use crate::{ReplicationSettings, mark_damage, read_store};
@@ -104,6 +105,7 @@ impl Replicator {
         let checkpoint = replicator.capture_checkpoint(log_position);
         let snapshots = checkpoint.write_to(storage.engine, apply_payloads)?;
         replicator.finish_checkpoint(checkpoint, snapshots);
+        write_store_marker(storage.disk, member.store)?;
         Ok(replicator)
     }
 

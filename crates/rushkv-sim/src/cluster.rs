@@ -174,7 +174,7 @@ impl Cluster {
         };
         let settings = self.build_server_settings(info, managers);
         if has_marker(storage.disk, DAMAGED_MARKER)? {
-            return Ok(ClusterNode::Quarantine(Quarantine::new(&settings.replication, seed)));
+            return Ok(ClusterNode::Quarantine(Quarantine::open(&settings.replication, storage.disk, seed)?));
         }
         Ok(ClusterNode::Server(Box::new(Server::open(settings, storage, seed)?)))
     }

@@ -1,13 +1,11 @@
 //! The operator's steps for partitions that cannot recover by themselves, and the check of what those steps lose.
 //!
 //! The operator acts only on a partition that the managers report as stuck and that the fault policy does not require
-//! to serve. `admin remove` of a quarantined server must lose nothing. `admin recover --accept-data-loss` may lose only
-//! the entries after the last one that it announces.
+//! to serve. `admin recover --accept-data-loss` may lose only the entries after the last one that it announces.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, PartitionRecovery};
-use rushkv_types::{PartitionId, StoreId};
+use rushkv_types::PartitionId;
 
-use crate::cluster::ClusterNode;
 use crate::driver::{SECOND, Time};
 use crate::oracles::CommittedEntry;
 use crate::phases::CONVERGENCE_DEADLINE;
@@ -45,11 +43,7 @@ impl Simulation {
                 return Err(violation);
             }
             let partitions = self.list_stuck_partitions()?;
-            if let Some(store) = partitions.iter().find_map(|&id| self.find_quarantined_member(id)) {
-                self.world.count_probe("sim_quarantined_server_removed", 0, self.world.now);
-                self.execute_admin_request(&AdminRequest::Remove { server: store.to_string() }).map(drop)?;
-                self.check_service(plan.topology.partition_count)?;
-            } else if !partitions.is_empty() {
+            if !partitions.is_empty() {
                 self.check_client_history(plan)?;
                 losses.extend(self.recover_with_data_loss(partitions)?);
             }
@@ -66,17 +60,6 @@ impl Simulation {
         let (injector, scope) = self.get_injector();
         let partitions = partitions.iter().map(|recovery| recovery.partition);
         Ok(partitions.filter(|&partition| !injector.is_recoverable(&scope, partition)).collect())
-    }
-
-    fn find_quarantined_member(&self, partition: PartitionId) -> Option<StoreId> {
-        let cluster = &self.cluster;
-        let mut stores = cluster.map.partitions[partition as usize].iter_members().map(|member| member.store);
-        stores.find(|&store| {
-            let node =
-                cluster.find_store(&self.world, store).and_then(|machine| cluster.nodes[machine].as_ref());
-            matches!(node, Some(ClusterNode::Quarantine(_)))
-                && cluster.map.get_current_member(store).is_some()
-        })
     }
 
     fn recover_with_data_loss(

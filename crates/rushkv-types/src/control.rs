@@ -5,7 +5,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::frame::deserialize_appended;
 use crate::{
     Address, ClusterId, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo, WallTime,
 };
@@ -41,7 +40,7 @@ pub enum ManagerRequest {
     },
     /// Asks for configuration changes.
     Propose(Vec<Proposal>),
-    /// Asks whether the damaged store at the reply address may be deleted. Only a yes is answered.
+    /// Asks whether the sender's damaged store may be deleted. Only a yes is answered, once it has committed.
     Release {
         /// A random id, constant across retransmissions.
         request_id: u64,
@@ -68,10 +67,8 @@ pub struct Heartbeat {
     /// with data. Reported only after every lease granted by an earlier incarnation has ended.
     pub positions: Vec<ReplicaPosition>,
     /// The revision of the map for which `positions` was collected, or 0 while the server withholds all positions.
-    #[serde(deserialize_with = "deserialize_appended")]
     pub positions_revision: u64,
     /// The partitions that `positions` omits because their logs are not synced, as is usual for a learner under load.
-    #[serde(deserialize_with = "deserialize_appended")]
     pub unsynced_partitions: Vec<PartitionId>,
 }
 
@@ -93,6 +90,8 @@ pub struct PrimaryReport {
     pub partition: PartitionId,
     /// The epoch that the primary knows.
     pub epoch: Epoch,
+    /// The last committed entry.
+    pub committed: EntryId,
     /// The primary has reconciled and holds its lease.
     pub is_serving: bool,
     /// No backup responds, so nothing commits.
@@ -176,14 +175,22 @@ pub struct FromManager {
 pub enum ManagerReply {
     /// Answers a heartbeat. A leader also sends it to a store of another cluster, which then stops.
     Heartbeat {
+        /// The heartbeat's sender. Another store may run at its address by now.
+        store: StoreId,
         /// The heartbeat's `sent_at`.
         sent_at: Instant,
         /// The manager's wall clock.
-        #[serde(deserialize_with = "deserialize_appended")]
-        wall_time: Option<WallTime>,
+        wall_time: WallTime,
     },
     /// Committed changes, pushed as they happen and in answer to an old `map_revision`.
     Map(MapDelta),
+    /// Refuses a process that has not registered, because its store runs at another address.
+    StoreInUse {
+        /// The store.
+        store: StoreId,
+        /// The peer address of the registered process.
+        address: Address,
+    },
     /// No partition needs the damaged store.
     Release {
         /// The request's id.

@@ -1,9 +1,9 @@
 //! The envelope of every frame between nodes: a version byte, a kind byte and a postcard body.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// The version of the frame format and of all bodies.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 /// Identifies the type of a frame's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,30 +104,4 @@ pub fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, Fra
     let (value, rest) = postcard::take_from_bytes(input)?;
     *input = rest;
     Ok(value)
-}
-
-/// Decodes a field at the very end of a frame. The frame of an earlier build ends before it, which gives the default.
-pub fn deserialize_appended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Instant;
-    use crate::control::ManagerReply;
-
-    #[test]
-    fn appended_field_is_optional() {
-        let mut body = Vec::new();
-        append_value(&mut body, &ManagerReply::Heartbeat { sent_at: Instant(7), wall_time: Some(9) });
-        for (length, expected) in [(body.len(), Some(9)), (body.len() - 2, None)] {
-            let reply = take_value(&mut &body[..length]).unwrap();
-            assert!(
-                matches!(reply, ManagerReply::Heartbeat { sent_at: Instant(7), wall_time } if wall_time == expected)
-            );
-        }
-    }
 }

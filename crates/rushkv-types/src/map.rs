@@ -29,7 +29,7 @@ pub enum StoreState {
     Active,
     /// The store's replicas are being moved away.
     Draining,
-    /// Another store registered at this store's address, so its data counts as gone.
+    /// Another store registered at this store's address, or it may delete its damaged data. The data counts as gone.
     Replaced,
     /// An operator declared the store's data gone.
     Removed,

@@ -274,7 +274,7 @@ fn decide_recovery(
     let map = &view.state.map;
     let is_stuck = |partition: &PartitionId| {
         let mut members = map.partitions[*partition as usize].iter_members();
-        matches!(assess_partition(view, *partition), Assessment::WaitingFor(_) | Assessment::DataLost)
+        matches!(assess_partition(view, *partition), Assessment::Blocked(_))
             && members.all(|member| {
                 !map.is_current(member) || view.stores[&member.store].absence >= MIN_ABSENCE_BEFORE_DATA_LOSS
             })

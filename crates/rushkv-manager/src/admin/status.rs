@@ -8,7 +8,7 @@ use rushkv_types::{Address, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
-use crate::recovery::{Assessment, assess_partition};
+use crate::recovery::{Assessment, Evidence, assess_partition};
 use crate::view::ClusterView;
 
 /// Describes the cluster.
@@ -160,29 +160,13 @@ fn diagnose_partition(
     partition: PartitionId,
     is_serving: bool,
 ) -> Option<String> {
-    const ACCEPT_LOSS: &str = "`rushkv admin recover --accept-data-loss`";
     let configuration = &view.state.map.partitions[partition as usize];
-    let join_addresses = |stores: &[StoreId]| {
-        let mut addresses: Vec<_> = stores.iter().map(|store| view.state.get_address(*store)).collect();
-        addresses.sort_unstable();
-        addresses.join(", ")
-    };
     match assess_partition(view, partition) {
         Assessment::NotNeeded => {}
         Assessment::Possible { .. } => {
             return Some("down: recovering from the members' logs; no action needed".to_owned());
         }
-        Assessment::DataLost => {
-            return Some(format!(
-                "down: no intact log holds all committed writes; restore a disk, or run {ACCEPT_LOSS}"
-            ));
-        }
-        Assessment::WaitingFor(stores) => {
-            let addresses = join_addresses(&stores);
-            return Some(format!(
-                "down: start {addresses}; if a disk is lost or damaged, `rushkv admin remove` its server; as a last resort, {ACCEPT_LOSS}"
-            ));
-        }
+        Assessment::Blocked(evidence) => return Some(describe_blocked_partition(view, partition, &evidence)),
     }
     if view.find_report(partition).is_some_and(|report| report.has_digest_mismatch) {
         return Some(
@@ -201,19 +185,61 @@ fn diagnose_partition(
         !configuration.iter_members().any(|member| member.store == *store && view.is_working_member(member))
     });
     let action = if !joining.is_empty() {
-        format!("{} is catching up; no action needed", join_addresses(&joining))
+        format!("{} is catching up; no action needed", join_addresses(view, &joining))
     } else if member_count >= REPLICA_COUNT {
         "the primary is reconciling or changing; check its log and the network if this lasts".to_owned()
     } else if absent.is_empty() {
         "there are too few servers; start another".to_owned()
     } else if plan.is_repair_suspended {
-        format!("start or `rushkv admin remove` {}", join_addresses(&absent))
+        format!("start or `rushkv admin remove` {}", join_addresses(view, &absent))
     } else {
         format!(
             "{} is down; start it, or wait for the automatic repair, which needs a spare server",
-            join_addresses(&absent)
+            join_addresses(view, &absent)
         )
     };
     let condition = if is_serving { "degraded" } else { "not serving" };
     Some(format!("{condition}, {member_count} of {REPLICA_COUNT} members work: {action}"))
+}
+
+/// Says what the recovery of `partition` lacks, which command overrides that, and what the command risks. The text names
+/// no version, so that partitions with the same servers share it.
+fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, evidence: &Evidence) -> String {
+    let (cause, risk) = match evidence.latest_log {
+        None => (
+            "no member has reported a usable log".to_owned(),
+            "loses every write that no running server has".to_owned(),
+        ),
+        Some((store, last_entry)) if last_entry < view.state.get_commit_floor(partition) => (
+            format!("the latest log, on {}, lacks acknowledged writes", view.state.get_address(store)),
+            "loses them (omit the option to list the versions)".to_owned(),
+        ),
+        Some((store, _)) => {
+            let address = view.state.get_address(store);
+            (
+                format!("no second log confirms that the log of {address} is complete"),
+                format!("loses acknowledged writes if the disk of {address} is old or damaged"),
+            )
+        }
+    };
+    let describe_logs = |stores: &[StoreId], state: &str| match stores.len() {
+        0 => String::new(),
+        1 => format!(", and the log of {} is {state}", join_addresses(view, stores)),
+        _ => format!(", and the logs of {} are {state}", join_addresses(view, stores)),
+    };
+    let details =
+        describe_logs(&evidence.gone_stores, "gone") + &describe_logs(&evidence.damaged_stores, "damaged");
+    let remedy = match evidence.silent_stores.as_slice() {
+        [] => "restore a member's disk".to_owned(),
+        stores => format!("start {}", join_addresses(view, stores)),
+    };
+    format!(
+        "down: {cause}{details}; {remedy}, or run `rushkv admin recover --accept-data-loss`, which {risk}"
+    )
+}
+
+fn join_addresses(view: &ClusterView, stores: &[StoreId]) -> String {
+    let mut addresses: Vec<_> = stores.iter().map(|store| view.state.get_address(*store)).collect();
+    addresses.sort_unstable();
+    addresses.join(", ")
 }

@@ -1,7 +1,7 @@
 //! The manager's files: a state file that holds an [`Image`] and a log position, and the log after it.
 //!
 //! The state file is a format version byte, the postcard body, and a CRC-32C of both. It is replaced by
-//! rename.
+//! rename. The log records have the format of the state file, which [`DurableLog::open`] rewrites in the current one.
 
 use rushkv_log::{BatchNumber, Log, LogCompletion, LogPosition, replay_log};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
@@ -10,13 +10,19 @@ use rushkv_types::storage::{Disk, StorageError, StorageResult};
 use rushkv_types::{Instant, Random};
 use serde::{Deserialize, Serialize};
 
+use super::format1;
 use super::storage::{Ballot, Image};
 use super::wire::StoredEntry;
 use crate::ManagerSettings;
 
 const STATE_FILE: &str = "manager-state";
 const TEMPORARY_FILE: &str = "manager-state.new";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
+/// A batch occupies at least one block of the log, so small records fill it faster than their bytes show.
+const MAX_BATCHES_PER_CHECKPOINT: BatchNumber = 4096;
+
+/// Decodes a log record of one format.
+type RecordDecoder = fn(&[u8]) -> postcard::Result<Record>;
 
 /// One log record.
 #[derive(Serialize, Deserialize)]
@@ -45,6 +51,8 @@ pub struct DurableLog {
     checkpoint_bytes: usize,
     bytes_since_checkpoint: usize,
     last_batch: BatchNumber,
+    /// The last batch before the latest checkpoint.
+    checkpoint_batch: BatchNumber,
 }
 
 impl DurableLog {
@@ -54,11 +62,14 @@ impl DurableLog {
         settings: &ManagerSettings,
         random: &mut Random,
     ) -> StorageResult<(Self, Image)> {
-        let (old_position, image) = read_state_file(disk)?.unzip();
-        let mut image = image.unwrap_or_default();
+        let (old_position, mut image, decode_record) = match read_state_file(disk)? {
+            Some((position, image, decode_record)) => (Some(position), image, decode_record),
+            None => (None, Image::default(), decode_record as RecordDecoder),
+        };
         let mut is_intact = true;
         let replay = replay_log(disk, old_position, &mut |bytes| {
-            is_intact = is_intact && apply_record(&mut image, bytes).is_some();
+            is_intact = is_intact
+                && decode_record(bytes).is_ok_and(|record| apply_record(&mut image, record).is_some());
         })?;
         if replay.is_damaged || !is_intact {
             tracing::error!("the manager's log is damaged; continuing from the last intact record");
@@ -74,6 +85,7 @@ impl DurableLog {
             checkpoint_bytes: settings.checkpoint_bytes,
             bytes_since_checkpoint: 0,
             last_batch: 0,
+            checkpoint_batch: 0,
         };
         Ok((durable_log, image))
     }
@@ -107,9 +119,11 @@ impl DurableLog {
         if let Some(position) = self.initial_position.take() {
             self.log.trim_segments(host, position);
         }
+        let is_due = self.bytes_since_checkpoint >= self.checkpoint_bytes
+            || self.last_batch - self.checkpoint_batch >= MAX_BATCHES_PER_CHECKPOINT;
         self.checkpoint = match std::mem::replace(&mut self.checkpoint, Checkpoint::Idle) {
-            Checkpoint::Idle if self.bytes_since_checkpoint >= self.checkpoint_bytes => {
-                self.bytes_since_checkpoint = 0;
+            Checkpoint::Idle if is_due => {
+                (self.bytes_since_checkpoint, self.checkpoint_batch) = (0, self.last_batch);
                 let (position, batch) = self.log.mark_position();
                 Checkpoint::Waiting(Box::new(build_image()), position, batch)
             }
@@ -166,9 +180,13 @@ fn check_identity(image: &Image, settings: &ManagerSettings) -> StorageResult<()
     }
 }
 
+fn decode_record(bytes: &[u8]) -> postcard::Result<Record> {
+    postcard::from_bytes(bytes)
+}
+
 /// Applies one record to `image`, or returns `None` if it is malformed or does not continue the log.
-fn apply_record(image: &mut Image, bytes: &[u8]) -> Option<()> {
-    match postcard::from_bytes(bytes).ok()? {
+fn apply_record(image: &mut Image, record: Record) -> Option<()> {
+    match record {
         Record::Image(replacement) => {
             check_entries(&replacement, replacement.applied.index, &replacement.entries, replacement.ballot)?;
             let managers = &replacement.state.managers;
@@ -203,19 +221,25 @@ fn check_entries(image: &Image, previous_index: u64, entries: &[StoredEntry], ba
 
 /// Returns the contents of the state file. A file with a bad checksum counts as an empty disk: the manager
 /// then takes a new id, so nothing that it promised earlier matters.
-fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image)>> {
+fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image, RecordDecoder)>> {
     if !disk.list_files()?.iter().any(|(name, _)| name == STATE_FILE) {
         return Ok(None);
     }
     let bytes = disk.read_file(STATE_FILE)?;
     let contents =
         bytes.split_last_chunk().filter(|(body, checksum)| crc32c::crc32c(body).to_le_bytes() == **checksum);
+    let convert_error = |error| StorageError::Corrupt(format!("{STATE_FILE}: {error}"));
     match contents {
-        Some(([FORMAT_VERSION, body @ ..], _)) => postcard::from_bytes(body)
-            .map(Some)
-            .map_err(|error| StorageError::Corrupt(format!("{STATE_FILE}: {error}"))),
+        Some(([FORMAT_VERSION, body @ ..], _)) => {
+            let (position, image) = postcard::from_bytes(body).map_err(convert_error)?;
+            Ok(Some((position, image, decode_record)))
+        }
+        Some(([1, body @ ..], _)) => {
+            let (position, image) = format1::decode_state_file(body).map_err(convert_error)?;
+            Ok(Some((position, image, format1::decode_record)))
+        }
         Some(([version, ..], _)) => Err(StorageError::Corrupt(format!(
-            "{STATE_FILE} has format version {version}; this build supports version {FORMAT_VERSION}"
+            "{STATE_FILE} has format version {version}; this build supports versions 1 to {FORMAT_VERSION}"
         ))),
         _ => {
             tracing::error!("{STATE_FILE} has a bad checksum; starting as an empty manager");

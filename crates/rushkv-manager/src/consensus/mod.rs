@@ -5,6 +5,7 @@
 //! synced data; [`verification`] removes that assumption, and [`group`] replaces managers that lost theirs.
 
 mod durability;
+mod format1;
 mod group;
 mod peers;
 mod storage;

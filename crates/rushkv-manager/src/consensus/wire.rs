@@ -68,7 +68,6 @@ pub struct Hello {
     /// The group's members as of `applied_index`.
     pub members: BTreeMap<ManagerId, ManagerRecord>,
     /// The round trip in which the sender reaches a majority of the voters, if it does.
-    #[serde(deserialize_with = "rushkv_types::frame::deserialize_appended")]
     pub quorum_round_trip: Option<Duration>,
 }
 
@@ -76,9 +75,9 @@ pub struct Hello {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredEntry {
     pub point: LogPoint,
-    is_membership_change: bool,
+    pub is_membership_change: bool,
     #[serde(with = "serde_bytes")]
-    payload: Vec<u8>,
+    pub payload: Vec<u8>,
 }
 
 /// Returns the encoded command of `entry`. It is empty in the first entry of a term.

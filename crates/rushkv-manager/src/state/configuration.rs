@@ -26,7 +26,7 @@ impl ClusterState {
             primary: self.get_address(recovery.primary.store).to_owned(),
             last_version: recovery.last_entry.version,
             last_epoch: recovery.last_entry.epoch,
-            known_committed_version: self.map.partitions[recovery.partition as usize].committed.version,
+            known_committed_version: self.get_commit_floor(recovery.partition).version,
         }
     }
 

@@ -3,11 +3,13 @@
 //! A command carries its own preconditions (an epoch, an incarnation or a request id), which are checked
 //! when it is applied. A command that was built from stale soft state, or proposed twice, has no effect.
 
+mod commit_floors;
 mod configuration;
 mod events;
+pub mod format1;
 mod stores;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_placement::Move;
 use rushkv_types::control::Proposal;
@@ -69,6 +71,16 @@ pub struct Recovery {
     pub last_entry: EntryId,
 }
 
+/// The permission to delete the data of a damaged store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub store: StoreId,
+    /// The members that were up and fit when the leader proposed the command.
+    pub working_members: BTreeSet<Member>,
+    pub reply_address: Address,
+    pub request_id: u64,
+}
+
 /// An operator's change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminAction {
@@ -107,6 +119,9 @@ pub enum Command {
     ChangeManagers(ManagerChange),
     /// Changes nothing. Writing it reveals whether the leader's disk is stalled.
     ProbeDisk,
+    /// Committed entries that primaries have reported. Changes no epoch and no revision.
+    RecordCommits(Vec<(PartitionId, EntryId)>),
+    Release(Release),
 }
 
 /// What the leader must do after commands were applied.
@@ -122,6 +137,8 @@ pub struct Effects {
     pub faulty_stores: Vec<StoreId>,
     /// Stores that were evicted as backups.
     pub evicted_stores: Vec<StoreId>,
+    /// Releases that have taken effect.
+    pub releases: Vec<Release>,
     /// The names of rare events, for `Host::count_event`.
     pub event_names: Vec<&'static str>,
     /// The descriptions of new entries in the reconfiguration log.
@@ -138,6 +155,8 @@ pub struct ClusterState {
     /// All initial managers have joined. Servers are not answered earlier.
     pub is_formed: bool,
     pub map: ClusterMap,
+    /// The last `Command::RecordCommits` of each partition. It may be shorter than the map.
+    recorded_commits: Vec<EntryId>,
     /// Evicted stores that still hold the data of a partition.
     pub former_members: BTreeMap<PartitionId, Vec<StoreId>>,
     /// The last `Command::CountSnapshots` of each store, with its incarnation.
@@ -201,7 +220,9 @@ impl ClusterState {
                 proposals.into_iter().for_each(|proposal| self.apply_proposal(proposer, proposal, effects));
             }
             Command::Move(moves) => moves.into_iter().for_each(|planned| self.apply_move(planned, effects)),
-            Command::Recover(recoveries) => {
+            Command::Recover(mut recoveries) => {
+                recoveries
+                    .retain(|recovery| recovery.last_entry >= self.get_commit_floor(recovery.partition));
                 recoveries.into_iter().for_each(|recovery| self.apply_recovery(recovery, effects));
             }
             Command::CountSnapshots { member, snapshot_count } => {
@@ -219,6 +240,8 @@ impl ClusterState {
             }
             Command::ChangeManagers(change) => self.change_managers(change, effects),
             Command::ProbeDisk => {}
+            Command::RecordCommits(commits) => self.record_commits(commits),
+            Command::Release(release) => self.release_store(release, effects),
         }
     }
 

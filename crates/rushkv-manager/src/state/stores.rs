@@ -1,8 +1,8 @@
 //! Changes to store records.
 
-use rushkv_types::{Member, StoreId, StoreInfo, StoreRecord, StoreState};
+use rushkv_types::{Configuration, Member, StoreId, StoreInfo, StoreRecord, StoreState};
 
-use super::{ClusterState, Effects};
+use super::{ClusterState, Effects, Release};
 
 impl ClusterState {
     /// Returns whether an operator may change a store's state. A store whose address another one has taken stays gone.
@@ -66,6 +66,38 @@ impl ClusterState {
         self.events.record_event(description, None, effects);
         let member = Member { store, incarnation };
         self.put_store(StoreRecord { member, boot_id, info, state }, effects);
+    }
+
+    /// Returns whether the data of a store may be deleted: it belongs to this cluster, it neither works nor is a member,
+    /// and every partition has two verified members that work. A store may hold a replica of a partition that no longer
+    /// targets it.
+    pub fn permits_release(&self, release: &Release) -> bool {
+        let is_working =
+            |member: &Member| self.map.is_current(*member) && release.working_members.contains(member);
+        let is_needed = |configuration: &Configuration| {
+            configuration.contains_store(release.store)
+                || configuration.iter_members().filter(is_working).count() < 2
+        };
+        self.map.stores.get(&release.store).is_some_and(|record| !is_working(&record.member))
+            && !self.map.partitions.iter().any(is_needed)
+    }
+
+    /// The store counts as gone from here on, so that no delayed proposal can make it a member again.
+    pub(super) fn release_store(&mut self, release: Release, effects: &mut Effects) {
+        if !self.permits_release(&release) {
+            return;
+        }
+        let store = release.store;
+        if self.map.get_current_member(store).is_some() {
+            self.put_store(
+                StoreRecord { state: StoreState::Replaced, ..self.map.stores[&store].clone() },
+                effects,
+            );
+            let description =
+                format!("server {} (store {store}) may delete its damaged data", self.get_address(store));
+            self.events.record_event(description, None, effects);
+        }
+        effects.releases.push(release);
     }
 
     /// Changes the state of a registered store, and returns a description of the change.

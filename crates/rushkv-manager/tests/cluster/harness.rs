@@ -8,7 +8,8 @@ use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_manager::{Manager, ManagerSettings};
 use rushkv_store::MemoryEngine;
 use rushkv_types::control::{
-    ChangeReason, FromManager, Heartbeat, ManagerReply, ManagerRequest, Proposal, ReplicaPosition, ToManager,
+    ChangeReason, FromManager, Heartbeat, ManagerReply, ManagerRequest, PrimaryReport, Proposal,
+    ReplicaPosition, StoreReport, ToManager,
 };
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node};
 use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
@@ -23,6 +24,7 @@ use crate::disk::MemoryDisk;
 /// The duration of one step. A frame, and a job, take one step.
 const STEP: Duration = Duration::from_micros(500);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct TestHost {
@@ -82,6 +84,10 @@ pub struct ServerNode {
     pub map: ClusterMap,
     /// The last entry that the server reports for every partition, and whether its log is damaged.
     pub position: Option<(EntryId, bool)>,
+    /// The committed entry that the server reports for `reported_partitions`, whether or not it is their primary.
+    pub committed: Option<EntryId>,
+    pub reported_partitions: Vec<PartitionId>,
+    next_report_at: Instant,
     boot_id: u64,
     next_heartbeat_at: Instant,
 }
@@ -347,7 +353,7 @@ impl Cluster {
         server.cluster = server.cluster.or(message.cluster);
         match message.reply {
             _ if server.is_stopped || server.is_receive_blocked => {}
-            ManagerReply::Heartbeat { .. } => {}
+            ManagerReply::Heartbeat { .. } | ManagerReply::StoreInUse { .. } => {}
             ManagerReply::Release { .. } => panic!("no scripted server asks for a release"),
             ManagerReply::Admin { request_id, body } => {
                 self.admin_replies.entry(request_id).or_insert(serde_json::from_str(&body).unwrap());
@@ -377,13 +383,20 @@ impl Cluster {
             let (last_entry, is_damaged) = server.position?;
             Some(ReplicaPosition { partition, epoch: configuration.epoch, last_entry, is_damaged })
         });
+        let report = server.committed.filter(|_| self.now >= server.next_report_at).map(|committed| {
+            server.next_report_at = self.now + REPORT_INTERVAL;
+            let build_report =
+                |&partition| PrimaryReport { partition, committed, ..PrimaryReport::default() };
+            let primaries = server.reported_partitions.iter().map(build_report).collect();
+            StoreReport { primaries, ..StoreReport::default() }
+        });
         let heartbeat = Heartbeat {
+            report,
             sent_at: self.now,
             positions: positions.filter(|_| !server.withholds_positions).collect(),
             positions_revision: if server.withholds_positions { 0 } else { server.map.revision },
             unsynced_partitions: Vec::new(),
             is_unfit: server.is_unfit,
-            ..Heartbeat::default()
         };
         let info = StoreInfo {
             client_address: format!("client-{index}"),

@@ -4,4 +4,5 @@ mod disk;
 mod group;
 mod harness;
 mod measurements;
+mod migration;
 mod partitions;

@@ -1,8 +1,8 @@
 //! Prints the figures of `docs/manager.md`. Run with `--ignored --nocapture --test-threads 1`.
 
-use rushkv_types::{Duration, Member};
+use rushkv_types::{Duration, EntryId, Member};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, ManagerNode};
 
 fn describe_durations(mut durations: Vec<Duration>) -> String {
     durations.sort_unstable();
@@ -12,6 +12,12 @@ fn describe_durations(mut durations: Vec<Duration>) -> String {
         "p50 {median:.2?}, p99 {high:.2?}, max {highest:.2?}, total {:.2?}",
         durations.iter().sum::<Duration>()
     )
+}
+
+fn print_durations(title: &str, node: &mut ManagerNode) {
+    println!("{title}");
+    println!("  turns: {}", describe_durations(std::mem::take(&mut node.turn_durations)));
+    println!("  jobs: {}", describe_durations(std::mem::take(&mut node.job_durations)));
 }
 
 #[test]
@@ -32,7 +38,7 @@ fn measure_election_time() {
     }
 }
 
-/// Runs five virtual seconds with 100 evictions per second.
+/// Runs five virtual seconds with 100 evictions per second, and five in which every partition commits.
 #[test]
 #[ignore = "prints a measurement"]
 fn measure_leader_cost() {
@@ -40,19 +46,25 @@ fn measure_leader_cost() {
         let mut cluster = Cluster::create(1, 5, server_count, partition_count);
         cluster.run_for(3_000);
         let leader = cluster.find_leader().unwrap();
-        let node = &mut cluster.managers[leader];
-        println!("{server_count} servers, creation");
-        println!("  turns: {}", describe_durations(std::mem::take(&mut node.turn_durations)));
-        println!("  jobs: {}", describe_durations(std::mem::take(&mut node.job_durations)));
+        print_durations(&format!("{server_count} servers, creation"), &mut cluster.managers[leader]);
         for partition in 0..500 {
             let members: Vec<Member> = cluster.get_configuration(partition).iter_members().take(2).collect();
             cluster.send_proposal(cluster.find_server(members[0].store), partition, &members);
             cluster.run_for(10);
         }
         assert!(cluster.fetch_status().counters.evictions >= 450);
-        let node = &mut cluster.managers[leader];
-        println!("{server_count} servers, evictions");
-        println!("  turns: {}", describe_durations(std::mem::take(&mut node.turn_durations)));
-        println!("  jobs: {}", describe_durations(std::mem::take(&mut node.job_durations)));
+        print_durations(&format!("{server_count} servers, evictions"), &mut cluster.managers[leader]);
+        for partition in 0..partition_count {
+            let primary = cluster.find_server(cluster.get_configuration(partition).primary.store);
+            cluster.servers[primary].reported_partitions.push(partition);
+        }
+        for (description, increment) in [("reports without commits", 0), ("reports with commits", 1_000)] {
+            for second in 0..5 {
+                let committed = EntryId { epoch: 1, version: (1 + second) * increment };
+                cluster.servers.iter_mut().for_each(|server| server.committed = Some(committed));
+                cluster.run_for(1_000);
+            }
+            print_durations(&format!("{server_count} servers, {description}"), &mut cluster.managers[leader]);
+        }
     }
 }

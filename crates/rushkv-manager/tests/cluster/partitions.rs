@@ -106,27 +106,50 @@ fn member_that_receives_nothing_does_not_block_recovery() {
 }
 
 #[test]
-fn damaged_log_counts_only_when_all_members_have_answered() {
+fn damaged_log_is_no_second_log() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(5);
     cluster.servers[second].is_stopped = true;
     restart_at_version(&mut cluster, primary, 3, true);
     restart_at_version(&mut cluster, first, 5, false);
     assert_no_recovery(&mut cluster);
-    cluster.wipe_server(second);
+    let problem = cluster.fetch_status().partitions.remove(0).problem.unwrap();
+    assert!(problem.contains(&format!("the log of client-{primary} is damaged")), "{problem}");
+    restart_at_version(&mut cluster, second, 4, false);
     wait_for_primary(&mut cluster, first);
 }
 
 #[test]
-fn one_witness_suffices_when_the_others_came_back_empty() {
+fn one_witness_needs_the_operator_when_the_others_came_back_empty() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(6);
     cluster.wipe_server(primary);
     cluster.wipe_server(first);
     restart_at_version(&mut cluster, second, 5, false);
+    assert_no_recovery(&mut cluster);
+    cluster.run_admin(&AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: true });
     wait_for_primary(&mut cluster, second);
     cluster.wait_until(1_000, "both replicas are replaced", |cluster| {
         let targets = cluster.get_configuration(0).targets;
         targets.iter().all(|store| cluster.servers.iter().any(|server| server.member.store == *store))
     });
+}
+
+#[test]
+fn two_logs_below_the_recorded_commit_need_the_operator() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(13);
+    let revision = cluster.fetch_status().revision;
+    for (server, version) in [(primary, 20), (first, 99)] {
+        cluster.servers[server].reported_partitions = vec![0];
+        cluster.servers[server].committed = Some(EntryId { epoch: 1, version });
+    }
+    cluster.run_for(1_500);
+    assert_eq!(cluster.fetch_status().revision, revision);
+    cluster.servers[second].is_stopped = true;
+    restart_at_version(&mut cluster, primary, 18, false);
+    restart_at_version(&mut cluster, first, 19, false);
+    assert_no_recovery(&mut cluster);
+    // The backup's report of version 99 does not count.
+    restart_at_version(&mut cluster, second, 20, false);
+    wait_for_primary(&mut cluster, second);
 }
 
 #[test]

@@ -2,10 +2,12 @@
 //!
 //! Crashes, power loss, freezes and network faults are never restricted. The restrictions are:
 //!
-//! - **An old or damaged disk looks valid**, so recovery tolerates it only by comparing two logs of which one
-//!   is complete. No other server loses data until no configuration relies on the affected store.
+//! - **An old disk looks valid**, so recovery tolerates it only by comparing two logs of which one is complete. No
+//!   other server gets one until no configuration relies on the affected store.
+//! - **Flipped bits** may look like an unsynced tail, or make the disk unusable. They coincide with no other loss.
 //! - **A damaged table** takes its store out of service, so no other server loses data until that store is emptied.
-//! - **An empty disk is recognized**, so several may coincide while each partition keeps an intact member.
+//! - **An empty disk is recognized**, so several may coincide, also with an old disk. Each partition keeps an intact
+//!   member, or else a member with the old disk, whose log the managers must refuse.
 //! - **Only one manager** lacks synced data at a time, and never the only manager.
 //! - **Only one wall clock** is far from true time, because servers trust the median.
 
@@ -21,8 +23,7 @@ pub const MAX_WALL_CLOCK_SKEW_MS: u64 = 50;
 /// Synced data that a disk has lost.
 #[derive(Clone, Copy)]
 pub(super) struct Loss {
-    /// The node cannot tell that data is missing.
-    is_silent: bool,
+    kind: DataLoss,
     /// The store that was on a server's disk.
     store: Option<StoreId>,
 }
@@ -31,7 +32,7 @@ impl Injector {
     pub(super) fn record_data_loss(&mut self, scope: &mut Scope<'_>, machine: Endpoint, loss: DataLoss) {
         let lineage = &mut scope.cluster.lineages[machine];
         lineage.first_intact_incarnation = u64::MAX;
-        let loss = Loss { is_silent: loss != DataLoss::EmptyDisk, store: lineage.store };
+        let loss = Loss { kind: loss, store: lineage.store };
         self.machines[machine].unrepaired_loss = Some(loss);
     }
 
@@ -67,17 +68,23 @@ impl Injector {
         if world.machines.iter().any(|other| other.device.table_damage.is_some()) {
             return false;
         }
-        let mut losses =
-            self.machines[cluster.get_servers()].iter().filter_map(|state| state.unrepaired_loss);
-        let is_combination_safe = losses.all(|other| loss == DataLoss::EmptyDisk && !other.is_silent);
-        let keeps_intact_member = |configuration: &Configuration| {
+        let losses = self.machines[cluster.get_servers()].iter().filter_map(|state| state.unrepaired_loss);
+        let new_loss = Loss { kind: loss, store: cluster.lineages[machine].store };
+        let is_combination_safe = losses.clone().all(|other| {
+            use DataLoss::{EmptyDisk, OldDisk};
+            matches!((loss, other.kind), (EmptyDisk, EmptyDisk | OldDisk) | (OldDisk, EmptyDisk))
+        });
+        let old_store =
+            losses.chain([new_loss]).find(|loss| loss.kind == DataLoss::OldDisk).and_then(|loss| loss.store);
+        let keeps_log = |configuration: &Configuration| {
             let mut intact_machines =
                 configuration.iter_members().filter_map(|member| cluster.find_intact_member(world, member));
             intact_machines.any(|other| other != machine && self.machines[other].removed_store.is_none())
+                || old_store.is_some_and(|store| configuration.contains_store(store))
         };
         self.machines[machine].unrepaired_loss.is_none()
             && is_combination_safe
-            && cluster.map.partitions.iter().all(keeps_intact_member)
+            && cluster.map.partitions.iter().all(keeps_log)
     }
 
     pub(super) fn has_unrepaired_loss(&mut self, scope: &Scope<'_>) -> bool {
@@ -134,12 +141,8 @@ impl Injector {
             // The initial placement waits for every server.
             return are_all_available;
         };
-        let (mut intact_machines, mut has_verified_member, mut has_absent_member) =
-            (Vec::new(), false, false);
+        let (mut intact_machines, mut has_verified_member) = (Vec::new(), false);
         for member in configuration.iter_members() {
-            let is_gone = cluster.map.get_current_member(member.store).is_none();
-            has_absent_member |=
-                !is_gone && !cluster.find_store(world, member.store).is_some_and(|m| is_available(&m));
             if let Some(machine) = cluster.find_intact_member(world, member).filter(is_available) {
                 intact_machines.push(machine);
                 has_verified_member |=
@@ -160,8 +163,8 @@ impl Injector {
         let has_second_store = active_machines.iter().any(|machine| !intact_machines.contains(machine));
         match intact_machines.len() {
             0 => false,
-            1 if are_all_available => true,
-            1 => has_second_store && (has_verified_member || !has_absent_member),
+            // The log of a single restarted member needs an operator.
+            1 => has_verified_member && (are_all_available || has_second_store),
             _ => true,
         }
     }

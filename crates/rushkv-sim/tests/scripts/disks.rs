@@ -74,13 +74,13 @@ fn unsynced_tail_is_dropped_without_a_report_of_damage() {
 }
 
 #[test]
-fn damaged_log_is_repaired_and_then_suffices_for_recovery() {
+fn damaged_log_is_repaired_and_then_counts_for_recovery() {
     run_script(|script| {
         let [first, second, damaged] = script.get_members();
         damage_log(script, damaged);
-        script.inject_fault(&[first, second], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
-        script.inject_fault(&[damaged], POWER_LOSS, 10);
-        assert_eq!(script.count_probe("sim_empty_disk"), 2);
+        script.inject_fault(&[first], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
+        script.inject_fault(&[second, damaged], POWER_LOSS, 10);
+        assert_eq!(script.count_probe("sim_empty_disk"), 1);
         script.check_service();
     });
 }
@@ -143,6 +143,27 @@ fn store_with_a_damaged_table_is_kept_until_its_replacement_is_a_member() {
             // The damaged store now has the only copy that is running.
             script.inject_fault(&[primary, backup], FaultKind::Freeze, 9_000);
             script.run_for(8_000);
+            assert_eq!(script.count_probe("replication_damaged_store_released"), 0);
+            script.wait_for_probe("replication_damaged_store_released");
+        },
+    );
+}
+
+#[test]
+fn store_with_a_damaged_table_is_not_released_by_a_leader_without_a_quorum() {
+    run_adjusted_script(
+        |plan| plan.tuning.checkpoint_interval_ms = 100,
+        |script| {
+            let [_, _, damaged] = script.get_members();
+            let end_time = script.simulation.world.now + 9 * SECOND;
+            script.cut_link(&[damaged], &MANAGERS, 9_000);
+            damage_table(script, damaged);
+            script.wait_until(|script| script.simulation.world.now >= end_time);
+            let cluster = &script.simulation.cluster;
+            let is_follower = |&machine: &Endpoint| !cluster.get_manager(machine).unwrap().is_leader();
+            let followers: Vec<_> = MANAGERS.into_iter().filter(is_follower).collect();
+            script.inject_fault(&followers, FaultKind::Freeze, 3_000);
+            script.run_for(2_900);
             assert_eq!(script.count_probe("replication_damaged_store_released"), 0);
             script.wait_for_probe("replication_damaged_store_released");
         },

@@ -17,3 +17,4 @@ mod membership;
 mod networks;
 mod reconciliation;
 mod restart;
+mod rollback;

@@ -38,31 +38,13 @@ fn old_disk_alone_recovers_nothing_and_loses_against_a_second_log() {
 }
 
 #[test]
-fn one_log_suffices_once_the_other_members_are_removed() {
-    run_adjusted_script(
-        |plan| plan.topology.server_count = 4,
-        |script| {
-            let [survivor, first, second] = script.get_members();
-            script.inject_fault(&[first, second], FaultKind::Remove, 12_000);
-            script.inject_fault(&[first, second], CRASH, 12_000);
-            script.inject_fault(&[survivor], POWER_LOSS, 10);
-            script.check_service();
-            assert_eq!(
-                (script.get_primary(), script.count_probe("manager_partition_recovered")),
-                (survivor, 1)
-            );
-        },
-    );
-}
-
-#[test]
 fn primary_appointed_with_data_loss_is_an_intact_member_after_a_restart() {
     run_script(|script| {
         script.accept_data_loss();
         let [primary, first, second] = script.get_members();
-        script.inject_fault(&[first, second], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
-        script.inject_fault(&[primary], POWER_LOSS, 10);
-        assert_eq!(script.count_probe("sim_empty_disk"), 2);
+        script.inject_fault(&[first], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
+        script.inject_fault(&[primary, second], POWER_LOSS, 10);
+        assert_eq!(script.count_probe("sim_empty_disk"), 1);
         script.wait_until(Script::is_serving);
     });
 }

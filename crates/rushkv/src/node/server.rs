@@ -153,7 +153,8 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let disk = FileDisk::new(&process.directory.create_subdirectory("log")?);
     empty_released_store(&disk, &engine_path).context("cannot empty the damaged store")?;
     if has_marker(&disk, DAMAGED_MARKER)? {
-        let create_node = |_: Storage<'_>, seed| Ok(Quarantine::new(&settings.replication, seed));
+        let create_node =
+            |storage: Storage<'_>, seed| Quarantine::open(&settings.replication, storage.disk, seed);
         return process.run_node(Arc::new(AbsentEngine), create_node, |_, report| report.is_ready = false);
     }
     let engine = RocksEngine::open(&engine_path, engine_settings)
