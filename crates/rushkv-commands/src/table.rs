@@ -199,6 +199,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_server("rkv.verify", 2, Access::Admin),
     define_server("rkv.export", -3, Access::Admin),
     define_server("rkv.hot", -2, Access::Admin),
+    define_server("rkv.history", 4, Access::Admin),
     define_server("rkv.partition", -3, Access::Connection),
 ];
 

@@ -72,6 +72,21 @@ impl Replicator {
         self.replicas.get(partition).is_some_and(|replica| replica.has_lease(&self.context, now))
     }
 
+    /// Returns whether `partition` is reported to the managers as serving and able to commit. For monitoring.
+    pub fn is_serving(&self, partition: PartitionId) -> bool {
+        self.replicas.get(partition).is_some_and(|replica| {
+            replica.has_lease(&self.context, self.context.clock.now) && !replica.is_copy_urgent(&self.context)
+        })
+    }
+
+    /// Returns how long `member` has been silent while a frame from it was expected. For monitoring.
+    pub fn get_peer_silence(&self, member: Member) -> Option<rushkv_types::Duration> {
+        Some(
+            self.context.peers[self.context.peers.find_peer(member)?]
+                .get_silence(self.context.get_run_time()),
+        )
+    }
+
     /// Counts one read toward the partition's load report.
     #[inline]
     pub fn record_read(&mut self, partition: PartitionId) {

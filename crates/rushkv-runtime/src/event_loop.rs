@@ -11,6 +11,7 @@ use std::sync::Arc;
 use crate::write_ring::WriteRing;
 use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
+use rushkv_metrics::Report;
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
 use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, LARGE_OUTPUT_BYTES, TurnShare, WallTime};
 
@@ -21,7 +22,7 @@ use crate::faults::{DiskFaults, watch_fault_file};
 use crate::lanes::{Lanes, SharedStorage};
 use crate::listener::{Listener, Source};
 use crate::mailbox::{Mailbox, Message};
-use crate::metrics::{Counters, Report};
+use crate::metrics::{Counters, LogWriteTimer};
 
 use crate::peers::Peers;
 use crate::security::Security;
@@ -35,8 +36,8 @@ const CLIENT_BYTES_PER_TURN: usize = 256 << 10;
 const CLIENT_ACCEPTS_PER_TURN: usize = 32;
 /// Covers a typical turn, and is shorter than the slices of background threads.
 const TIME_SLICE: Duration = Duration::from_micros(600);
-/// A turn that takes longer is counted and logged, since it can cause an eviction.
-const SLOW_TURN_THRESHOLD: Duration = Duration::from_millis(20);
+/// A node is unhealthy if its event loop does not answer within this time.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that a node has to hand over its work after a shutdown request.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -66,19 +67,36 @@ pub struct DriverSettings {
 
 /// Lets other threads control a running [`Driver`].
 #[derive(Clone)]
-pub struct DriverHandle(Arc<Mailbox>);
+pub struct DriverHandle {
+    mailbox: Arc<Mailbox>,
+    log_writes: Arc<LogWriteTimer>,
+}
 
 impl DriverHandle {
     /// Delivers [`Event::ShutdownRequested`]. A second request stops the driver at once.
     pub fn request_shutdown(&self) {
-        self.0.post_message(Message::ShutdownRequested);
+        self.mailbox.post_message(Message::ShutdownRequested);
     }
 
-    /// Returns the node's metrics, or `None` if the event loop does not answer within `timeout`.
-    pub fn fetch_report(&self, timeout: Duration) -> Option<Report> {
+    /// Returns the node's metrics, or `None` if the event loop does not answer in time.
+    pub fn fetch_report(&self) -> Option<Report> {
         let (sender, receiver) = std::sync::mpsc::sync_channel(1);
-        self.0.post_message(Message::ReportRequested(sender));
-        receiver.recv_timeout(timeout).ok()
+        self.mailbox.post_message(Message::ReportRequested(sender));
+        receiver.recv_timeout(REPORT_TIMEOUT).ok()
+    }
+
+    /// Runs `update` on the event loop, if the node has the type `N`.
+    pub fn update_node<N: 'static>(&self, update: impl FnOnce(&mut N, &mut dyn Host) + Send + 'static) {
+        self.mailbox.post_message(Message::UpdateRequested(Box::new(|node, host| {
+            if let Some(node) = node.downcast_mut() {
+                update(node, host);
+            }
+        })));
+    }
+
+    /// Returns the duration of the slowest log write since the previous call.
+    pub fn take_longest_log_write(&self) -> Duration {
+        self.log_writes.take_longest_duration()
     }
 }
 
@@ -113,6 +131,7 @@ impl Host for RuntimeHost {
     }
 
     fn submit_write(&mut self, write: SyncedWrite) {
+        let write = self.counters.log_writes.time_write(write);
         let result = match &mut self.ring {
             Some(ring) => ring.submit_write(write),
             None => Err(write),
@@ -222,14 +241,14 @@ impl Driver {
 
     /// Returns a handle for other threads.
     pub fn get_handle(&self) -> DriverHandle {
-        DriverHandle(self.mailbox.clone())
+        DriverHandle { mailbox: self.mailbox.clone(), log_writes: self.host.counters.log_writes.clone() }
     }
 
     /// Runs `node` until it stops. `describe_node` adds the node's readiness and metrics to a report.
-    pub fn run_node<N: Node>(
+    pub fn run_node<N: Node + 'static>(
         mut self,
         node: &mut N,
-        describe_node: fn(&N, &mut Report),
+        describe_node: fn(&mut N, &mut Report),
     ) -> anyhow::Result<()> {
         let mut node_deadline = Instant::ZERO;
         system::request_time_slice(TIME_SLICE);
@@ -251,7 +270,7 @@ impl Driver {
             let duration = read_clock() - start_time;
             let client_duration = client_duration + std::mem::take(&mut self.host.large_output_duration);
             self.client_share.record_turn(duration.saturating_sub(client_duration), CLIENT_TIME_PER_TURN);
-            self.record_turn(duration);
+            self.host.counters.record_turn(start_time, duration, node_deadline);
             delay_logger.iter_mut().for_each(|logger| logger.record_work("turn", duration));
             if let Some(outcome) = self.host.outcome.take() {
                 return outcome.map_err(|message| anyhow!(message));
@@ -259,14 +278,6 @@ impl Driver {
             if start_time >= self.shutdown_deadline {
                 bail!("stopped before the hand-over was complete");
             }
-        }
-    }
-
-    fn record_turn(&mut self, duration: Duration) {
-        self.host.counters.turn_durations.record_duration(duration);
-        if duration > SLOW_TURN_THRESHOLD {
-            self.host.count_event("runtime_slow_turn");
-            tracing::warn!(duration_ms = duration.as_millis() as u64, "an event loop turn was slow");
         }
     }
 
@@ -305,7 +316,7 @@ impl Driver {
         Ok(())
     }
 
-    fn handle_messages<N: Node>(&mut self, node: &mut N, describe_node: fn(&N, &mut Report)) {
+    fn handle_messages<N: Node + 'static>(&mut self, node: &mut N, describe_node: fn(&mut N, &mut Report)) {
         let host = &mut self.host;
         match host.ring.as_mut().and_then(WriteRing::poll_write) {
             Some(Ok(output)) => node.handle_event(host, Event::JobFinished(output)),
@@ -324,6 +335,7 @@ impl Driver {
                     report.is_ready &= self.shutdown_deadline == Instant::NEVER;
                     sender.try_send(report).ok();
                 }
+                Message::UpdateRequested(update) => update(node, host),
                 Message::ShutdownRequested if self.shutdown_deadline == Instant::NEVER => {
                     tracing::info!("shutdown requested");
                     self.shutdown_deadline = read_clock() + SHUTDOWN_TIMEOUT;

@@ -1,15 +1,19 @@
 //! Messages from other threads to the event loop. A sender makes a system call only if the loop sleeps.
 
+use std::any::Any;
 use std::net::SocketAddr;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use mio::Waker;
-use rushkv_types::driver::JobOutput;
+use rushkv_metrics::Report;
+use rushkv_types::driver::{Host, JobOutput};
 
 use crate::faults::NetworkFaults;
-use crate::metrics::Report;
 use crate::peers::LinkIndex;
+
+/// A function that receives the node.
+pub(crate) type NodeUpdate = Box<dyn FnOnce(&mut dyn Any, &mut dyn Host) + Send>;
 
 /// Each message answers one outstanding request or comes from a thread that waits between messages, which
 /// bounds the queue.
@@ -18,6 +22,7 @@ pub(crate) enum Message {
     AddressResolved(LinkIndex, Vec<SocketAddr>),
     FaultsChanged(NetworkFaults),
     ReportRequested(SyncSender<Report>),
+    UpdateRequested(NodeUpdate),
     ShutdownRequested,
 }
 

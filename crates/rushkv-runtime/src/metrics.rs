@@ -1,42 +1,101 @@
-//! Counters, and their Prometheus text format. The event loop owns the counters, so counting needs no
-//! atomic operation; a scrape asks the loop for a report.
+//! The metrics of the event loop. The loop owns them, so counting needs no atomic operation; a scrape asks the loop
+//! for a report.
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use rushkv_metrics::{DurationHistogram, PauseDetector, Report};
+use rushkv_types::driver::SyncedWrite;
+use rushkv_types::{Duration, Instant};
 
 use crate::clients::Clients;
 use crate::peers::Peers;
+use crate::system::read_clock;
 
-const BUCKET_BOUNDS_US: [u64; 8] = [100, 250, 500, 1_000, 2_500, 5_000, 20_000, 100_000];
+const TURN_BOUNDS_US: [u64; 8] = [100, 250, 500, 1_000, 2_500, 5_000, 20_000, 100_000];
+const PAUSE_BOUNDS_US: [u64; 5] = [50_000, 100_000, 250_000, 1_000_000, 10_000_000];
+const LOG_WRITE_BOUNDS_US: [u64; 9] = [250, 500, 1_000, 2_000, 3_000, 5_000, 20_000, 100_000, 1_000_000];
 
-#[derive(Default)]
-pub(crate) struct Histogram {
-    /// The last bucket has no upper bound.
-    bucket_counts: [u64; BUCKET_BOUNDS_US.len() + 1],
-    total: Duration,
+/// The durations of log writes, which finish on the log thread or on the event loop.
+pub(crate) struct LogWriteTimer {
+    durations: Mutex<DurationHistogram>,
+    longest_duration_us: AtomicU64,
 }
 
-impl Histogram {
-    #[inline]
-    pub fn record_duration(&mut self, duration: Duration) {
-        self.bucket_counts
-            [BUCKET_BOUNDS_US.partition_point(|&bound| Duration::from_micros(bound) < duration)] += 1;
-        self.total += duration;
+impl LogWriteTimer {
+    /// Returns `write` with a completion that records its duration.
+    pub fn time_write(self: &Arc<Self>, write: SyncedWrite) -> SyncedWrite {
+        let (timer, started_at, finish) = (self.clone(), read_clock(), write.finish);
+        let finish = Box::new(move |bytes, result| {
+            let duration = read_clock() - started_at;
+            timer.lock_durations().record_duration(duration);
+            timer.longest_duration_us.fetch_max(duration.as_micros() as u64, Relaxed);
+            finish(bytes, result)
+        });
+        SyncedWrite { finish, ..write }
+    }
+
+    /// Returns the longest duration since the previous call.
+    pub fn take_longest_duration(&self) -> Duration {
+        Duration::from_micros(self.longest_duration_us.swap(0, Relaxed))
+    }
+
+    fn lock_durations(&self) -> std::sync::MutexGuard<'_, DurationHistogram> {
+        self.durations.lock().expect("no thread panics while it records a duration")
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Counters {
     events: BTreeMap<&'static str, u64>,
-    pub turn_durations: Histogram,
+    pause_detector: PauseDetector,
+    turn_durations: DurationHistogram,
+    pause_durations: DurationHistogram,
+    pub log_writes: Arc<LogWriteTimer>,
     pub peer_received_bytes: u64,
     pub peer_sent_bytes: u64,
+}
+
+impl Default for Counters {
+    fn default() -> Self {
+        let create_histogram = |name, help, bounds_us| DurationHistogram::new(name, help, &[], bounds_us);
+        let pause_help = "Slow turns, and periods in which the process was frozen or had no core.";
+        let log_write_durations =
+            create_histogram("log_write_seconds", "Log writes, with their sync.", &LOG_WRITE_BOUNDS_US[..]);
+        Self {
+            events: BTreeMap::new(),
+            pause_detector: PauseDetector::default(),
+            turn_durations: create_histogram("turn_duration_seconds", "Event loop turns.", &TURN_BOUNDS_US),
+            pause_durations: create_histogram("pause_seconds", pause_help, &PAUSE_BOUNDS_US),
+            log_writes: Arc::new(LogWriteTimer {
+                durations: Mutex::new(log_write_durations),
+                longest_duration_us: AtomicU64::new(0),
+            }),
+            peer_received_bytes: 0,
+            peer_sent_bytes: 0,
+        }
+    }
 }
 
 impl Counters {
     pub fn count_event(&mut self, name: &'static str) {
         *self.events.entry(name).or_default() += 1;
+    }
+
+    /// Records a turn, and logs it if it was late or slow. The next one is due at `deadline`.
+    pub fn record_turn(&mut self, started_at: Instant, duration: Duration, deadline: Instant) {
+        self.turn_durations.record_duration(duration);
+        if let Some(pause) = self.pause_detector.begin_turn(started_at) {
+            self.pause_durations.record_duration(pause.duration);
+            let duration_ms = pause.duration.as_millis() as u64;
+            tracing::warn!(duration_ms, "the process was paused: it was frozen, swapped out or had no core");
+        }
+        if self.pause_detector.finish_turn(started_at, started_at + duration, deadline).is_some() {
+            self.pause_durations.record_duration(duration);
+            self.count_event("runtime_slow_turn");
+            let duration_ms = duration.as_millis() as u64;
+            tracing::warn!(duration_ms, "an event loop turn was slow, or the process was paused during it");
+        }
     }
 
     pub fn build_report(&self, peers: &Peers, clients: &Clients) -> Report {
@@ -46,65 +105,15 @@ impl Counters {
         report.add_counter("peer_rejections", "Peer connections rejected as invalid.", peers.rejected_count);
         report.add_counter("peer_received_bytes", "Bytes read from peers.", self.peer_received_bytes);
         report.add_counter("peer_sent_bytes", "Bytes written to peers.", self.peer_sent_bytes);
-        let bounds = BUCKET_BOUNDS_US.into_iter().map(Duration::from_micros).map(Some).chain([None]);
-        let Histogram { bucket_counts, total } = self.turn_durations;
-        report.add_histogram("turn_duration_seconds", "Event loop turns.", bounds.zip(bucket_counts), total);
-        report.add_family("events_total", "counter", "Rare events, by name.");
-        for (name, count) in &self.events {
-            report.add_sample(format_args!("events_total{{event=\"{name}\"}}"), count);
-        }
+        self.turn_durations.describe_histogram(&mut report);
+        self.pause_durations.describe_histogram(&mut report);
+        let (events, log_writes) = (self.events.clone(), self.log_writes.clone());
+        report.defer_metrics(move |report| {
+            log_writes.lock_durations().describe_histogram(report);
+            for (name, count) in events {
+                report.add_labeled_counter("events", "Rare events, by name.", &[("event", name)], count);
+            }
+        });
         report
-    }
-}
-
-/// A node's readiness and metrics at one moment. Metric names get the prefix `rushkv_`.
-#[derive(Debug, Default)]
-pub struct Report {
-    /// The node can do its work: it has joined the cluster and is not shutting down.
-    pub is_ready: bool,
-    /// The metrics in the Prometheus text format.
-    pub metrics: String,
-}
-
-impl Report {
-    fn add_family(&mut self, name: &str, kind: &str, help: &str) {
-        self.metrics += &format!("# HELP rushkv_{name} {help}\n# TYPE rushkv_{name} {kind}\n");
-    }
-
-    fn add_sample(&mut self, name: impl Display, value: impl Display) {
-        self.metrics += &format!("rushkv_{name} {value}\n");
-    }
-
-    /// Adds a number that can rise and fall.
-    pub fn add_gauge(&mut self, name: &str, help: &str, value: impl Display) {
-        self.add_family(name, "gauge", help);
-        self.add_sample(name, value);
-    }
-
-    /// Adds a number that only rises. The name gets the suffix `_total`.
-    pub fn add_counter(&mut self, name: &str, help: &str, value: u64) {
-        let name = format!("{name}_total");
-        self.add_family(&name, "counter", help);
-        self.add_sample(name, value);
-    }
-
-    /// Adds a histogram of durations. Each bucket has its upper bound, `None` for the last, and the number
-    /// of samples in that bucket alone. `total` is the sum of all samples.
-    pub fn add_histogram(
-        &mut self,
-        name: &str,
-        help: &str,
-        buckets: impl Iterator<Item = (Option<Duration>, u64)>,
-        total: Duration,
-    ) {
-        self.add_family(name, "histogram", help);
-        let mut cumulative_count = 0;
-        for (bound, count) in buckets {
-            cumulative_count += count;
-            let bound = bound.map_or("+Inf".into(), |bound| bound.as_secs_f64().to_string());
-            self.add_sample(format_args!("{name}_bucket{{le=\"{bound}\"}}"), cumulative_count);
-        }
-        self.add_sample(format_args!("{name}_sum"), total.as_secs_f64());
-        self.add_sample(format_args!("{name}_count"), cumulative_count);
     }
 }

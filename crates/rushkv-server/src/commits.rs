@@ -6,12 +6,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rushkv_metrics::history::DelayCause;
 use rushkv_replication::WriteOutcome;
 use rushkv_types::driver::Host;
 use rushkv_types::{EntryId, Instant, PartitionId, Slot, Version};
 
 use crate::reply_queue::ReplyBytes;
-use crate::request::{Origin, RequestHeader};
+use crate::request::{Origin, Request};
+use crate::slow_log::RequestSummary;
 use crate::{HashMap, Server, create_hash_map};
 
 /// What a reply waits for.
@@ -41,6 +43,7 @@ struct UncommittedReply {
     /// The version that a native reply carries.
     reported_version: Version,
     executed_at: Instant,
+    summary: RequestSummary,
     bytes: ReplyBytes,
 }
 
@@ -74,18 +77,19 @@ impl Server {
     #[inline]
     pub(crate) fn await_commit(
         &mut self,
-        header: &RequestHeader,
+        request @ Request { header, .. }: &Request<'_>,
         dependency: Dependency,
         reported_version: Version,
         reply: &[u8],
     ) {
         let reply = UncommittedReply {
             dependency,
-            origin: self.defer_reply(header.origin),
+            origin: self.defer_reply(header.origin).begin_delay(DelayCause::Commit, self.now),
             slot: header.slot,
             is_exactly_once: header.envelope.is_some(),
             reported_version,
             executed_at: self.now,
+            summary: self.summarize_request(request),
             bytes: ReplyBytes::from_slice(reply),
         };
         if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
@@ -113,7 +117,7 @@ impl Server {
             && let Some(reply) = queue.pop_front_if(|reply| reply.dependency.get_version() <= version)
         {
             if matches!(reply.dependency, Dependency::OwnEntry(_)) {
-                self.counters.commit_latency.record_duration(self.now - reply.executed_at);
+                self.monitor.commit_latency.record_duration(self.now - reply.executed_at);
             }
             self.finish_reply(host, partition, &reply, WriteOutcome::Committed);
         }
@@ -200,6 +204,7 @@ impl Server {
     ) {
         self.uncommitted.reply_count -= 1;
         self.waiting.remove_uncommitted_reply(reply.origin, partition);
+        self.log_committed_request(reply.origin.connection, &reply.summary);
         let Some(connection) = self.clients.modify_connection(reply.origin.connection) else { return };
         connection.uncommitted_reply_bytes -= reply.get_memory_bytes();
         match (outcome, reply.dependency) {

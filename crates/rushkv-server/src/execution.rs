@@ -79,7 +79,7 @@ impl Server {
         &mut self,
         host: &mut dyn Host,
         slot: Option<Slot>,
-        submission: Submission<'_>,
+        mut submission: Submission<'_>,
     ) -> CommandResult {
         let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
         let partition = get_partition(slot, self.get_partition_count()?);
@@ -88,6 +88,7 @@ impl Server {
         {
             self.hot_keys.record_sample(self.now, partition, key);
         }
+        submission.origin.timing = self.monitor.begin_request(&submission, partition);
         self.submit_request(host, partition, slot, submission);
         Ok(())
     }
@@ -178,10 +179,11 @@ impl Server {
             return Some(Wait::LongQueue(*partition));
         }
         let mut reply = std::mem::take(&mut self.reply_buffer);
+        let uncommitted_count = self.uncommitted.get_reply_count();
         let wait = match header.operation {
             Operation::Command => self.execute_body(
                 host,
-                header,
+                request,
                 RequestBody::Command(request.commands[0]),
                 sees_pending,
                 &mut reply,
@@ -192,10 +194,10 @@ impl Server {
                 let watches: Vec<_> =
                     watches.map(|(key, key_version)| Watch { key, key_version, partition_version }).collect();
                 let body = RequestBody::Transaction { commands: request.commands, watches: &watches };
-                self.execute_body(host, header, body, sees_pending, &mut reply)
+                self.execute_body(host, request, body, sees_pending, &mut reply)
             }
             Operation::CountKeys => self.count_keys(host, header, &mut reply),
-            Operation::Clear => self.clear_partition(header),
+            Operation::Clear => self.clear_partition(request),
             Operation::ScanKeys(cursor) => Some(self.start_key_scan(host, request, cursor)),
             Operation::GetCommitVersion => self.send_commit_version(host, header),
             Operation::OpenExport(min_version) => {
@@ -213,8 +215,9 @@ impl Server {
             reply.clear();
             self.reply_buffer = reply;
         }
-        if wait.is_none() && self.now - header.received_at >= self.settings.slow_log_threshold {
-            self.record_slow_request(request);
+        // A request that waits for a commit enters the slow log with its reply.
+        if wait.is_none() && self.uncommitted.get_reply_count() == uncommitted_count {
+            self.log_answered_request(request);
         }
         match wait {
             Some(Wait::WriteCapacity(partition)) if is_large => Some(Wait::LongQueue(partition)),
@@ -226,7 +229,7 @@ impl Server {
     fn execute_body(
         &mut self,
         host: &mut dyn Host,
-        header: &RequestHeader,
+        original @ Request { header, .. }: &Request<'_>,
         body: RequestBody<'_>,
         sees_pending: bool,
         reply: &mut Vec<u8>,
@@ -260,7 +263,7 @@ impl Server {
                     self.now = host.read_clock();
                     self.counters.writes += 1;
                     self.waiting.wake_blocked_requests(&self.clients, header.slot, body, self.now);
-                    self.await_commit(header, Dependency::OwnEntry(entry), entry.version, reply);
+                    self.await_commit(original, Dependency::OwnEntry(entry), entry.version, reply);
                     return None;
                 }
                 // The read met a key that has expired, and must log its deletion.
@@ -289,7 +292,7 @@ impl Server {
             // The lease just confirmed shows that no other primary has written, so the reply is correct as
             // soon as the entries that it depends on commit.
             Some(version) => {
-                self.await_commit(header, Dependency::OtherEntry(version), reported_version, reply)
+                self.await_commit(original, Dependency::OtherEntry(version), reported_version, reply)
             }
         }
         None
@@ -348,7 +351,7 @@ impl Server {
         None
     }
 
-    fn clear_partition(&mut self, header: &RequestHeader) -> Option<Wait> {
+    fn clear_partition(&mut self, request @ Request { header, .. }: &Request<'_>) -> Option<Wait> {
         let partition = header.partition;
         let call = Call {
             next_version: self.get_next_version(partition),
@@ -358,7 +361,7 @@ impl Server {
         match self.store.clear_partition(call) {
             Outcome::Write(payload) => {
                 let entry = self.replicator.append_entry(partition, payload);
-                self.await_commit(header, Dependency::OwnEntry(entry), entry.version, b"+OK\r\n");
+                self.await_commit(request, Dependency::OwnEntry(entry), entry.version, b"+OK\r\n");
                 None
             }
             Outcome::Waiting(ticket) => Some(Wait::Load(ticket)),
@@ -427,20 +430,5 @@ impl Server {
         if let Some(payload) = self.store.delete_expired_keys(call) {
             self.replicator.append_entry(partition, payload);
         }
-    }
-
-    #[cold]
-    fn record_slow_request(&mut self, request: &Request<'_>) {
-        let (Some(command), Some(connection)) =
-            (request.commands.first(), self.clients.get_connection(request.header.origin.connection))
-        else {
-            return;
-        };
-        if command.get_blocking_condition().is_some() {
-            return;
-        }
-        let (wall_time, duration) =
-            (self.replicator.get_wall_time(self.now), self.now - request.header.received_at);
-        self.slow_log.record_request(wall_time, duration, command.arguments, &connection.description);
     }
 }

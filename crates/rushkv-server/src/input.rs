@@ -48,7 +48,8 @@ impl Server {
         self.counters.input_bytes += bytes.len() as u64;
         let is_first_in_line = !self.clients.has_scheduled();
         let Some(connection) = self.clients.modify_connection(id) else { return };
-        connection.description.last_input_at = self.now;
+        connection.description.last_input_at =
+            self.monitor.estimate_arrival(connection.description.last_input_at, self.now);
         if connection.barrier == Barrier::Closing {
             return;
         }
@@ -113,6 +114,7 @@ impl Server {
                 return (offset, Stop::Blocked);
             };
             connection.barrier = Barrier::None;
+            self.monitor.input_arrived_at = connection.description.last_input_at;
             let caller = Caller::new(id, connection);
             let step = match connection.is_native {
                 true => self.execute_frame(host, caller, &input[offset..]),
@@ -229,7 +231,8 @@ impl Server {
         match frame {
             ClientFrame::Call(call) => {
                 self.counters.commands += 1;
-                let origin = Origin { connection: caller.id, destination: Destination::Tag(call.tag) };
+                let origin =
+                    Origin { connection: caller.id, destination: Destination::Tag(call.tag), timing: None };
                 let execute = |commands: &[Command<'_>]| {
                     self.execute_call(host, caller.identity, origin, &call, commands)
                 };

@@ -31,6 +31,7 @@ mod input;
 mod local;
 mod long_requests;
 mod lookahead;
+mod monitoring;
 mod permissions;
 mod replies;
 mod reply_queue;
@@ -48,7 +49,7 @@ mod waiting;
 pub use local::{REDIS_VERSION, write_hello_reply};
 pub use server::Server;
 pub use settings::ServerSettings;
-pub use statistics::{LatencyHistogram, Metric, ServerCounters, ServerStatistics};
+pub use statistics::{Metric, ServerCounters, ServerStatistics};
 pub use users::{DEFAULT_USER_NAME, InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
 
 /// A hash map whose iteration order depends only on its seed and its history.

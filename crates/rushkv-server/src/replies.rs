@@ -23,6 +23,7 @@ impl Server {
     /// Sends one RESP reply. `version` is that of the request's log entry, or 0.
     #[inline]
     pub(crate) fn send_reply(&mut self, host: &mut dyn Host, origin: Origin, version: Version, reply: &[u8]) {
+        self.monitor.finish_request(origin);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
         match origin.destination {
             Destination::Next => connection.output.push_reply(reply),
@@ -55,8 +56,9 @@ impl Server {
                 native::write_reply_header(output.get_unordered_buffer(), tag, version, reply.len());
                 output.adopt_reply(reply);
             }
-            _ => self.send_reply(host, origin, version, &reply),
+            _ => return self.send_reply(host, origin, version, &reply),
         }
+        self.monitor.finish_request(origin);
     }
 
     /// Sends an error reply. `message` starts with its code.
@@ -101,6 +103,7 @@ impl Server {
         };
         self.counters.redirects += 1;
         if let Destination::Tag(tag) = origin.destination {
+            self.monitor.finish_request(origin);
             if let Some(connection) = self.clients.modify_connection(origin.connection) {
                 native::write_redirect(connection.output.get_unordered_buffer(), tag, route);
             }

@@ -8,6 +8,7 @@ use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Instant, PartitionId, Slot, Version};
 
 use crate::local::CommandResult;
+use crate::monitoring::RequestTiming;
 use crate::reply_queue::ReplyIndex;
 
 /// Where within its connection a reply goes.
@@ -27,12 +28,14 @@ pub(crate) enum Destination {
 pub(crate) struct Origin {
     pub connection: ConnectionId,
     pub destination: Destination,
+    /// Present for a command or a transaction with keys. Its reply ends the measurement.
+    pub timing: Option<RequestTiming>,
 }
 
 impl Origin {
     /// Returns the origin of the RESP request that is being executed.
     pub(crate) fn new_ordered(connection: ConnectionId) -> Self {
-        Self { connection, destination: Destination::Next }
+        Self { connection, destination: Destination::Next, timing: None }
     }
 
     /// Returns whether the request must take effect after the earlier ones of its connection and partition.

@@ -14,6 +14,7 @@ use crate::departures::Departures;
 use crate::exports::{ExportCompletion, Exports};
 use crate::hot_keys::HotKeySampler;
 use crate::local::CommandResult;
+use crate::monitoring::Monitor;
 use crate::request::Origin;
 use crate::slow_log::SlowLog;
 use crate::topology::Topology;
@@ -66,6 +67,7 @@ pub struct Server {
     pub(crate) exports: Exports,
     pub(crate) hot_keys: HotKeySampler,
     pub(crate) slow_log: SlowLog,
+    pub(crate) monitor: Monitor,
     pub(crate) counters: ServerCounters,
     /// The reply of the request that is executing.
     pub(crate) reply_buffer: Vec<u8>,
@@ -104,6 +106,7 @@ impl Server {
             exports: Exports::default(),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             slow_log: SlowLog::default(),
+            monitor: Monitor::default(),
             counters: ServerCounters::default(),
             reply_buffer: Vec::new(),
             now: Instant::ZERO,
@@ -237,6 +240,7 @@ impl Server {
                 let entries = create_unapplied_entries(replica, applied_version, entries);
                 self.store.promote_partition(host, partition, entries);
                 self.promoted_partitions.insert(partition);
+                self.monitor.reconfigurations.record_promotion(partition, self.now);
                 self.waiting.wake_partition(partition);
             }
             Notification::SuccessorChosen(partition) => {
@@ -257,6 +261,7 @@ impl Server {
             }
             Notification::RouteChanged(partition) => self.waiting.wake_partition(partition),
             Notification::MapChanged { partitions, .. } => {
+                self.monitor.reconfigurations.record_map(&self.replicator, &partitions, self.now);
                 partitions.into_iter().for_each(|partition| self.waiting.wake_partition(partition));
                 self.publish_routes();
             }
@@ -369,6 +374,7 @@ impl Node for Server {
     fn handle_event(&mut self, host: &mut dyn Host, event: Event<'_>) {
         self.now = host.read_clock();
         self.turn.started_at.get_or_insert(self.now);
+        self.monitor.begin_turn(self.now);
         match event {
             Event::ClientData(id, bytes) => {
                 // Notifications wait until a request could observe them, so that commits form larger batches.
@@ -394,6 +400,7 @@ impl Node for Server {
     fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {
         self.now = host.read_clock();
         let started_at = self.turn.started_at.unwrap_or(self.now);
+        self.monitor.begin_turn(self.now);
         self.replicator.run_timers(host);
         self.process_notifications(host);
         let has_due_fragments = self.append_fragments();
@@ -425,17 +432,21 @@ impl Node for Server {
         self.turn_share
             .record_turn(turn_duration.saturating_sub(client_duration), self.settings.max_turn_duration);
         self.turn = TurnUsage::default();
-        if has_late_notifications
+        let has_more_work = has_late_notifications
             || has_due_fragments
             || self.clients.has_scheduled()
             || self.clients.has_unflushed_output()
-            || self.waiting.has_woken()
-        {
-            return self.now;
-        }
+            || self.waiting.has_woken();
         let client_deadline =
             self.get_sweep_deadline().min(self.clients.admission_deadline).min(departure_deadline);
-        replication_deadline.min(store_deadline).min(phase_deadline).min(export_deadline).min(client_deadline)
+        let deadline = replication_deadline
+            .min(store_deadline)
+            .min(phase_deadline)
+            .min(export_deadline)
+            .min(client_deadline);
+        let deadline = if has_more_work { self.now } else { deadline };
+        self.record_turn(started_at + turn_duration, deadline);
+        deadline
     }
 }
 

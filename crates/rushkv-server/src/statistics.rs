@@ -1,37 +1,6 @@
 //! The counters and gauges that INFO and the metrics endpoint report.
 
 use rushkv_store::StoreStatistics;
-use rushkv_types::Duration;
-
-/// The number of buckets in a [`LatencyHistogram`].
-const BUCKET_COUNT: usize = 20;
-/// The upper bound of the first bucket. Each later bound is twice the previous one.
-const FIRST_BUCKET_MICROSECONDS: u64 = 64;
-
-/// A histogram of durations with power-of-two buckets, from 64 µs to 16 s and one for anything longer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct LatencyHistogram {
-    counts: [u64; BUCKET_COUNT],
-    /// The sum of all samples.
-    pub total_duration: Duration,
-}
-
-impl LatencyHistogram {
-    #[inline]
-    pub(crate) fn record_duration(&mut self, duration: Duration) {
-        let multiple = duration.as_micros() as u64 / FIRST_BUCKET_MICROSECONDS;
-        self.counts[((u64::BITS - multiple.leading_zeros()) as usize).min(BUCKET_COUNT - 1)] += 1;
-        self.total_duration += duration;
-    }
-
-    /// Iterates over the buckets: the upper bound (`None` for the last), and the samples in that bucket alone.
-    pub fn iter_buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> + '_ {
-        self.counts.iter().enumerate().map(|(index, &count)| {
-            let bound = Duration::from_micros(FIRST_BUCKET_MICROSECONDS << index);
-            ((index < BUCKET_COUNT - 1).then_some(bound), count)
-        })
-    }
-}
 
 /// Totals since the server started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,8 +25,6 @@ pub struct ServerCounters {
     pub authentication_failures: u64,
     /// Bytes received from clients.
     pub input_bytes: u64,
-    /// The time from the execution of a write to its commit.
-    pub commit_latency: LatencyHistogram,
 }
 
 /// A snapshot of a server's state, from [`crate::Server::get_statistics`].
@@ -135,22 +102,5 @@ impl ServerStatistics {
             gauge("keys", "Keys in partitions of which this server is the primary.", self.key_count),
             gauge("map_revision", "Revision of this server's cluster map.", self.map_revision),
         ]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn samples_fall_below_their_bucket_bounds() {
-        let mut histogram = LatencyHistogram::default();
-        for microseconds in [0, 63, 64, 1000, 60_000_000] {
-            histogram.record_duration(Duration::from_micros(microseconds));
-        }
-        let buckets = histogram.iter_buckets().filter(|(_, count)| *count > 0);
-        let buckets: Vec<_> =
-            buckets.map(|(bound, count)| (bound.map(|bound| bound.as_micros()), count)).collect();
-        assert_eq!(buckets, [(Some(64), 2), (Some(128), 1), (Some(1024), 1), (None, 1)]);
     }
 }

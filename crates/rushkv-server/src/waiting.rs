@@ -329,7 +329,7 @@ impl Server {
         connection.raise_blocking_barrier(request);
         connection.parked_count += 1;
         connection.parked_bytes += parked.get_memory_bytes();
-        parked.header.origin = self.defer_reply(origin);
+        parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);
         self.waiting.request_count += 1;
         self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
         self.waiting.enqueue_request(wait, parked);
@@ -401,6 +401,7 @@ impl Server {
         }
         self.charge_turn(start);
         request.header.ticket = None;
+        request.header.origin = wait.map_or(origin, |wait| origin.begin_delay(wait.into(), self.now));
         let waiting_since = if matches!(wait, Some(Wait::Load(_))) {
             request.held_since.max(request.output_ready_at)
         } else {

@@ -1,5 +1,6 @@
 //! The [`Engine`] implementation on RocksDB.
 
+mod metrics;
 mod read;
 mod reclaim;
 mod table_writer;

@@ -121,7 +121,7 @@ impl RunningNode {
     /// Runs `action` in the node's next turn. The report request causes that turn.
     pub fn queue_action(&self, action: impl FnOnce(&mut dyn Host) + Send + 'static) {
         self.actions.send(Box::new(action)).unwrap();
-        self.handle.fetch_report(Duration::ZERO);
+        self.handle.update_node(|_: &mut TestNode, _| {});
     }
 
     pub fn send_frame(&self, address: &str, lane: FrameLane, frame: &[u8]) {
@@ -134,7 +134,8 @@ impl RunningNode {
     }
 
     pub fn has_metric(&self, line: &str) -> bool {
-        self.handle.fetch_report(TIMEOUT).unwrap().metrics.lines().any(|candidate| candidate == line)
+        let metrics = self.handle.fetch_report().map(|report| report.encode_metrics()).unwrap_or_default();
+        metrics.lines().any(|candidate| candidate == line)
     }
 
     pub fn connect_client(&self) -> TcpStream {

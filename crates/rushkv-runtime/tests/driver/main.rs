@@ -222,7 +222,8 @@ fn monitoring_endpoints_answer_until_the_loop_stops() {
     let node = RunningNode::start(Security::default());
     let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = listener.local_addr().unwrap();
-    serve_monitoring(listener, &node.handle).unwrap();
+    let handle = node.handle.clone();
+    serve_monitoring(listener, move || handle.fetch_report()).unwrap();
     let fetch_path = |path: &str| {
         let mut socket = TcpStream::connect(address).unwrap();
         write!(socket, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();

@@ -17,7 +17,7 @@ pub use self::information::REDIS_VERSION;
 use crate::connection::Connection;
 use crate::input::Caller;
 use crate::request::Origin;
-use crate::{Server, exports, tasks, transaction};
+use crate::{Server, exports, monitoring, tasks, transaction};
 
 /// The result of a command. The error is the reply.
 pub(crate) type CommandResult<T = ()> = Result<T, CommandError>;
@@ -60,6 +60,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "info" => information::run_info,
         "slowlog" => information::run_slowlog,
         "rkv.hot" => information::run_hot,
+        "rkv.history" => monitoring::run_history,
         "dbsize" => tasks::run_dbsize,
         "flushall" | "flushdb" => tasks::run_flush,
         "keys" => tasks::run_keys,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rushkv_manager::{Manager, ManagerSettings};
-use rushkv_runtime::{AbsentEngine, Report};
+use rushkv_metrics::Report;
+use rushkv_runtime::AbsentEngine;
 
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 
@@ -46,7 +47,7 @@ pub fn run_manager(options: &ManagerOptions) -> anyhow::Result<()> {
     )
 }
 
-fn describe_manager(manager: &Manager, report: &mut Report) {
+fn describe_manager(manager: &mut Manager, report: &mut Report) {
     report.is_ready = manager.is_voting();
     report.add_gauge("manager_is_leader", "1 on the Raft leader.", u8::from(manager.is_leader()));
 }

@@ -6,15 +6,17 @@ mod heap_reserve;
 pub mod manager;
 mod memory;
 pub mod server;
+mod storage_metrics;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use rushkv_metrics::Report;
 use rushkv_runtime::security::Security;
 use rushkv_runtime::{
-    DataDirectory, Driver, DriverSettings, FileDisk, LogWriter, Report, SharedStorage, bind_listener,
+    DataDirectory, Driver, DriverSettings, FileDisk, LogWriter, RocksEngine, SharedStorage, bind_listener,
     generate_random_bytes, raise_file_limit, serve_monitoring,
 };
 use rushkv_types::driver::Node;
@@ -106,6 +108,8 @@ struct NodeProcess<'a> {
     log_writer: LogWriter,
     directory: DataDirectory,
     driver_settings: DriverSettings,
+    /// The engine of a server, for its metrics.
+    described_engine: Option<Arc<RocksEngine>>,
 }
 
 impl<'a> NodeProcess<'a> {
@@ -138,23 +142,33 @@ impl<'a> NodeProcess<'a> {
             loop_cpu: None,
             uses_io_uring: false,
         };
-        Ok(Self { options, log_writer, directory, driver_settings })
+        Ok(Self { options, log_writer, directory, driver_settings, described_engine: None })
     }
 
     /// Opens the node and runs it. Returns only if it cannot start; otherwise it ends the process.
-    fn run_node<N: Node>(
+    fn run_node<N: Node + 'static>(
         self,
         engine: Arc<dyn Engine + Send + Sync>,
         open_node: impl FnOnce(Storage<'_>, u64) -> StorageResult<N>,
-        describe_node: fn(&N, &mut Report),
+        describe_node: fn(&mut N, &mut Report),
     ) -> anyhow::Result<()> {
         let disk = Arc::new(FileDisk::new(&self.directory.create_subdirectory("log")?));
         let storage = SharedStorage { disk, engine };
         let peer_address = self.driver_settings.peer_address.clone();
         let driver = Driver::new(self.driver_settings, &storage)?;
         if let Some(address) = &self.options.metrics_listen {
-            serve_monitoring(bind_listener(resolve_address(address)?)?, &driver.get_handle())?;
+            let (handle, data_directory) = (driver.get_handle(), self.options.data_dir.clone());
+            serve_monitoring(bind_listener(resolve_address(address)?)?, move || {
+                let mut report = handle.fetch_report()?;
+                let (data_directory, engine) = (data_directory.clone(), self.described_engine.clone());
+                report.defer_metrics(move |report| {
+                    storage_metrics::describe_disk(&data_directory, report);
+                    engine.inspect(|engine| engine.describe_engine(report));
+                });
+                Some(report)
+            })?;
         }
+        storage_metrics::start_log_write_sampler(driver.get_handle())?;
         let mut node = open_node(storage.borrow_storage(), u64::from_le_bytes(generate_random_bytes()))
             .inspect_err(|_| self.log_writer.wait_until_written())
             .with_context(|| format!("cannot open {}", self.options.data_dir.display()))?;

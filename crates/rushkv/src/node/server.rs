@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use rushkv_replication::{
     CopyPacing, DAMAGED_MARKER, Quarantine, ReplicationSettings, has_marker, mark_damage,
 };
-use rushkv_runtime::{AbsentEngine, EngineSettings, FileDisk, LoopCpu, Report, RocksEngine};
+use rushkv_runtime::{AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 use rushkv_types::storage::Storage;
@@ -160,20 +160,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let engine = RocksEngine::open(&engine_path, engine_settings)
         .inspect_err(|error| mark_damage(&disk, error))
         .with_context(|| format!("cannot open {}", engine_path.display()))?;
-    process.run_node(Arc::new(engine), |storage, seed| Server::open(settings, storage, seed), describe_server)
-}
-
-fn describe_server(server: &Server, report: &mut Report) {
-    report.is_ready = server.is_ready();
-    let statistics = server.get_statistics();
-    for metric in statistics.list_metrics() {
-        if metric.is_counter {
-            report.add_counter(metric.name, metric.help, metric.value);
-        } else {
-            report.add_gauge(metric.name, metric.help, metric.value);
-        }
-    }
-    let latency = statistics.counters.commit_latency;
-    let help = "The time from the execution of a write to its commit.";
-    report.add_histogram("commit_latency_seconds", help, latency.iter_buckets(), latency.total_duration);
+    let engine = process.described_engine.insert(Arc::new(engine)).clone();
+    let open_server = |storage: Storage<'_>, seed| Server::open(settings, storage, seed);
+    process.run_node(engine, open_server, |server, report| server.describe_server(report))
 }
