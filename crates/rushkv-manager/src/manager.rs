@@ -7,7 +7,7 @@ use rushkv_types::storage::{Storage, StorageResult};
 use rushkv_types::{ClusterMap, Instant, Random};
 
 use crate::ManagerSettings;
-use crate::admin::LeaderlessHandler;
+use crate::admin::{LeaderlessHandler, ManagerProbe};
 use crate::consensus::Consensus;
 use crate::leader::{Leader, LeaderOutput};
 use crate::reach::ReachCounter;
@@ -21,6 +21,7 @@ pub struct Manager {
     /// The number of times that `leader` has been created. Identifies the owner of a job.
     leadership_count: u64,
     leaderless: LeaderlessHandler,
+    probe: ManagerProbe,
     reach: ReachCounter,
     /// The time by which a requested shutdown happens, even if the leadership has not passed on.
     shutdown_deadline: Option<Instant>,
@@ -36,6 +37,7 @@ impl Manager {
             leader: None,
             leadership_count: 0,
             leaderless: LeaderlessHandler::default(),
+            probe: ManagerProbe::default(),
             reach: ReachCounter::default(),
             shutdown_deadline: None,
             is_stopped: false,
@@ -81,7 +83,9 @@ impl Manager {
         self.leaderless.observe_message(&self.consensus, &message, now);
         self.update_leadership(host, now);
         if let Some(leader) = &mut self.leader {
-            leader.handle_message(host, &mut self.consensus, message, now);
+            if let Some(message) = self.probe.hold_request(host, &self.consensus, message, now) {
+                leader.handle_message(host, &mut self.consensus, message, now);
+            }
         } else if let Err(error) =
             self.leaderless.handle_message(host, &mut self.consensus, &self.settings.address, &message, now)
         {
@@ -113,6 +117,7 @@ impl Manager {
                 self.reach.reset_message_count();
             }
             self.leadership_count += 1;
+            self.probe = ManagerProbe::default();
             self.leader =
                 term.map(|term| Leader::new(host, &self.settings, state, self.leadership_count, term, now));
         }
@@ -156,6 +161,9 @@ impl Node for Manager {
         let mut effects = Effects::default();
         self.consensus.run_timers(host, self.reach.measure_reach(now), now);
         if let Some(leader) = &mut self.leader {
+            for message in self.probe.take_ready_requests(&self.consensus, now) {
+                leader.handle_message(host, &mut self.consensus, message, now);
+            }
             leader.run_timers(host, &mut self.consensus, now);
         }
         let result = self.consensus.check_cluster(now);

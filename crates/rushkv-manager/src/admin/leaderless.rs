@@ -83,7 +83,7 @@ impl LeaderlessHandler {
                     consensus.forward_frame(host, address, &encode_frame(FrameKind::ToManager, message));
                 } else if consensus.get_state().group.is_some() {
                     host.count_event("manager_group_rebuilt");
-                    consensus.rebuild_group(request_id, self.seen_revision)?;
+                    consensus.rebuild_group(request_id, self.seen_revision, now)?;
                 }
                 return Ok(());
             }

@@ -98,7 +98,7 @@ pub struct ClusterStatus {
     pub cluster: String,
     /// The map revision.
     pub revision: u64,
-    /// Every partition serves with three members.
+    /// Every partition serves with three members, and no manager is joining or missing from the group.
     pub healthy: bool,
     /// Copies and role swaps that are in progress or planned.
     pub pending_moves: u64,

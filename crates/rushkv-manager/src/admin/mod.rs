@@ -1,6 +1,7 @@
 //! Administrative requests: their JSON types, and how managers answer them.
 
 mod leaderless;
+mod managers;
 mod messages;
 mod requests;
 mod status;
@@ -9,6 +10,7 @@ use rushkv_types::SLOT_COUNT;
 use rushkv_types::control::ManagerReply;
 
 pub(crate) use leaderless::LeaderlessHandler;
+pub(crate) use managers::ManagerProbe;
 pub use messages::{
     AdminReply, AdminRequest, ClusterEvent, ClusterStatus, CopyStatus, Counters, ManagerStatus,
     PartitionRecovery, PartitionStatus, PlannedMove, ServerStatus,

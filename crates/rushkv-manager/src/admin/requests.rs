@@ -6,6 +6,7 @@ use rushkv_types::control::ManagerReply;
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::{Address, Duration, Instant, PartitionId, REPLICA_COUNT, StoreRecord, StoreState};
 
+use super::managers::plan_manager_removal;
 use super::status::{build_plan, build_status};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
@@ -93,9 +94,7 @@ impl Leader {
                 AdminRequest::Remove { server }
                     if managers.iter().any(|manager| manager.address == server) =>
                 {
-                    let is_down =
-                        managers.iter().any(|manager| manager.address == server && manager.state == "down");
-                    decide_manager_removal(&view.state, &server, is_down)
+                    plan_manager_removal(&view.state, &managers, &server).map(Decision::ChangeManagers)
                 }
                 request => decide_request(view, request),
             });
@@ -257,13 +256,6 @@ fn check_drain(view: &ClusterView, record: &StoreRecord) -> Result<(), String> {
         ));
     }
     Ok(())
-}
-
-fn decide_manager_removal(state: &ClusterState, address: &str, is_down: bool) -> Result<Decision, String> {
-    let id = state.managers.iter().find(|(_, record)| record.address == address).map(|(id, _)| *id);
-    id.filter(|_| is_down)
-        .map(|id| Decision::ChangeManagers(ManagerChange::Remove(id)))
-        .ok_or_else(|| format!("manager {address} is up; stop it first"))
 }
 
 fn decide_recovery(

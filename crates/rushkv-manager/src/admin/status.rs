@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_placement::{Move, Plan};
 use rushkv_types::{Address, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
+use super::managers::is_group_complete;
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
@@ -40,12 +41,16 @@ pub fn build_status(
     }
     for manager in managers.iter().filter(|manager| manager.state == "down") {
         let address = &manager.address;
-        warnings.push(format!("manager {address} is down; start it, or `rushkv admin remove {address}`"));
+        warnings.push(format!(
+            "manager {address} is down; start it, or start a replacement and `rushkv admin remove {address}`"
+        ));
     }
     ClusterStatus {
         cluster: state.group.map(|group| group.cluster.to_string()).unwrap_or_default(),
         revision: state.map.revision,
-        healthy: !partitions.is_empty() && partitions.iter().all(|partition| partition.problem.is_none()),
+        healthy: !partitions.is_empty()
+            && partitions.iter().all(|partition| partition.problem.is_none())
+            && is_group_complete(state, &managers),
         pending_moves: (plan.in_progress_count + plan.ready.len() + plan.deferred.len()) as u64,
         is_balance_paused: state.is_balance_paused,
         manager_leader,

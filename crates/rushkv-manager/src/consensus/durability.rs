@@ -8,11 +8,9 @@ use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::frame::append_value;
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
 use rushkv_types::{Instant, Random};
-use serde::{Deserialize, Serialize};
 
 use super::format1;
-use super::storage::{Ballot, Image};
-use super::wire::StoredEntry;
+use super::raft::{Entry, HardState, Image, Record};
 use crate::ManagerSettings;
 
 const STATE_FILE: &str = "manager-state";
@@ -23,15 +21,6 @@ const MAX_BATCHES_PER_CHECKPOINT: BatchNumber = 4096;
 
 /// Decodes a log record of one format.
 type RecordDecoder = fn(&[u8]) -> postcard::Result<Record>;
-
-/// One log record.
-#[derive(Serialize, Deserialize)]
-pub enum Record {
-    /// Replaces everything.
-    Image(Image),
-    /// Sets the ballot, and replaces the log from the first index of `entries`.
-    Append { ballot: Ballot, entries: Vec<StoredEntry> },
-}
 
 struct CheckpointResult(StorageResult<LogPosition>);
 
@@ -188,7 +177,12 @@ fn decode_record(bytes: &[u8]) -> postcard::Result<Record> {
 fn apply_record(image: &mut Image, record: Record) -> Option<()> {
     match record {
         Record::Image(replacement) => {
-            check_entries(&replacement, replacement.applied.index, &replacement.entries, replacement.ballot)?;
+            check_entries(
+                &replacement,
+                replacement.applied.index,
+                &replacement.entries,
+                replacement.hard_state,
+            )?;
             let managers = &replacement.state.managers;
             let has_voter = managers.is_empty() || managers.values().any(|record| record.is_voter);
             if replacement.id == 0 || managers.contains_key(&0) || !has_voter {
@@ -196,27 +190,27 @@ fn apply_record(image: &mut Image, record: Record) -> Option<()> {
             }
             *image = replacement;
         }
-        Record::Append { ballot, entries } => {
+        Record::Append { hard_state, entries } => {
             let kept_count = match entries.first() {
                 Some(first) => first.point.index.checked_sub(image.applied.index + 1)? as usize,
                 None => image.entries.len(),
             };
             image.entries.get(..kept_count)?;
-            check_entries(image, image.applied.index + kept_count as u64, &entries, ballot)?;
+            check_entries(image, image.applied.index + kept_count as u64, &entries, hard_state)?;
             image.entries.truncate(kept_count);
             image.entries.extend(entries);
-            image.ballot = ballot;
+            image.hard_state = hard_state;
         }
     }
     Some(())
 }
 
-/// Checks that `entries` continue the log of `image` after `previous_index`, and that `ballot` fits the result.
-fn check_entries(image: &Image, previous_index: u64, entries: &[StoredEntry], ballot: Ballot) -> Option<()> {
+/// Checks that `entries` continue the log of `image` after `previous_index`, and that `hard_state` fits the result.
+fn check_entries(image: &Image, previous_index: u64, entries: &[Entry], hard_state: HardState) -> Option<()> {
     let last_index =
         previous_index.checked_add(entries.len() as u64).filter(|&index| index < u64::MAX / 2)?;
     let is_consecutive = entries.iter().map(|entry| entry.point.index).eq(previous_index + 1..=last_index);
-    (is_consecutive && (image.applied.index..=last_index).contains(&ballot.commit_index)).then_some(())
+    (is_consecutive && (image.applied.index..=last_index).contains(&hard_state.commit_index)).then_some(())
 }
 
 /// Returns the contents of the state file. A file with a bad checksum counts as an empty disk: the manager

@@ -7,50 +7,48 @@ use rushkv_types::WallTime;
 use rushkv_types::frame::append_value;
 use serde::Deserialize;
 
-use super::storage::{Ballot, LogPoint};
-use super::wire::StoredEntry;
-use super::{durability, storage};
+use super::raft::{self, Entry, HardState, LogPoint};
 use crate::state::{Command, ManagerId, format1};
 
 #[derive(Deserialize)]
 struct Image {
     id: ManagerId,
-    ballot: Ballot,
+    hard_state: HardState,
     is_damaged: bool,
     applied: LogPoint,
     state: Box<format1::ClusterState>,
-    entries: Vec<StoredEntry>,
+    entries: Vec<Entry>,
 }
 
 #[derive(Deserialize)]
 enum Record {
     Image(Image),
-    Append { ballot: Ballot, entries: Vec<StoredEntry> },
+    Append { hard_state: HardState, entries: Vec<Entry> },
 }
 
 /// Decodes the body of a state file.
-pub fn decode_state_file(body: &[u8]) -> postcard::Result<(LogPosition, storage::Image)> {
+pub fn decode_state_file(body: &[u8]) -> postcard::Result<(LogPosition, raft::Image)> {
     let (position, image) = postcard::from_bytes(body)?;
     Ok((position, convert_image(image)?))
 }
 
 /// Decodes a log record.
-pub fn decode_record(bytes: &[u8]) -> postcard::Result<durability::Record> {
+pub fn decode_record(bytes: &[u8]) -> postcard::Result<raft::Record> {
     Ok(match postcard::from_bytes(bytes)? {
-        Record::Image(image) => durability::Record::Image(convert_image(image)?),
-        Record::Append { ballot, entries } => {
-            durability::Record::Append { ballot, entries: convert_entries(entries)? }
+        Record::Image(image) => raft::Record::Image(convert_image(image)?),
+        Record::Append { hard_state, entries } => {
+            raft::Record::Append { hard_state, entries: convert_entries(entries)? }
         }
     })
 }
 
-fn convert_image(image: Image) -> postcard::Result<storage::Image> {
-    let Image { id, ballot, is_damaged, applied, state, entries } = image;
+fn convert_image(image: Image) -> postcard::Result<raft::Image> {
+    let Image { id, hard_state, is_damaged, applied, state, entries } = image;
     let (state, entries) = (Arc::new((*state).into()), convert_entries(entries)?);
-    Ok(storage::Image { id, ballot, is_damaged, applied, state, entries })
+    Ok(raft::Image { id, hard_state, is_damaged, applied, state, entries })
 }
 
-fn convert_entries(mut entries: Vec<StoredEntry>) -> postcard::Result<Vec<StoredEntry>> {
+fn convert_entries(mut entries: Vec<Entry>) -> postcard::Result<Vec<Entry>> {
     for entry in entries.iter_mut().filter(|entry| !entry.payload.is_empty()) {
         let (time, command): (WallTime, format1::Command) = postcard::from_bytes(&entry.payload)?;
         entry.payload.clear();

@@ -1,22 +1,24 @@
 //! The life cycle of the manager group: creation, joining, replacement and the operator's override.
 //!
 //! A group always starts with one voter. Every other manager announces that it is empty, is added as a
-//! learner under a new id, and is promoted when it has caught up. Its predecessor at the same address is
-//! removed first.
+//! learner under a new id, and is promoted when it has caught up. The entry that adds it also removes
+//! its predecessor at the same address.
 
 use std::collections::BTreeSet;
 
-use raft::StateRole;
 use rushkv_types::driver::Host;
 use rushkv_types::{Address, ClusterId, Duration, Instant};
 
 use super::peers::Announcement;
-use super::storage::{Image, LogPoint, decode_command};
+use super::raft::{Image, LogPoint};
 use super::verification::{Answer, Verification};
 use super::wire::{Body, Hello};
 use super::{Consensus, QUARANTINE_TICKS, build_empty_image, get_tick};
 use crate::admin::{AdminReply, ManagerStatus};
-use crate::state::{ClusterState, Command, Effects, GroupId, InitialSize, ManagerChange, ManagerId};
+use crate::state::{
+    ClusterState, Command, Effects, GroupId, InitialSize, ManagerChange, ManagerId, Members, is_voter,
+    iter_voters,
+};
 
 const MAX_MANAGER_COUNT: usize = 15;
 
@@ -66,14 +68,14 @@ impl Consensus {
         let (cluster, id) = (ClusterId(self.random.draw_u64()), self.random.draw_u64() | 1);
         tracing::info!(%cluster, "created the cluster");
         let state = ClusterState::create_cluster(cluster, size, id, self.settings.address.clone());
-        self.lead_new_group(id, LogPoint { term: 1, index: 1 }, state);
+        self.lead_new_group(id, LogPoint { term: 1, index: 1 }, state, now);
         Ok(())
     }
 
     /// Returns the answering manager with the most recent log, unless that is this one.
     pub fn find_more_recent_manager(&self, now: Instant) -> Option<&Address> {
         let own_rank =
-            (self.get_state().group.map(|group| group.generation), self.get_last_entry(), self.node.raft.id);
+            (self.get_state().group.map(|group| group.generation), self.get_last_entry(), self.get_id());
         let ranks = self.peers.iter_announcements(now).map(|(address, peer)| {
             ((peer.group.map(|group| group.generation), peer.hello.last_entry, peer.id), address)
         });
@@ -88,13 +90,8 @@ impl Consensus {
 
     /// Starts a new generation of the group from this manager's whole log. `seen_revision` is the highest
     /// map revision that a server has reported. The reply to `request_id` is kept in the new state.
-    pub fn rebuild_group(&mut self, request_id: u64, seen_revision: u64) -> Result<(), String> {
+    pub fn rebuild_group(&mut self, request_id: u64, seen_revision: u64, now: Instant) -> Result<(), String> {
         let mut state = ClusterState::clone(self.get_state());
-        for entry in self.node.store().get_unapplied_entries() {
-            if let Some((time, command)) = decode_command(entry)? {
-                state.apply_command(time, command, &mut Effects::default());
-            }
-        }
         let address = self.settings.address.clone();
         let mut message = format!("manager {address} rebuilt the manager group; running managers rejoin it");
         if seen_revision > state.map.revision {
@@ -105,8 +102,8 @@ impl Consensus {
         state.rebuild_group(id, address, seen_revision);
         state.events.record_event(format!("operator: {message}"), None, &mut Effects::default());
         state.store_admin_reply(request_id, &AdminReply::Done { message });
-        let point = LogPoint { term: self.node.raft.term + 1, index: self.get_last_entry().index + 1 };
-        self.lead_new_group(id, point, state);
+        let point = LogPoint { term: self.raft.get_term() + 1, index: self.get_last_entry().index + 1 };
+        self.lead_new_group(id, point, state, now);
         Ok(())
     }
 
@@ -134,11 +131,12 @@ impl Consensus {
         let mut statuses: Vec<_> = members
             .map(|(id, record)| {
                 let state = match self.peers.find_announcement(&record.address, now) {
-                    _ if *id == self.node.raft.id => "leader",
+                    _ if *id == self.get_id() => "leader",
                     None => "down",
                     Some(peer) if !record.is_voter || peer.id != *id => "learner",
-                    Some(peer) if !peer.hello.is_verified => "unverified",
-                    Some(_) => "follower",
+                    Some(peer) if peer.hello.is_voting => "follower",
+                    Some(peer) if is_voter(&peer.hello.applied_members, *id) => "unverified",
+                    Some(_) => "learner",
                 };
                 ManagerStatus { address: record.address.clone(), state: state.to_owned() }
             })
@@ -147,9 +145,26 @@ impl Consensus {
         statuses
     }
 
+    /// Asks the other members for a hello.
+    pub fn request_hellos(&self, host: &mut dyn Host) {
+        for record in
+            self.get_state().managers.values().filter(|record| record.address != self.settings.address)
+        {
+            self.send_body(host, &record.address, Body::HelloRequest);
+        }
+    }
+
+    /// Returns whether a member's latest hello is still valid, but may have been sent before `time`.
+    pub fn has_hello_before(&self, time: Instant, now: Instant) -> bool {
+        let members = self.get_state().managers.values();
+        let mut announcements =
+            members.filter_map(|record| self.peers.find_announcement(&record.address, now));
+        announcements.any(|peer| peer.not_before < time)
+    }
+
     /// Forwards a server's frame if the leader joined at an address that servers were not started with.
     pub fn forward_to_leader(&self, host: &mut dyn Host, frame: &[u8]) {
-        if let Some(leader) = self.get_state().managers.get(&self.node.raft.leader_id)
+        if let Some(leader) = self.raft.get_leader().and_then(|id| self.raft.log.get_members().get(&id))
             && leader.address != self.settings.address
             && !self.settings.managers.contains(&leader.address)
         {
@@ -164,8 +179,8 @@ impl Consensus {
 
     /// Starts to pass the leadership on, and returns whether there is a successor.
     pub fn transfer_leadership(&mut self, now: Instant) -> bool {
-        let successor = self.choose_successor(now).filter(|_| self.node.raft.state == StateRole::Leader);
-        successor.inspect(|id| self.node.transfer_leader(*id)).is_some()
+        let successor = self.choose_successor(now).filter(|_| self.raft.is_leader());
+        successor.inspect(|id| self.raft.transfer_leadership(*id, now)).is_some()
     }
 
     /// Passes the leadership to a manager that hears the servers much better, or would commit much sooner. If that
@@ -179,23 +194,23 @@ impl Consensus {
                 || peer.hello.quorum_round_trip.is_some_and(|other| Some(other + margin) < round_trip)
         });
         let successor = successors.max_by_key(|peer| peer.hello.reach).map(|peer| peer.id);
-        let Some(id) = successor.filter(|_| self.node.raft.state == StateRole::Leader) else {
+        let Some(id) = successor.filter(|_| self.raft.is_leader()) else {
             return false;
         };
         host.count_event("manager_leader_cut_off_from_servers");
         self.next_campaign_at = now + self.settings.election_timeout * ABSTENTION_TIMEOUT_COUNT;
         // A transfer needs several messages to arrive in time, which a lossy link may never allow.
-        let term = self.node.raft.term;
+        let term = self.raft.get_term();
         if std::mem::replace(&mut self.transfer_term, term) == term {
-            self.node.raft.become_follower(term, raft::INVALID_ID);
+            self.raft.step_down(term, now);
         } else {
-            self.node.transfer_leader(id);
+            self.raft.transfer_leadership(id, now);
         }
         true
     }
 
     fn measure_quorum_round_trip(&self, now: Instant) -> Option<Duration> {
-        let voter_count = self.get_state().managers.values().filter(|record| record.is_voter).count();
+        let voter_count = iter_voters(self.raft.log.get_members()).count();
         let mut round_trips: Vec<_> = self.iter_successors(now).map(|peer| peer.round_trip).collect();
         round_trips.sort_unstable();
         round_trips.get((voter_count / 2).checked_sub(1)?).copied()
@@ -203,15 +218,15 @@ impl Consensus {
 
     /// Returns the running voter with the longest known log.
     pub(super) fn choose_successor(&self, now: Instant) -> Option<ManagerId> {
-        let get_matched_index = |id| self.node.raft.prs().get(id).map(|progress| progress.matched);
-        let best = self.iter_successors(now).max_by_key(|peer| (get_matched_index(peer.id), peer.not_before));
+        let best = self
+            .iter_successors(now)
+            .max_by_key(|peer| (self.raft.get_matched_index(peer.id), peer.not_before));
         best.map(|peer| peer.id)
     }
 
     fn iter_successors(&self, now: Instant) -> impl Iterator<Item = &Announcement> {
-        let is_voter = |id| self.get_state().managers.get(id).is_some_and(|record| record.is_voter);
         let peers = self.peers.iter_announcements(now).map(|(_, peer)| peer);
-        peers.filter(move |peer| peer.hello.is_verified && is_voter(&peer.id))
+        peers.filter(move |peer| peer.hello.is_verified && is_voter(self.raft.log.get_members(), peer.id))
     }
 
     pub(super) fn send_hellos(&mut self, host: &mut dyn Host, now: Instant) {
@@ -219,24 +234,26 @@ impl Consensus {
             || !self.get_state().is_formed
             || self.peers.iter_announcements(now).any(|(_, peer)| !peer.hello.is_verified);
         self.next_hello_at = now + get_tick(&self.settings) * if is_awaited { 1 } else { IDLE_HELLO_TICKS };
-        let raft = &self.node.raft;
         let hello = Hello {
             term: self.durable_term,
             last_entry: self.get_last_entry(),
-            is_leader: raft.state == StateRole::Leader && raft.term == self.durable_term,
-            has_leader: raft.leader_id != raft::INVALID_ID,
+            is_leader: self.raft.is_leader() && self.raft.get_term() == self.durable_term,
+            has_leader: self.raft.get_leader().is_some(),
             is_verified: self.verification.is_verified(),
+            is_voting: self.is_voting(),
+            is_damaged: self.raft.log.is_damaged(),
             fence_term: match self.verification {
                 Verification::Pending { fence_term, .. } => fence_term,
                 Verification::Verified { .. } => 0,
             },
             reach: self.reach,
             applied_index: self.get_applied_index(),
-            members: self.get_state().managers.clone(),
+            applied_members: self.get_state().managers.clone(),
+            members: self.raft.log.get_members().clone(),
             quorum_round_trip: self.measure_quorum_round_trip(now),
         };
         let mut addresses = self.list_configured_addresses();
-        addresses.extend(self.get_state().managers.values().map(|record| record.address.clone()));
+        addresses.extend(self.raft.log.get_members().values().map(|record| record.address.clone()));
         addresses.extend(self.peers.list_recent_addresses(now));
         addresses.remove(&self.settings.address);
         for address in &addresses {
@@ -256,7 +273,7 @@ impl Consensus {
             return;
         }
         let is_removed = hello.applied_index >= self.get_applied_index()
-            && !hello.members.contains_key(&self.node.raft.id);
+            && !hello.applied_members.contains_key(&self.get_id());
         // A rebuilt group counts once it has a leader, because it is durable then.
         let is_obsolete = if group == own_group { is_removed } else { hello.is_leader };
         if is_obsolete {
@@ -267,86 +284,100 @@ impl Consensus {
             self.next_hello_at = now;
             return;
         }
-        let raft = &mut self.node.raft;
-        if group == own_group && hello.fence_term > raft.term && raft.leader_id == raft::INVALID_ID {
+        if group == own_group && hello.fence_term > self.raft.get_term() && self.raft.get_leader().is_none() {
             host.count_event("manager_fence_term_adopted");
-            raft.become_follower(hello.fence_term, raft::INVALID_ID);
+            self.raft.step_down(hello.fence_term, now);
         }
     }
 
     pub(super) fn update_verification(&mut self, host: &mut dyn Host, now: Instant) {
-        let quarantine_end = self.get_quarantine_end();
-        if now < quarantine_end || self.verification.permits_vote(u64::MAX, self.get_last_entry()) {
+        if self.has_caught_up() {
+            return self.raft.log.clear_damage();
+        }
+        if now < self.get_quarantine_end() {
             return;
         }
-        let state = self.node.store().state.as_ref();
-        // An old disk has an old member list, so the most recent list that any manager has applied counts.
-        let peers = self.peers.iter_announcements(now).filter(|(_, peer)| peer.group == state.group);
-        let lists = peers.map(|(_, peer)| (peer.hello.applied_index, &peer.hello.members));
-        let own_list = (self.get_applied_index(), &state.managers);
-        let (_, members) = lists.fold(own_list, |best, list| if list.0 > best.0 { list } else { best });
-        // An image from the time of creation does not list the managers that joined afterwards.
-        let mut addresses = if state.is_formed { BTreeSet::new() } else { self.list_configured_addresses() };
-        addresses.extend(members.values().map(|record| record.address.clone()));
-        addresses.remove(&self.settings.address);
-        let get_answer = |address: &Address| match self.peers.find_announcement(address, now) {
-            Some(peer) if peer.not_before < quarantine_end => Answer::Silent,
-            Some(peer) if peer.group.is_some() && peer.group != state.group => Answer::Silent,
-            Some(peer) if members.get(&peer.id).is_some_and(|record| record.is_voter) => {
-                Answer::Present(&peer.hello)
-            }
-            Some(_) => Answer::Gone,
-            None => Answer::Silent,
-        };
-        let answers: Vec<_> = addresses.iter().map(get_answer).collect();
-        if self.node.store().is_damaged && !answers.iter().any(|answer| matches!(answer, Answer::Present(_)))
+        // An old disk has old member lists, so the most recent ones of any manager count. The last change may or may
+        // not commit, so the members before and after it both do.
+        let group = self.get_state().group;
+        let mut applied = (self.get_applied_index(), &self.get_state().managers);
+        let mut latest = (self.get_last_entry(), self.raft.log.get_members());
+        for (_, Announcement { hello, .. }) in
+            self.peers.iter_announcements(now).filter(|(_, peer)| peer.group == group)
         {
-            return;
+            if hello.applied_index > applied.0 {
+                applied = (hello.applied_index, &hello.applied_members);
+            }
+            if hello.last_entry > latest.0 {
+                latest = (hello.last_entry, &hello.members);
+            }
         }
-        let was_verified = self.verification.is_verified();
-        self.verification.process_answers(&answers, now);
+        let answers = [applied.1, latest.1].map(|members| self.collect_answers(members, now));
+        let mut verification = self.verification;
+        verification.process_answers(&answers, self.raft.log.is_damaged(), now);
+        let was_verified = std::mem::replace(&mut self.verification, verification).is_verified();
         if let Verification::Verified { voted_term, .. } = self.verification
             && !was_verified
         {
             tracing::info!("compared the log with the other managers; taking part in Raft again");
-            host.count_event(if self.is_voting() {
+            host.count_event(if self.has_caught_up() {
                 "manager_verified_current"
             } else {
                 "manager_verified_behind"
             });
-            self.node.mut_store().is_damaged = false;
-            if voted_term > self.node.raft.term {
-                self.node.raft.become_follower(voted_term, raft::INVALID_ID);
+            if voted_term > self.raft.get_term() {
+                self.raft.step_down(voted_term, now);
             }
         }
     }
 
+    /// Returns what each of the other `members` has said since the quarantine.
+    fn collect_answers(&self, members: &Members, now: Instant) -> Vec<Answer<'_>> {
+        let state = self.get_state();
+        // An image from the time of creation does not list the managers that joined afterwards.
+        let mut addresses = if state.is_formed { BTreeSet::new() } else { self.list_configured_addresses() };
+        addresses.extend(members.values().map(|record| record.address.clone()));
+        addresses.remove(&self.settings.address);
+        let has_voter_at =
+            |address: &str| members.values().any(|record| record.is_voter && record.address == address);
+        let get_answer = |address| match self.peers.find_announcement(address, now) {
+            None => Answer::Silent,
+            Some(peer) if peer.not_before < self.get_quarantine_end() => Answer::Silent,
+            Some(peer) if peer.group.is_some() && peer.group != state.group => Answer::Silent,
+            Some(_) if !has_voter_at(address) => Answer::Learner,
+            Some(peer) if peer.hello.is_damaged || !is_voter(members, peer.id) => Answer::Lost,
+            // It has not received its promotion, so no commit has counted it, and it cannot campaign.
+            Some(peer) if !is_voter(&peer.hello.members, peer.id) => Answer::Learner,
+            Some(peer) => Answer::Present(&peer.hello),
+        };
+        addresses.iter().map(String::as_str).map(get_answer).collect()
+    }
+
     /// Proposes the next membership change, if one is needed.
     pub(super) fn maintain_group(&mut self, host: &mut dyn Host, now: Instant) {
-        let members = &self.get_state().managers;
-        let raft = &self.node.raft;
-        let change = self.peers.iter_announcements(now).find_map(|(address, peer)| {
-            let predecessor =
-                members.iter().find(|(_, record)| record.address == *address).map(|(id, _)| *id);
-            match (members.get(&peer.id), predecessor) {
-                (Some(record), _) => {
-                    let has_caught_up = raft.prs().get(peer.id)?.matched >= raft.raft_log.committed;
+        let members = self.raft.log.get_members();
+        let change =
+            self.peers.iter_announcements(now).find_map(|(address, peer)| match members.get(&peer.id) {
+                Some(record) => {
+                    let has_caught_up = self.raft.get_matched_index(peer.id) >= self.get_applied_index();
                     (!record.is_voter && has_caught_up).then_some(ManagerChange::Promote(peer.id))
                 }
-                (None, _) if peer.group.is_some() => None,
-                (None, Some(id)) => (id != raft.id).then_some(ManagerChange::Remove(id)),
-                (None, None) => (members.len() < MAX_MANAGER_COUNT)
-                    .then(|| ManagerChange::AddLearner(peer.id, address.clone())),
-            }
-        });
+                None => {
+                    let other_count = members.values().filter(|record| record.address != *address).count();
+                    (peer.group.is_none()
+                        && *address != self.settings.address
+                        && other_count < MAX_MANAGER_COUNT)
+                        .then(|| ManagerChange::AddLearner(peer.id, address.clone()))
+                }
+            });
         if let Some(change) = change {
             self.propose_command(host, &Command::ChangeManagers(change));
         }
     }
 
-    fn lead_new_group(&mut self, id: ManagerId, point: LogPoint, state: ClusterState) {
+    fn lead_new_group(&mut self, id: ManagerId, point: LogPoint, state: ClusterState, now: Instant) {
         self.replace_image(Image::from_state(id, point, state));
-        self.node.campaign().expect("a sole voter can campaign");
+        self.raft.start_election(false, now);
     }
 
     fn get_quarantine_end(&self) -> Instant {

@@ -6,7 +6,8 @@
 //! 1. It waits out a *quarantine*, after which its old messages have expired and every election in which it
 //!    voted has ended.
 //! 2. It collects hellos from a majority of the other managers. That set intersects every quorum to which
-//!    it belonged. A manager that came back empty is not needed and does not count.
+//!    it belonged. A manager that came back empty, or knows that its log is damaged, is not needed and does
+//!    not count. If this manager's own log is damaged, such managers and itself must be a minority.
 //! 3. No leader may still count an old acknowledgement. Either that majority includes the leader of its
 //!    highest term, which has reset this manager's progress, or it moves to a higher *fence term*.
 //!
@@ -15,7 +16,7 @@
 
 use rushkv_types::{Duration, Instant};
 
-use super::storage::LogPoint;
+use super::raft::LogPoint;
 use super::wire::Hello;
 
 /// How long a bare majority of unverified managers waits for the others, in case several disks are old.
@@ -25,8 +26,10 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug)]
 pub enum Answer<'a> {
     Silent,
-    /// The voter has lost its disk, and its successor does not vote yet.
-    Gone,
+    /// The manager has not been a voter.
+    Learner,
+    /// The voter's disk is empty or damaged.
+    Lost,
     Present(&'a Hello),
 }
 
@@ -53,22 +56,18 @@ impl Verification {
     /// The state of a manager with a new id, which has promised nothing.
     pub const NEW: Self = Self::Verified { voted_term: 0, floor: LogPoint { term: 0, index: 0 } };
 
-    /// Advances the state, given one answer for each of the other managers.
-    pub fn process_answers(&mut self, answers: &[Answer<'_>], now: Instant) {
-        let remaining_count = answers.iter().filter(|answer| !matches!(answer, Answer::Gone)).count();
-        let required_count = remaining_count.min(answers.len() / 2 + 1);
-        let count_present = |condition: &dyn Fn(&Hello) -> bool| {
-            answers
-                .iter()
-                .filter(|answer| matches!(answer, Answer::Present(hello) if condition(hello)))
-                .count()
+    /// Advances the state. Each of `answer_lists` has one answer for each of the other managers of a member list.
+    pub fn process_answers(&mut self, answer_lists: &[Vec<Answer<'_>>], is_damaged: bool, now: Instant) {
+        let has_majority = |condition: &dyn Fn(&Hello) -> bool| {
+            answer_lists.iter().all(|answers| has_witness_majority(answers, condition))
         };
-        let hellos = answers.iter().filter_map(|answer| match answer {
-            Answer::Silent | Answer::Gone => None,
+        let hellos = answer_lists.iter().flatten().filter_map(|answer| match answer {
             Answer::Present(hello) => Some(*hello),
+            Answer::Silent | Answer::Learner | Answer::Lost => None,
         });
-        let present_count = count_present(&|_| true);
-        if present_count < required_count {
+        if !has_majority(&|_| true)
+            || is_damaged && answer_lists.iter().any(|answers| is_quorum_lost(answers))
+        {
             return;
         }
         let highest_term = hellos.clone().map(|hello| hello.term).max().unwrap_or(0);
@@ -77,21 +76,20 @@ impl Verification {
             // The bound may name an uncommitted entry whose only holder has failed since.
             Self::Verified { floor, .. } => *floor = latest_entry.min(*floor),
             Self::Pending { fence_term, majority_since } => {
-                if present_count < remaining_count
-                    && count_present(&|hello| hello.is_verified) < required_count
+                if answer_lists.iter().flatten().any(|answer| matches!(answer, Answer::Silent))
+                    && !has_majority(&|hello| hello.is_verified)
                     && now - *majority_since.get_or_insert(now) < STRAGGLER_TIMEOUT
                 {
                     return;
                 }
                 // Other restarted managers may have moved to a fence term that a working leader ignores.
-                let is_current_leader = |leader: &Hello| {
-                    leader.is_leader && count_present(&|hello| hello.term <= leader.term) >= required_count
-                };
+                let is_current_leader =
+                    |leader: &Hello| leader.is_leader && has_majority(&|hello| hello.term <= leader.term);
                 if !hellos.clone().any(is_current_leader) {
                     if *fence_term == 0 {
                         *fence_term = highest_term + 1;
                     }
-                    if count_present(&|hello| hello.term >= *fence_term) < required_count {
+                    if !has_majority(&|hello| hello.term >= *fence_term) {
                         return;
                     }
                 }
@@ -109,6 +107,22 @@ impl Verification {
     pub fn is_verified(&self) -> bool {
         matches!(self, Self::Verified { .. })
     }
+}
+
+/// Returns whether `condition` holds for a majority of the other managers, or for all whose answers can count.
+fn has_witness_majority(answers: &[Answer<'_>], condition: &dyn Fn(&Hello) -> bool) -> bool {
+    let remaining_count =
+        answers.iter().filter(|answer| matches!(answer, Answer::Silent | Answer::Present(_))).count();
+    let witnesses =
+        answers.iter().filter(|answer| matches!(answer, Answer::Present(hello) if condition(hello)));
+    witnesses.count() >= remaining_count.min(answers.len() / 2 + 1)
+}
+
+/// Returns whether a damaged manager and the lost ones among its `answers` can have committed an entry alone.
+fn is_quorum_lost(answers: &[Answer<'_>]) -> bool {
+    let voter_count = 1 + answers.iter().filter(|answer| !matches!(answer, Answer::Learner)).count();
+    let lost_count = 1 + answers.iter().filter(|answer| matches!(answer, Answer::Lost)).count();
+    lost_count > voter_count / 2
 }
 
 #[cfg(test)]
@@ -129,9 +143,9 @@ mod tests {
     fn leader_alone_does_not_verify_one_of_three() {
         let mut verification = Verification::RESTARTED;
         let leader = build_hello(3, 9, true);
-        verification.process_answers(&[Answer::Present(&leader), Answer::Silent], Instant::ZERO);
+        verification.process_answers(&[vec![Answer::Present(&leader), Answer::Silent]], false, Instant::ZERO);
         assert!(!verification.is_verified());
-        verification.process_answers(&[Answer::Present(&leader), Answer::Gone], Instant::ZERO);
+        verification.process_answers(&[vec![Answer::Present(&leader), Answer::Lost]], false, Instant::ZERO);
         assert!(verification.permits_vote(4, leader.last_entry));
         assert!(!verification.permits_vote(3, leader.last_entry));
         assert!(!verification.permits_vote(4, LogPoint { term: 3, index: 8 }));
@@ -143,7 +157,11 @@ mod tests {
         for (term, is_expected) in [(3, false), (3, false), (4, true)] {
             let hello = build_hello(term, 9, false);
             let present = Answer::Present(&hello);
-            verification.process_answers(&[present, present, present, Answer::Silent], Instant::ZERO);
+            verification.process_answers(
+                &[vec![present, present, present, Answer::Silent]],
+                false,
+                Instant::ZERO,
+            );
             assert_eq!(verification.is_verified(), is_expected);
         }
     }
@@ -157,7 +175,11 @@ mod tests {
             build_hello(3, 9, false),
             build_hello(4, 2, false),
         ];
-        verification.process_answers(&hellos.each_ref().map(Answer::Present), Instant::ZERO);
+        verification.process_answers(
+            &[hellos.each_ref().map(Answer::Present).to_vec()],
+            false,
+            Instant::ZERO,
+        );
         assert!(verification.is_verified());
     }
 
@@ -166,8 +188,8 @@ mod tests {
         let mut verification = Verification::RESTARTED;
         let leader = build_hello(3, 9, true);
         let follower = build_hello(3, 9, false);
-        let answers = [Answer::Present(&leader), Answer::Present(&follower), Answer::Gone, Answer::Silent];
-        verification.process_answers(&answers, Instant::ZERO);
+        let answers = [Answer::Present(&leader), Answer::Present(&follower), Answer::Lost, Answer::Silent];
+        verification.process_answers(&[answers.to_vec()], false, Instant::ZERO);
         assert!(!verification.is_verified());
     }
 }

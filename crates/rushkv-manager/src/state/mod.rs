@@ -7,6 +7,7 @@ mod commit_floors;
 mod configuration;
 mod events;
 pub mod format1;
+mod managers;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,22 +22,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, Counters, encode_reply};
 use events::EventLog;
+pub use managers::{ManagerChange, ManagerId, ManagerRecord, Members, is_voter, iter_voters};
 
 /// The number of administrative replies kept for retransmitted requests.
 const MAX_ADMIN_REPLY_COUNT: usize = 64;
 
 /// The increment of revisions, epochs and incarnations that exceeds any lost part of the Raft log.
 const LOST_HISTORY_INCREMENT: u64 = 1 << 30;
-
-/// A manager's Raft id. An empty disk gets a new one.
-pub type ManagerId = u64;
-
-/// One member of the manager group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ManagerRecord {
-    pub address: Address,
-    pub is_voter: bool,
-}
 
 /// Identifies one Raft history. Managers of different groups exchange no Raft messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,14 +44,6 @@ pub struct InitialSize {
     pub partition_count: u32,
     pub server_count: u32,
     pub manager_count: u32,
-}
-
-/// A change to the manager group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ManagerChange {
-    AddLearner(ManagerId, Address),
-    Promote(ManagerId),
-    Remove(ManagerId),
 }
 
 /// The appointment of a primary for a partition that has no working verified member.
@@ -150,7 +134,7 @@ pub struct Effects {
 pub struct ClusterState {
     /// Absent while this manager has no state.
     pub group: Option<GroupId>,
-    pub managers: BTreeMap<ManagerId, ManagerRecord>,
+    pub managers: Members,
     pub initial_size: InitialSize,
     /// All initial managers have joined. Servers are not answered earlier.
     pub is_formed: bool,
@@ -238,7 +222,7 @@ impl ClusterState {
                     self.store_admin_reply(request_id, &reply);
                 }
             }
-            Command::ChangeManagers(change) => self.change_managers(change, effects),
+            Command::ChangeManagers(change) => self.change_managers(&change, effects),
             Command::ProbeDisk => {}
             Command::RecordCommits(commits) => self.record_commits(commits),
             Command::Release(release) => self.release_store(release, effects),
@@ -319,25 +303,5 @@ impl ClusterState {
         };
         self.events.record_event(format!("operator: {message}"), None, effects);
         AdminReply::Done { message }
-    }
-
-    fn change_managers(&mut self, change: ManagerChange, effects: &mut Effects) {
-        let (address, outcome) = match change {
-            ManagerChange::AddLearner(id, address) => {
-                self.managers.insert(id, ManagerRecord { address: address.clone(), is_voter: false });
-                (address, "joined as a learner")
-            }
-            ManagerChange::Promote(id) => {
-                let record = self.managers.get_mut(&id).expect("only a member is promoted");
-                record.is_voter = true;
-                (record.address.clone(), "became a voter")
-            }
-            ManagerChange::Remove(id) => {
-                (self.managers.remove(&id).expect("only a member is removed").address, "was removed")
-            }
-        };
-        let voter_count = self.managers.values().filter(|record| record.is_voter).count();
-        self.is_formed |= voter_count >= self.initial_size.manager_count as usize;
-        self.events.record_event(format!("manager {address} {outcome}"), None, effects);
     }
 }

@@ -7,7 +7,7 @@ use crate::disk::MemoryDisk;
 use crate::harness::{Cluster, ManagerNode};
 
 /// Commits a new epoch of partition 0, and returns it.
-fn advance_epoch(cluster: &mut Cluster) -> u64 {
+pub fn advance_epoch(cluster: &mut Cluster) -> u64 {
     let configuration = cluster.servers[0].map.partitions[0].clone();
     let members: Vec<Member> = configuration.iter_members().collect();
     let primary = cluster.find_server(configuration.primary.store);
@@ -15,13 +15,13 @@ fn advance_epoch(cluster: &mut Cluster) -> u64 {
     cluster.servers[primary].map.partitions[0].epoch
 }
 
-fn wait_for_voters(cluster: &mut Cluster, expected_count: usize) {
+pub fn wait_for_voters(cluster: &mut Cluster, expected_count: usize) {
     cluster.wait_until(5_000, "all managers vote", |cluster| {
         cluster.count_voters() == expected_count && cluster.find_leader().is_some()
     });
 }
 
-fn assert_error(reply: AdminReply, expected_text: &str) {
+pub fn assert_error(reply: AdminReply, expected_text: &str) {
     assert!(matches!(&reply, AdminReply::Error { message } if message.contains(expected_text)), "{reply:?}");
 }
 
@@ -69,7 +69,7 @@ fn leader_with_a_stalled_disk_steps_down() {
     let leader = cluster.find_leader().unwrap();
     cluster.managers[leader].is_disk_stalled = true;
     advance_epoch(&mut cluster);
-    assert_ne!(cluster.find_leader(), Some(leader));
+    cluster.wait_until(300, "the leader steps down", |cluster| cluster.find_leader() != Some(leader));
 
     cluster.managers[leader].is_disk_stalled = false;
     cluster.run_for(1_000);

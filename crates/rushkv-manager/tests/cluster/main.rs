@@ -6,3 +6,4 @@ mod harness;
 mod measurements;
 mod migration;
 mod partitions;
+mod replacement;

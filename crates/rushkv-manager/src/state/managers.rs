@@ -1,0 +1,71 @@
+//! The members of the manager group.
+
+use std::collections::BTreeMap;
+
+use rushkv_types::Address;
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterState, Effects};
+
+/// A manager's Raft id. An empty disk gets a new one.
+pub type ManagerId = u64;
+
+/// The members of the manager group.
+pub type Members = BTreeMap<ManagerId, ManagerRecord>;
+
+/// One member of the manager group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManagerRecord {
+    pub address: Address,
+    pub is_voter: bool,
+}
+
+/// A change to the manager group. Each adds or removes at most one voter.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ManagerChange {
+    /// Adds a learner, and removes the member that had its address.
+    AddLearner(ManagerId, Address),
+    Promote(ManagerId),
+    Remove(ManagerId),
+}
+
+impl ManagerChange {
+    /// Changes `members`, and returns the address of the manager concerned unless it is unknown.
+    pub fn apply_to(&self, members: &mut Members) -> Option<Address> {
+        match self {
+            Self::AddLearner(id, address) => {
+                members.retain(|_, record| record.address != *address);
+                members.insert(*id, ManagerRecord { address: address.clone(), is_voter: false });
+                Some(address.clone())
+            }
+            Self::Promote(id) => members.get_mut(id).map(|record| {
+                record.is_voter = true;
+                record.address.clone()
+            }),
+            Self::Remove(id) => members.remove(id).map(|record| record.address),
+        }
+    }
+}
+
+/// Returns whether `id` is a voter in `members`.
+pub fn is_voter(members: &Members, id: ManagerId) -> bool {
+    members.get(&id).is_some_and(|record| record.is_voter)
+}
+
+/// Iterates over the voters in `members`.
+pub fn iter_voters(members: &Members) -> impl Iterator<Item = ManagerId> {
+    members.iter().filter(|(_, record)| record.is_voter).map(|(id, _)| *id)
+}
+
+impl ClusterState {
+    pub(super) fn change_managers(&mut self, change: &ManagerChange, effects: &mut Effects) {
+        let address = change.apply_to(&mut self.managers).expect("only a member is promoted or removed");
+        let outcome = match change {
+            ManagerChange::AddLearner(..) => "joined as a learner",
+            ManagerChange::Promote(_) => "became a voter",
+            ManagerChange::Remove(_) => "was removed",
+        };
+        self.is_formed |= iter_voters(&self.managers).count() >= self.initial_size.manager_count as usize;
+        self.events.record_event(format!("manager {address} {outcome}"), None, effects);
+    }
+}

@@ -1,0 +1,172 @@
+//! Managers whose disks are replaced or damaged, and the status on which an operator's script relies.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+
+use crate::disk::MemoryDisk;
+use crate::group::{advance_epoch, assert_error, wait_for_voters};
+use crate::harness::{Cluster, ManagerNode};
+
+/// Returns the state that `admin status` shows for the manager `index`.
+fn fetch_manager_state(cluster: &mut Cluster, index: usize) -> String {
+    let mut managers = cluster.fetch_status().managers.into_iter();
+    managers.find(|manager| manager.address == format!("manager-{index}")).unwrap().state
+}
+
+/// The managers' part of the loop in `docs/operations.md`, without its pause.
+fn wait_for_followers(cluster: &mut Cluster) {
+    let is_ready = |_: &_| match cluster.run_admin(&AdminRequest::Status) {
+        AdminReply::Status(status) => {
+            status.managers.iter().all(|manager| ["leader", "follower"].contains(&manager.state.as_str()))
+        }
+        _ => false,
+    };
+    (0..100).find(is_ready).expect("the managers did not become followers");
+}
+
+/// Commits three epochs, and then stops the managers `indexes` and damages their records of the first one.
+fn damage_logs(cluster: &mut Cluster, indexes: &[usize]) -> u64 {
+    let copy_disks = |cluster: &Cluster| -> Vec<_> {
+        indexes.iter().map(|&index| cluster.managers[index].disk.0.borrow().clone()).collect()
+    };
+    let old_disks = copy_disks(cluster);
+    advance_epoch(cluster);
+    let new_disks = copy_disks(cluster);
+    advance_epoch(cluster);
+    let epoch = advance_epoch(cluster);
+    for ((&index, old_files), new_files) in indexes.iter().zip(old_disks).zip(new_disks) {
+        let find_change = |(name, bytes): (&String, &Vec<u8>)| {
+            let offset = bytes.iter().zip(old_files.get(name)?).rposition(|(new, old)| new != old)?;
+            name.starts_with("log-").then(|| (name.clone(), offset))
+        };
+        let (name, offset) = new_files.iter().find_map(find_change).unwrap();
+        cluster.managers[index].manager = None;
+        cluster.managers[index].disk.0.borrow_mut().get_mut(&name).unwrap()[offset] ^= 1;
+    }
+    epoch
+}
+
+#[test]
+fn leader_may_lose_its_disk_as_soon_as_a_replacement_votes() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::create(seed, 3, 3, 4);
+        let leader = cluster.find_leader().unwrap();
+        let epoch = advance_epoch(&mut cluster);
+        let (replaced, other) = ((leader + 1) % 3, (leader + 2) % 3);
+        cluster.start_manager_with_disk(replaced, MemoryDisk::default());
+        wait_for_voters(&mut cluster, 3);
+        // The restarts discard every commit index that is not durable.
+        cluster.start_manager_with_disk(leader, MemoryDisk::default());
+        [replaced, other].into_iter().for_each(|index| cluster.start_manager(index));
+        wait_for_voters(&mut cluster, 3);
+        assert_eq!(advance_epoch(&mut cluster), epoch + 1);
+    }
+}
+
+#[test]
+fn five_managers_survive_the_loss_of_the_leader_at_any_moment_of_a_replacement() {
+    for delay_ms in (0..160).step_by(2) {
+        let mut cluster = Cluster::create(delay_ms, 5, 3, 4);
+        let leader = cluster.find_leader().unwrap();
+        let epoch = advance_epoch(&mut cluster);
+        cluster.start_manager_with_disk((leader + 1) % 5, MemoryDisk::default());
+        cluster.run_for(delay_ms);
+        cluster.start_manager_with_disk(leader, MemoryDisk::default());
+        wait_for_voters(&mut cluster, 5);
+        assert_eq!(advance_epoch(&mut cluster), epoch + 1);
+    }
+}
+
+#[test]
+fn stopped_manager_is_never_shown_as_a_follower() {
+    let mut cluster = Cluster::create(1, 3, 3, 4);
+    let follower = (cluster.find_leader().unwrap() + 1) % 3;
+    assert_eq!(fetch_manager_state(&mut cluster, follower), "follower");
+    cluster.managers[follower].manager = None;
+    assert_eq!(fetch_manager_state(&mut cluster, follower), "down");
+}
+
+#[test]
+fn scripted_replacement_of_every_manager_keeps_the_state() {
+    for seed in 0..12 {
+        let manager_count = [3, 5][seed as usize % 2];
+        let mut cluster = Cluster::create(seed, manager_count, 3, 4);
+        let epoch = advance_epoch(&mut cluster);
+        for index in 0..manager_count {
+            cluster.start_manager_with_disk(index, MemoryDisk::default());
+            // The script asks for the status while the process is still starting.
+            cluster.managers[index].is_frozen = true;
+            if cluster.find_leader().is_some() {
+                assert_eq!(fetch_manager_state(&mut cluster, index), "down");
+            }
+            cluster.managers[index].is_frozen = false;
+            wait_for_followers(&mut cluster);
+            assert_eq!(cluster.count_voters(), manager_count);
+        }
+        assert_eq!(advance_epoch(&mut cluster), epoch + 1);
+    }
+}
+
+#[test]
+fn removal_that_leaves_two_voters_is_refused_until_the_replacement_votes() {
+    let mut cluster = Cluster::create(2, 3, 3, 4);
+    let follower = (cluster.find_leader().unwrap() + 1) % 3;
+    let removal = AdminRequest::Remove { server: format!("manager-{follower}") };
+    cluster.managers[follower].manager = None;
+    cluster.run_for(1_000);
+    assert_error(cluster.run_admin(&removal), "would leave 2 voters");
+    cluster.managers.push(ManagerNode::default());
+    cluster.start_manager(3);
+    cluster.managers[3].is_disk_stalled = true;
+    cluster.run_for(1_000);
+    assert_eq!(fetch_manager_state(&mut cluster, 3), "learner");
+    assert_error(cluster.run_admin(&removal), "would leave 2 voters");
+    cluster.managers[3].is_disk_stalled = false;
+    wait_for_voters(&mut cluster, 3);
+    assert!(matches!(cluster.run_admin(&removal), AdminReply::Done { .. }));
+}
+
+#[test]
+fn damaged_logs_are_no_witnesses_for_each_other() {
+    let mut cluster = Cluster::create(3, 5, 3, 4);
+    let leader = cluster.find_leader().unwrap();
+    let [first, second, lagging @ ..] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    lagging.iter().for_each(|&index| cluster.managers[index].is_isolated = true);
+    let epoch = damage_logs(&mut cluster, &[first, second]);
+    cluster.servers.iter_mut().for_each(|server| server.is_stopped = true);
+    cluster.managers[leader].manager = None;
+    lagging.iter().for_each(|&index| cluster.managers[index].is_isolated = false);
+    [first, second].into_iter().for_each(|index| cluster.start_manager(index));
+    cluster.run_for(5_000);
+    assert_eq!(cluster.find_leader(), None);
+    cluster.start_manager(leader);
+    wait_for_voters(&mut cluster, 5);
+    assert_eq!(cluster.get_configuration(0).epoch, epoch);
+}
+
+#[test]
+fn damaged_majority_elects_nobody() {
+    let mut cluster = Cluster::create(4, 3, 3, 4);
+    let leader = cluster.find_leader().unwrap();
+    let (damaged, lagging) = ([leader, (leader + 1) % 3], (leader + 2) % 3);
+    cluster.managers[lagging].is_isolated = true;
+    damage_logs(&mut cluster, &damaged);
+    cluster.servers.iter_mut().for_each(|server| server.is_stopped = true);
+    cluster.managers[lagging].is_isolated = false;
+    damaged.into_iter().for_each(|index| cluster.start_manager(index));
+    cluster.run_for(5_000);
+    assert_eq!(cluster.find_leader(), None);
+}
+
+#[test]
+fn repaired_log_is_a_witness_again_after_a_restart() {
+    let mut cluster = Cluster::create(5, 3, 3, 4);
+    for index in 0..3 {
+        let epoch = damage_logs(&mut cluster, &[index]);
+        cluster.start_manager(index);
+        wait_for_voters(&mut cluster, 3);
+        cluster.run_for(100);
+        (0..3).for_each(|index| cluster.start_manager(index));
+        wait_for_voters(&mut cluster, 3);
+        assert_eq!(cluster.get_configuration(0).epoch, epoch);
+    }
+}
