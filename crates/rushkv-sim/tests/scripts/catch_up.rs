@@ -30,7 +30,8 @@ fn start_snapshot(script: &mut Script) -> Endpoint {
 fn messages_of_an_earlier_copy_attempt_are_ignored() {
     run_adjusted_script(require_slow_snapshots, |script| {
         let (primary, learner) = (script.get_primary(), start_snapshot(script));
-        script.impair_link(&[primary], &[learner], LinkEffect::DuplicatePercent(100), 100);
+        // Only a duplicate with a long delay outlives its attempt, so all frames of the first attempt are duplicated.
+        script.impair_link(&[primary], &[learner], LinkEffect::DuplicatePercent(100), 2_000);
         script.run_for(100);
         // The next checkpoints free the log that follows the snapshot, so the primary starts another attempt.
         script.set_load_enabled(true);
