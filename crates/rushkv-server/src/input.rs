@@ -200,9 +200,7 @@ impl Server {
     ) -> CommandResult {
         self.check_command(caller.identity, command)?;
         let slot = command.compute_slot()?;
-        if caller.is_queuing
-            && !matches!(command.spec.name, "multi" | "exec" | "discard" | "watch" | "quit" | "reset")
-        {
+        if caller.is_queuing && !matches!(command.spec.name, "exec" | "discard" | "quit" | "reset") {
             return self.queue_command(host, caller.id, command, frame);
         }
         if slot.is_none() || !command.spec.is_executable() {

@@ -91,9 +91,6 @@ impl Server {
 }
 
 pub(crate) fn run_multi(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    if call.caller.is_queuing {
-        return Err("ERR MULTI calls can not be nested".into());
-    }
     server.get_transaction(call.connection).frames = Some(Vec::new());
     call.writer.write_ok();
     Ok(())
@@ -131,9 +128,6 @@ pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> Comman
 }
 
 pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    if call.caller.is_queuing {
-        return Err("ERR WATCH inside MULTI is not allowed".into());
-    }
     let keys = &call.arguments[1..];
     let mut frames = Vec::new();
     keys.iter().for_each(|key| encode_request(&mut frames, &[b"RKV.VERSION", *key]));

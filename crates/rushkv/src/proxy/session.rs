@@ -157,8 +157,6 @@ impl Session {
     async fn continue_transaction(&mut self, client: &Client, command: Command<'_>) -> CommandResult {
         let mut writer = ReplyWriter::new(&mut self.output, self.protocol);
         match command.spec.name {
-            "multi" => writer.write_error("ERR MULTI calls can not be nested"),
-            "watch" => writer.write_error("ERR WATCH inside MULTI is not allowed"),
             name @ ("exec" | "discard") => {
                 let (batch, is_aborted) = (std::mem::take(&mut self.transaction), self.is_aborted);
                 (self.is_queueing, self.is_aborted) = (false, false);

@@ -37,8 +37,6 @@ fn transactions_apply_completely_or_not_at_all() {
         ("EXEC", "-ERR EXEC without MULTI"),
         ("DISCARD", "-ERR DISCARD without MULTI"),
         ("MULTI", "OK"),
-        ("MULTI", "-ERR MULTI calls can not be nested"),
-        ("WATCH {u}:a", "-ERR WATCH inside MULTI"),
         ("INCR {u}:a", "QUEUED"),
         ("PING", "QUEUED"),
         ("GET {u}:a", "QUEUED"),
@@ -50,6 +48,8 @@ fn transactions_apply_completely_or_not_at_all() {
         ("GET", "-ERR wrong number", "-EXECABORT"),
         ("NOSUCHCOMMAND", "-ERR unknown command", "-EXECABORT"),
         ("FLUSHALL", "-ERR Command not allowed inside a transaction", "-EXECABORT"),
+        ("MULTI", "-ERR Command not allowed inside a transaction", "-EXECABORT"),
+        ("WATCH {u}:a", "-ERR Command not allowed inside a transaction", "-EXECABORT"),
         ("MGET {u}:a other", "-CROSSSLOT", "-EXECABORT"),
         ("SET other 1", "QUEUED", "-CROSSSLOT"),
     ] {
