@@ -6,22 +6,29 @@
 //! | Record | Name | Value |
 //! |---|---|---|
 //! | session slot of a native client | `s`, client id, session slot | sequence, reply |
-//! | `RKV.ONCE` | `r`, key, request id | RESP2 reply, RESP3 reply (empty if equal) |
+//! | `RKV.ONCE` | `r`, key, request id | 0, command digest, RESP2 reply, RESP3 reply (empty if equal) |
+//!
+//! An `RKV.ONCE` record of version 0.1 lacks the first two fields. It starts with the length of the RESP2 reply,
+//! which is never 0.
 
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Version, WallTime};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::command::{Command, resolve_command};
 use crate::context::Context;
-use crate::error::{CORRUPT_DATA, CommandError, Failure, Result};
+use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, quote_argument};
 use crate::mutation::{Change, MutationBuffer, read_bytes, write_bytes};
 use crate::view::{Header, Key, Miss, ObjectType, View};
 
 /// How long `RKV.ONCE` remembers a request id, in milliseconds.
 pub const ONCE_RETENTION_MS: u64 = 10 * 60 * 1000;
+
+/// The first byte of an `RKV.ONCE` record that has a command digest.
+const DIGEST_MARKER: u8 = 0;
 
 /// What to do with an enveloped write.
 pub(crate) enum Admission<'a> {
@@ -111,23 +118,38 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
     name.extend_from_slice(arguments[2]);
     let key = Key::from_hidden(&name);
     let now = context.environment.now;
+    let command = resolve_command(&arguments[3..])?;
+    let digest = compute_digest(command).to_le_bytes();
     if let Some(record) = context.view.get_header(key)?.filter(|record| !record.is_expired(now)) {
-        return write_stored_reply(context, record.value);
+        let replies = match record.value {
+            [DIGEST_MARKER, rest @ ..] => rest.strip_prefix(&digest).ok_or_else(|| {
+                let request_id = quote_argument(arguments[2]);
+                CommandError::from(format!("ERR request id '{request_id}' was used for a different command"))
+            })?,
+            replies => replies,
+        };
+        return write_stored_reply(context, replies);
     }
 
-    let command = resolve_command(&arguments[3..])?;
     let mutation_offset = context.mutations.mark_offset();
     let resp2_reply = capture_reply(context, command, Protocol::Resp2)?;
     context.mutations.truncate(mutation_offset);
     let resp3_reply = capture_reply(context, command, Protocol::Resp3)?;
-    let mut value = Vec::new();
+    let mut value = [&[DIGEST_MARKER][..], &digest].concat();
+    let replies_offset = value.len();
     write_bytes(&mut value, &resp2_reply);
     if resp3_reply != resp2_reply {
         value.extend_from_slice(&resp3_reply);
     }
     let deadline = context.environment.get_ttl_origin().saturating_add(ONCE_RETENTION_MS);
     context.put_string(key, &value, Some(deadline));
-    write_stored_reply(context, &value)
+    write_stored_reply(context, &value[replies_offset..])
+}
+
+/// Hashes the arguments of `command`, and its name without regard to case. Records store the result.
+fn compute_digest(command: Command<'_>) -> u64 {
+    let parts = [command.spec.name.as_bytes()].into_iter().chain(command.arguments[1..].iter().copied());
+    parts.fold(0, |digest, part| xxh3_64_with_seed(part, digest))
 }
 
 /// Runs `command`, and returns its reply, which may be an error.

@@ -158,6 +158,20 @@ fn envelope_record_outlives_every_admitted_deadline() {
 }
 
 #[test]
+fn once_refuses_a_different_command_under_the_same_request_id() {
+    let error = "-ERR request id 'id' was used for a different command";
+    Partition::default().check_script(&[
+        ("RKV.ONCE k id HSET k ab c", ":1"),
+        ("RKV.ONCE k id HSET k ab d", error),
+        ("RKV.ONCE k id HSET k a bc", error),
+        ("RKV.ONCE k id HSETNX k ab c", error),
+        ("RKV.ONCE k id DEL k", error),
+        ("RKV.ONCE k id hset k ab c", ":1"),
+        ("HGETALL k", "*2 $2 ab $1 c"),
+    ]);
+}
+
+#[test]
 fn once_repeats_the_first_reply_in_either_protocol() {
     let mut partition = Partition::default();
     partition.check_script(&[
