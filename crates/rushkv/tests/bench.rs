@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::Value;
 
-use self::common::{BINARY, TestCluster};
+use self::common::{BINARY, ClusterSettings, PlainClient, TestCluster};
 
 /// Returns `rushkv bench` with the main workload, reduced to 500 keys per service.
 fn create_bench_command(cluster: &TestCluster, arguments: &str) -> Command {
@@ -51,6 +51,22 @@ fn both_protocols_validate_replies() {
             assert_eq!(report[kind]["failed_count"], 0, "{arguments}: {report}");
         }
     }
+}
+
+#[test]
+fn application_keys_are_never_touched() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_with_settings(settings);
+    let connect_primary = || PlainClient::connect(&cluster.fetch_status().unwrap().partitions[0].primary);
+    connect_primary().assert_replies(&[("SET sessions:1 token", "OK"), ("SET profiles:0 name", "OK")]);
+    let mut command = create_bench_command(&cluster, "--duration 0.5 --preload --history-rate 200");
+    parse_report(&command.output().unwrap(), true);
+    let mut client = connect_primary();
+    client.assert_replies(&[("GET sessions:1", "token"), ("GET profiles:0", "name")]);
+    let keys = client.execute_command("KEYS *").replace(['[', ']', '{'], "");
+    let mut other_keys: Vec<_> = keys.split(' ').filter(|key| !key.starts_with("rkv.bench:")).collect();
+    other_keys.sort_unstable();
+    assert_eq!(other_keys, ["profiles:0", "sessions:1"]);
 }
 
 #[test]

@@ -9,6 +9,8 @@ use super::value::{Layout, Owner, write_value};
 use super::zipf::{Zipf, draw_fraction};
 use crate::wire::{write_bulk, write_header, write_number};
 
+/// The start of every generated key. It separates them from the keys of applications.
+pub const KEY_PREFIX: &str = "rkv.bench:";
 /// A key with a TTL is required to exist only until this long before its earliest possible expiry.
 const EXPIRY_MARGIN_MS: u64 = 60_000;
 const MAX_PRELOAD_BATCH_SIZE: u32 = 256;
@@ -338,16 +340,16 @@ impl CommandWriter<'_> {
         self.slot = compute_slot(key);
     }
 
-    /// Writes `name:index`, or `{name:batch}:index` for strings that are accessed in batches.
+    /// Writes [`KEY_PREFIX`], and `name:index`, or `{name:batch}:index` for strings that are accessed in batches.
     #[inline]
     fn write_key(&mut self, key_index: u64) {
         let (mut index_buffer, mut batch_buffer) = (itoa::Buffer::new(), itoa::Buffer::new());
         let (name, index) = (self.service.name.as_bytes(), index_buffer.format(key_index).as_bytes());
         if self.service.data_type == DataType::String && self.service.batch_size > 1 {
             let batch = batch_buffer.format(key_index / u64::from(self.service.batch_size)).as_bytes();
-            write_bulk(self.output, &[b"{", name, b":", batch, b"}:", index]);
+            write_bulk(self.output, &[KEY_PREFIX.as_bytes(), b"{", name, b":", batch, b"}:", index]);
         } else {
-            write_bulk(self.output, &[name, b":", index]);
+            write_bulk(self.output, &[KEY_PREFIX.as_bytes(), name, b":", index]);
         }
     }
 

@@ -17,5 +17,5 @@ mod value;
 mod zipf;
 
 pub use file::{DataType, OperationWeights, Service, Workload, WorkloadError};
-pub use generator::{Generator, Operation, OperationKind, Preloader};
+pub use generator::{Generator, KEY_PREFIX, Operation, OperationKind, Preloader};
 pub use validate::ReplyError;

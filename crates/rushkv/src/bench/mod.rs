@@ -19,7 +19,7 @@ use std::thread;
 
 use anyhow::{Context, ensure};
 use rushkv_chaos::{Recorder, RecorderSettings};
-use rushkv_check::workload::{Generator, Preloader, Workload};
+use rushkv_check::workload::{Generator, KEY_PREFIX, Preloader, Workload};
 use rushkv_client::{ClientConfig, ClientCore, ClientOptions, ClientSettings, draw_client_seed};
 use rushkv_types::{Duration, Instant, WallTime};
 
@@ -271,7 +271,7 @@ impl Run<'_> {
     /// also checks that a write acknowledged to one machine is visible to the others.
     fn start_recorder(&self, rate: NonZeroU64, start: Instant) -> anyhow::Result<Recorder> {
         let mut settings = RecorderSettings::new(self.config.clone(), self.workload.seed);
-        settings.generator.namespace = format!("history{}", convert_to_wall_time(start));
+        settings.generator.namespace = format!("{KEY_PREFIX}history{}", convert_to_wall_time(start));
         settings.generator.start_time = start.0;
         // This keeps the contention per hash key, and so the cost of the check, independent of the fleet.
         settings.generator.hash_key_count *= u64::from(self.arguments.fleet.machine_count);
