@@ -9,6 +9,8 @@ import contextlib
 import operator
 import os
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -132,6 +134,20 @@ class StockClientTest(unittest.TestCase):
                 self.cluster.wait_until_healthy()
                 wait_for_progress()
         self.assertEqual({load.name: load.errors for load in self.loads if load.errors}, {})
+
+
+class TlsVersionTest(unittest.TestCase):
+    def test_documented_versions_are_accepted(self) -> None:
+        cluster = self.enterContext(DevCluster(is_secure=True))
+        host, port = next(iter(cluster.servers)).split(":")
+        for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
+            context = ssl.create_default_context(cafile=cluster.secrets / "node/ca.pem")
+            context.minimum_version = context.maximum_version = version
+            with context.wrap_socket(
+                socket.create_connection((host, int(port))), server_hostname=host
+            ) as stream:
+                stream.sendall(b"PING\r\n")
+                self.assertRegex(stream.recv(100), b"^-NOAUTH")
 
 
 class ValkeyToolTest(unittest.TestCase):

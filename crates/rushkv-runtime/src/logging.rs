@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 use crate::system::spawn_thread;
 
@@ -30,7 +31,7 @@ pub struct LogWriter {
 impl LogWriter {
     /// Installs the process's `tracing` subscriber. `filter` is a level, or directives as in `RUST_LOG`.
     pub fn install(filter: &str, is_json: bool) -> anyhow::Result<Self> {
-        let filter = EnvFilter::try_new(filter).with_context(|| format!("invalid log-level {filter:?}"))?;
+        let filter = parse_filter(filter).with_context(|| format!("invalid log-level {filter:?}"))?;
         let (sender, receiver) = sync_channel(MAX_QUEUED_LINES);
         let writer = Self { sender, dropped_count: Arc::default() };
         let (dropped_count, subscriber_writer) = (writer.dropped_count.clone(), writer.clone());
@@ -52,6 +53,21 @@ impl LogWriter {
             receiver.recv_timeout(FLUSH_TIMEOUT).ok();
         }
     }
+}
+
+/// `EnvFilter` takes any unknown word for a module, and disables all modules that no directive names. Here such a word is
+/// an error, and other modules log at `info`.
+fn parse_filter(text: &str) -> anyhow::Result<EnvFilter> {
+    let mut filter = EnvFilter::default().add_directive(LevelFilter::INFO.into());
+    for directive in text.split(',').map(str::trim).filter(|directive| !directive.is_empty()) {
+        let (module, level) = directive.split_at(directive.rfind('=').map_or(0, |index| index + 1));
+        let level = if level.eq_ignore_ascii_case("warning") { "warn" } else { level };
+        let level: LevelFilter = level.parse().map_err(|_| {
+            anyhow!("the level is {level:?}, expected off, error, warn, info, debug or trace")
+        })?;
+        filter = filter.add_directive(format!("{module}{level}").parse()?);
+    }
+    Ok(filter)
 }
 
 impl Write for LogWriter {
@@ -80,6 +96,24 @@ fn write_entries(receiver: &Receiver<Entry>, dropped_count: &AtomicU64) {
             Ok(Entry::Line(line)) => drop(io::stderr().write_all(&line)),
             Ok(Entry::Flush(sender)) => sender.send(()).unwrap_or_default(),
             Err(_) => return,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_always_has_a_level_for_all_modules() {
+        for (text, expected) in [
+            ("warning", "warn"),
+            (" WARN ", "warn"),
+            ("", "info"),
+            ("rushkv_log=debug", "rushkv_log=debug,info"),
+            ("error, rushkv_log=warning", "rushkv_log=warn,error"),
+        ] {
+            assert_eq!(parse_filter(text).unwrap().to_string(), expected, "{text:?}");
         }
     }
 }
