@@ -209,12 +209,21 @@ impl Cluster {
 
     /// Starts nodes that were killed or stopped. It does not wait for them to serve.
     pub fn restart_nodes(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        self.restart_adjusted_nodes(names, |_| {})
+    }
+
+    /// The same as [`Cluster::restart_nodes`], with commands that `adjust_command` has changed.
+    pub fn restart_adjusted_nodes(
+        &mut self,
+        names: &[impl AsRef<str>],
+        adjust_command: impl Fn(&mut Command),
+    ) -> Result<()> {
         for name in names.iter().map(AsRef::as_ref) {
             let index = self.get_index(name);
             let node = &mut self.nodes[index];
             ensure!(node.process.is_none(), "{name} is running");
             let mut command = create_command(&self.binary, &self.directory.join(format!("{name}.log")))?;
-            command.args(&node.description.command[1..]);
+            adjust_command(command.args(&node.description.command[1..]));
             node.process = Some(Process::spawn_command(&mut command, Signal::KILL)?);
         }
         Ok(())

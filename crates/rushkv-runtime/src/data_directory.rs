@@ -6,12 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 
-use crate::disk::sync_directory_entries;
+use crate::disk::{is_unreadable, sync_directory_entries};
 
 const LAYOUT_VERSION: u32 = 1;
 const LOCK_NAME: &str = "LOCK";
 const MARKER_NAME: &str = "ROLE";
 const TEMPORARY_MARKER_NAME: &str = "ROLE.tmp";
+/// Each role, with an entry that only its directories have.
+const ROLE_ENTRIES: [(&str, &str); 3] =
+    [("server", "engine"), ("manager", "log/manager-state"), ("dev", "layout.json")];
 
 /// A data directory that this process holds exclusively until the value is dropped or the process ends.
 pub struct DataDirectory {
@@ -36,12 +39,26 @@ impl DataDirectory {
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }
         let expected = format!("rushkv {role}, layout version {LAYOUT_VERSION}");
-        match fs::read_to_string(path.join(MARKER_NAME)) {
-            Ok(marker) => {
-                ensure!(marker.trim() == expected, "it is marked {:?}, expected {expected:?}", marker.trim());
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound => write_marker(path, &expected)?,
+        let marker = match fs::read(path.join(MARKER_NAME)) {
+            Ok(bytes) => Some(String::from_utf8_lossy(bytes.trim_ascii()).into_owned()),
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) if is_unreadable(&error) => Some(String::new()),
             Err(error) => return Err(error.into()),
+        };
+        // Every other file has its own format version, so the marker can be restored from the directory's contents.
+        match (marker, infer_role(path)) {
+            (Some(marker), inferred_role) if is_marker_valid(&marker) || inferred_role.is_none() => {
+                ensure!(marker == expected, "it is marked {marker:.80?}, expected {expected:?}");
+            }
+            (_, Some(inferred_role)) => {
+                ensure!(
+                    inferred_role == role,
+                    "it holds the files of `rushkv {inferred_role}`, expected {role}"
+                );
+                tracing::warn!(directory = %path.display(), "restoring the missing or damaged {MARKER_NAME} file");
+                write_marker(path, &expected)?;
+            }
+            (_, None) => write_marker(path, &expected)?,
         }
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
@@ -54,6 +71,18 @@ impl DataDirectory {
             .with_context(|| format!("cannot create {}", path.display()))?;
         Ok(path)
     }
+}
+
+/// Returns whether `marker` names a role and any layout version.
+fn is_marker_valid(marker: &str) -> bool {
+    let fields = marker.strip_prefix("rushkv ").and_then(|rest| rest.split_once(", layout version "));
+    fields.is_some_and(|(role, version)| {
+        ROLE_ENTRIES.iter().any(|entry| entry.0 == role) && version.parse::<u32>().is_ok()
+    })
+}
+
+fn infer_role(path: &Path) -> Option<&'static str> {
+    ROLE_ENTRIES.iter().find(|(_, entry)| path.join(entry).exists()).map(|&(role, _)| role)
 }
 
 fn write_marker(path: &Path, marker: &str) -> anyhow::Result<()> {

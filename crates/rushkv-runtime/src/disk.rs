@@ -12,6 +12,8 @@ use rushkv_types::storage::{Disk, StorageError, StorageResult};
 
 /// The alignment that direct I/O needs of addresses, offsets and lengths.
 pub(crate) const DIRECT_ALIGNMENT: usize = 4096;
+/// The errors of a read whose data is lost: a bad sector, or a bad checksum of the file system.
+pub(crate) const DAMAGE_ERRNOS: [i32; 3] = [libc::EIO, libc::EBADMSG, libc::EUCLEAN];
 const DIRECT_CHUNK_BYTES: usize = 1 << 20;
 
 thread_local! {
@@ -124,6 +126,11 @@ impl FileDisk {
     }
 }
 
+/// Returns whether `error`, the result of a read, means that the data is lost.
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    error.raw_os_error().is_some_and(|errno| DAMAGE_ERRNOS.contains(&errno))
+}
+
 /// Makes the entries of the directory at `path` durable.
 pub(crate) fn sync_directory_entries(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
@@ -135,7 +142,11 @@ impl Disk for FileDisk {
     }
 
     fn read_file(&self, name: &str) -> StorageResult<Vec<u8>> {
-        fs::read(self.path.join(name)).map_err(|error| self.convert_error("read", name, error))
+        let path = self.path.join(name);
+        fs::read(&path).map_err(|error| match is_unreadable(&error) {
+            true => StorageError::DamagedTable(format!("cannot read {}: {error}", path.display())),
+            false => self.convert_error("read", name, error),
+        })
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()> {

@@ -282,7 +282,8 @@ impl Driver {
     }
 
     fn wait_for_events(&mut self, node_deadline: Instant) -> io::Result<()> {
-        let RuntimeHost { peers, clients, .. } = &mut self.host;
+        let RuntimeHost { peers, clients, ring, .. } = &mut self.host;
+        let node_deadline = ring.as_ref().map_or(Instant::NEVER, WriteRing::get_deadline).min(node_deadline);
         let deadline =
             node_deadline.min(peers.get_deadline()).min(clients.get_deadline()).min(self.shutdown_deadline);
 

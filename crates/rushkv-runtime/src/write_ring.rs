@@ -9,14 +9,17 @@ use io_uring::{IoUring, opcode, types};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use rushkv_types::driver::{JobOutput, SyncedWrite};
+use rushkv_types::{Duration, Instant};
 
 use crate::affinity::{build_libc_set, list_allowed_cpus};
 use crate::disk::{DIRECT_ALIGNMENT, FileDisk};
 use crate::faults::DiskFaults;
 use crate::listener::Source;
+use crate::system::read_clock;
 
 /// Larger writes go to the log thread, so that the event loop does not copy them.
 const MAX_WRITE_BYTES: usize = 256 << 10;
+const RESUBMIT_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Runs one [`SyncedWrite`] at a time.
 pub(crate) struct WriteRing {
@@ -26,6 +29,7 @@ pub(crate) struct WriteRing {
     /// Aligned for direct I/O. It is never freed, because the kernel may still read it after the ring is dropped.
     buffer: &'static mut [u8],
     in_flight: Option<(SyncedWrite, Arc<File>)>,
+    resubmit_at: Instant,
 }
 
 impl WriteRing {
@@ -39,7 +43,14 @@ impl WriteRing {
         ring.submitter().register_iowq_aff(&build_libc_set(&cpus))?;
         let buffer = vec![0; MAX_WRITE_BYTES + DIRECT_ALIGNMENT].leak();
         let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
-        Ok(Self { ring, disk, faults, buffer: &mut buffer[start..][..MAX_WRITE_BYTES], in_flight: None })
+        Ok(Self {
+            ring,
+            disk,
+            faults,
+            buffer: &mut buffer[start..][..MAX_WRITE_BYTES],
+            in_flight: None,
+            resubmit_at: Instant::NEVER,
+        })
     }
 
     /// Starts `write`, or returns it if the log thread must perform it.
@@ -54,19 +65,38 @@ impl WriteRing {
         let entry = entry.offset(write.offset).rw_flags(libc::RWF_DSYNC).build();
         // SAFETY: the buffer stays unchanged and the file stays open until the completion is taken.
         unsafe { self.ring.submission().push(&entry) }.expect("the submission queue is empty");
-        self.ring.submit().expect("the kernel accepts one write");
         self.in_flight = Some((write, file));
+        self.submit_queued_entry();
         Ok(())
+    }
+
+    /// Returns the time by which [`Self::poll_write`] must be called even if no completion wakes the poll.
+    pub fn get_deadline(&self) -> Instant {
+        self.resubmit_at
+    }
+
+    /// An entry that the kernel does not accept stays in the submission queue, and is submitted again later.
+    fn submit_queued_entry(&mut self) {
+        if let Err(error) = self.ring.submit() {
+            let is_transient = matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EINTR | libc::EBUSY));
+            assert!(is_transient, "io_uring refused a log write: {error}");
+        }
+        let is_accepted = self.ring.submission().is_empty();
+        self.resubmit_at = if is_accepted { Instant::NEVER } else { read_clock() + RESUBMIT_INTERVAL };
     }
 
     /// Returns the output of the write once it has finished, or the write if the log thread must repeat it.
     pub fn poll_write(&mut self) -> Option<Result<JobOutput, SyncedWrite>> {
+        if self.resubmit_at != Instant::NEVER {
+            self.submit_queued_entry();
+        }
         let return_value = self.ring.completion().next()?.result();
         let (write, _) = self.in_flight.take().expect("a completion has a write");
         let result = match -return_value {
             _ if return_value == write.bytes.len() as i32 => Ok(()),
             // After a short write, a full disk or a misalignment, only separate calls show whether the sync fails.
             ..=0 | libc::ENOSPC | libc::EDQUOT | libc::EINVAL => return Some(Err(write)),
+            libc::EAGAIN | libc::EINTR | libc::ECANCELED => return Some(Err(write)),
             errno => {
                 let error = io::Error::from_raw_os_error(errno);
                 Err(self.disk.convert_fatal_error("write", &write.file_name, error))

@@ -13,7 +13,8 @@ pub enum StorageError {
     /// Stored data failed validation.
     #[error("stored data is invalid: {0}")]
     Corrupt(String),
-    /// A table of the engine failed its checksum. The store must be rebuilt from other members.
+    /// A file of the engine is missing or failed its checksum, or the device cannot read a file.
+    /// The store must be rebuilt from other members.
     #[error("a table is damaged: {0}")]
     DamagedTable(String),
     /// Any other failure, including a failed sync. It takes the store out of service.

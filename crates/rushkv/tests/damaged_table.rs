@@ -1,10 +1,11 @@
-//! A server whose RocksDB table is damaged is rebuilt from the other members, but only once they can do without it.
+//! A server whose files are damaged is rebuilt from the other members, but only once they can do without it.
 
 mod common;
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -39,15 +40,29 @@ fn find_largest_table(cluster: &TestCluster) -> (u64, PathBuf) {
     tables.filter_map(|path| Some((fs::metadata(&path).ok()?.len(), path))).max().unwrap()
 }
 
-/// Writes the keys, damages their table, and runs comparisons, which read it, until the damaged server has exited.
-fn damage_table_and_wait_for_exit(cluster: &mut TestCluster) {
+fn write_keys_to_tables(cluster: &TestCluster) {
     execute_for_keys(cluster, |index| format!("SET {{t}}:{index} {}", build_value(index)));
     // The comparison makes every member write a checkpoint.
     wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
-    let attempt = || {
+}
+
+/// Writes the keys, damages their table, and waits for the exit of the damaged server.
+fn damage_table_and_wait_for_exit(cluster: &mut TestCluster) {
+    write_keys_to_tables(cluster);
+    wait_for_damage_report(cluster, |cluster| {
         // A compaction that has already read the table replaces it with an intact one.
         let (size_bytes, path) = find_largest_table(cluster);
-        OpenOptions::new().write(true).open(path)?.write_all_at(&[0xa5; 64], size_bytes / 2)?;
+        OpenOptions::new().write(true).open(path)?.write_all_at(&[0xa5; 64], size_bytes / 2)
+    });
+}
+
+/// Runs `damage_files` and a comparison, which reads the tables, until the damaged server has exited.
+fn wait_for_damage_report(
+    cluster: &mut TestCluster,
+    damage_files: impl Fn(&TestCluster) -> std::io::Result<()>,
+) {
+    let attempt = || {
+        damage_files(cluster)?;
         drop(cluster.run_admin(&["verify"]));
         ensure!(cluster.list_crashed_nodes() == [DAMAGED_SERVER], "{DAMAGED_SERVER} is still running");
         Ok(())
@@ -93,4 +108,65 @@ fn damaged_store_is_kept_while_a_partition_has_one_working_member() {
     assert!(cluster.list_crashed_nodes().is_empty() && table_path.exists());
     cluster.restart_nodes(&["server-1"]).unwrap();
     assert_repair(&mut cluster);
+}
+
+/// Restarts the server with `arguments`, and with the failure of `failing_calls.c` that `macro_name` selects.
+fn restart_with_failing_calls(cluster: &mut TestCluster, macro_name: &str, arguments: &[&str]) {
+    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/common/failing_calls.c");
+    let library_path = cluster.get_directory().join("failing_calls.so");
+    let mut compiler = Command::new("cc");
+    compiler
+        .args(["-shared", "-fPIC", "-D", macro_name, "-o"])
+        .arg(&library_path)
+        .arg(source_path)
+        .arg("-ldl");
+    assert!(compiler.status().unwrap().success());
+    cluster.kill_nodes(&[DAMAGED_SERVER]).unwrap();
+    let adjust_command = |command: &mut Command| _ = command.args(arguments).env("LD_PRELOAD", &library_path);
+    cluster.restart_adjusted_nodes(&[DAMAGED_SERVER], adjust_command).unwrap();
+}
+
+#[test]
+fn store_with_a_bad_sector_is_rebuilt() {
+    let mut cluster = TestCluster::start(3);
+    write_keys_to_tables(&cluster);
+    restart_with_failing_calls(&mut cluster, "BAD_SECTOR", &[]);
+    wait_for_damage_report(&mut cluster, |_| Ok(()));
+    cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+    assert_repair(&mut cluster);
+}
+
+#[test]
+fn store_with_a_missing_or_unreadable_file_is_rebuilt() {
+    let mut cluster = TestCluster::start(3);
+    for (name_part, is_unreadable) in
+        [("MANIFEST", false), ("CURRENT", false), (".sst", false), ("MANIFEST", true)]
+    {
+        println!("engine/*{name_part}*, is_unreadable: {is_unreadable}");
+        write_keys_to_tables(&cluster);
+        cluster.kill_nodes(&[DAMAGED_SERVER]).unwrap();
+        for entry in fs::read_dir(cluster.get_node(DAMAGED_SERVER).data_dir.join("engine")).unwrap() {
+            let entry = entry.unwrap();
+            if entry.file_name().to_string_lossy().contains(name_part) {
+                fs::remove_file(entry.path()).unwrap();
+                if is_unreadable {
+                    // A read of a process's own memory at the unmapped address 0 fails with EIO.
+                    std::os::unix::fs::symlink("/proc/self/mem", entry.path()).unwrap();
+                }
+            }
+        }
+        cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+        wait_for_damage_report(&mut cluster, |_| Ok(()));
+        cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+        assert_repair(&mut cluster);
+    }
+}
+
+#[test]
+fn transient_errors_of_io_uring_are_no_storage_failure() {
+    let mut cluster = TestCluster::start(3);
+    restart_with_failing_calls(&mut cluster, "BUSY_RING", &["--io-uring"]);
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    write_keys_to_tables(&cluster);
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
 }

@@ -38,6 +38,7 @@ fn invalid_options_are_refused_before_anything_is_created() {
         ("--listen 7000 --peer-listen 127.0.0.1:2", "expected HOST:PORT"),
         (&format!("{loopback} --memory 1MiB"), "expected at least 128MiB"),
         (&format!("{loopback} --min-eviction-timeout 9000"), "exceeds max-eviction-timeout"),
+        (&format!("{loopback} --log-level verbose"), "the level is \"verbose\", expected"),
         (&format!("{loopback} --credentials absent"), "absent/users.toml"),
     ] {
         assert_refused(directory.path(), &format!("{server} {options}"), expected);
@@ -79,6 +80,13 @@ fn example_configurations_are_valid_and_the_command_line_overrides_them() {
         arguments,
         "--managers 127.0.0.1:2 must include this manager's address manager-1.",
     );
+}
+
+#[test]
+fn systemd_unit_restarts_a_failed_node_without_a_limit() {
+    let (unit, service) = include_str!("../../../deploy/rushkv@.service").split_once("[Service]").unwrap();
+    assert!(unit.lines().any(|line| line == "StartLimitIntervalSec=0"));
+    assert!(service.lines().any(|line| line == "Restart=on-failure"));
 }
 
 #[test]

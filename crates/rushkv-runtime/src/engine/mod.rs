@@ -1,5 +1,6 @@
 //! The [`Engine`] implementation on RocksDB.
 
+mod damage;
 mod metrics;
 mod read;
 mod reclaim;
@@ -13,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
 use rushkv_types::storage::{Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult};
-use rust_rocksdb::{DB, ErrorKind, LogLevel, Options, Range, Snapshot};
+use rust_rocksdb::{DB, LogLevel, Options, Range, Snapshot};
 
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
 
@@ -49,6 +50,7 @@ impl RocksEngine {
     /// Opens or creates the engine in the directory `path`.
     pub fn open(path: &Path, settings: EngineSettings) -> StorageResult<Self> {
         fs::create_dir_all(path).map_err(convert_io_error)?;
+        damage::check_current_file(path)?;
         let options = build_options(settings);
         let database = Box::new(write::open_database(path, &options, settings)?);
         write::remove_staging_files(path).map_err(convert_io_error)?;
@@ -130,11 +132,11 @@ fn convert_io_error(error: io::Error) -> StorageError {
 }
 
 fn convert_error(error: rust_rocksdb::Error) -> StorageError {
-    let is_corruption = error.kind() == ErrorKind::Corruption;
+    let is_damage = damage::is_damage(&error);
     let message = error.into_string();
     if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
         StorageError::NoSpace
-    } else if is_corruption {
+    } else if is_damage {
         StorageError::DamagedTable(message)
     } else {
         StorageError::Io(message)

@@ -249,6 +249,26 @@ fn data_directory_is_exclusive_and_keeps_its_role() {
 }
 
 #[test]
+fn damaged_role_file_is_restored_only_for_the_role_of_the_contents() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, marker_path) = (directory.path(), directory.path().join("ROLE"));
+    DataDirectory::open(path, "server").unwrap().create_subdirectory("engine").unwrap();
+    let expected = std::fs::read(&marker_path).unwrap();
+    for damaged_marker in
+        [&b""[..], &[0; 32], &[0xa5; 32], b"rushkv serwer, layout version 1\n", &expected[..20]]
+    {
+        std::fs::write(&marker_path, damaged_marker).unwrap();
+        assert!(DataDirectory::open(path, "manager").is_err());
+        DataDirectory::open(path, "server").unwrap();
+        assert_eq!(std::fs::read(&marker_path).unwrap(), expected);
+    }
+    std::fs::write(&marker_path, "rushkv server, layout version 2\n").unwrap();
+    assert!(DataDirectory::open(path, "server").is_err());
+    std::fs::remove_file(&marker_path).unwrap();
+    assert!(DataDirectory::open(path, "manager").is_err());
+}
+
+#[test]
 fn file_disk_does_not_write_through_a_stale_descriptor() {
     let directory = tempfile::tempdir().unwrap();
     let disk = FileDisk::new(directory.path());

@@ -1,0 +1,46 @@
+//! Recognizes the failures of RocksDB after which its files must be rebuilt from other members.
+
+use std::path::Path;
+use std::{fs, io};
+
+use rushkv_types::storage::{StorageError, StorageResult};
+use rust_rocksdb::ErrorKind;
+
+use super::convert_io_error;
+use crate::disk::DAMAGE_ERRNOS;
+
+/// RocksDB reports a failed system call only as text. These are the starts of its descriptions of reads.
+const READ_OPERATIONS: [&str; 5] = [
+    "While pread",
+    "While reading",
+    "While open a file for random read",
+    "While opening a file for sequentially reading",
+    "while stat a file",
+];
+
+/// Returns whether `error` reports a bad checksum, or a file that is missing or that the device cannot read. A failed
+/// write, a lack of permission and a lack of descriptors leave the stored data intact.
+pub(super) fn is_damage(error: &rust_rocksdb::Error) -> bool {
+    let message = error.as_ref();
+    let has_errno = |errno| {
+        let text = io::Error::from_raw_os_error(errno).to_string();
+        text.split(" (os error").next().is_some_and(|description| message.contains(description))
+    };
+    error.kind() == ErrorKind::Corruption
+        || READ_OPERATIONS.iter().any(|operation| message.contains(operation))
+            && DAMAGE_ERRNOS.into_iter().chain([libc::ENOENT]).any(has_errno)
+}
+
+/// Fails if `directory` has tables but no `CURRENT` file. RocksDB would create a new database, and delete the tables.
+pub(super) fn check_current_file(directory: &Path) -> StorageResult<()> {
+    let mut entries = fs::read_dir(directory).map_err(convert_io_error)?.flatten();
+    if entries.any(|entry| entry.path().extension() == Some("sst".as_ref()))
+        && !directory.join("CURRENT").try_exists().map_err(convert_io_error)?
+    {
+        return Err(StorageError::DamagedTable(format!(
+            "{} has tables but no CURRENT file",
+            directory.display()
+        )));
+    }
+    Ok(())
+}
