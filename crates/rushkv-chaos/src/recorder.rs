@@ -197,9 +197,9 @@ async fn execute_native_request(client: &Client, request: &Request) -> Outcome {
         slot: request.compute_slot(),
         is_write: request.is_write(),
         is_transaction: request.is_transaction(),
-        is_resp3: false,
         watches: Watches::parse_watches(&watches).expect("`append_watch` produced the list"),
         commands: &commands,
+        ..Default::default()
     });
     match call.await {
         Ok(response) => Outcome::from_resp(&response.bytes, response.version),

@@ -6,11 +6,13 @@
 #[cfg(feature = "tokio")]
 mod asynchronous;
 mod error;
+mod pipeline;
 mod sans_io;
 mod settings;
 
 #[cfg(feature = "tokio")]
 pub use asynchronous::*;
 pub use error::{CallError, Cause, is_retryable_error, parse_moved_error};
+pub use pipeline::{BatchId, Pipeline, ReplyAllowance, StepResult};
 pub use sans_io::{CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport};
 pub use settings::{ClientSettings, Credentials};

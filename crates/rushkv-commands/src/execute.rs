@@ -1,10 +1,13 @@
 //! The execution of requests: single commands and transactions, with or without an exactly-once envelope.
 
+mod batch;
+
 use rushkv_resp::limits::LimitError;
-use rushkv_resp::native::Envelope;
+use rushkv_resp::native::{Batch, Envelope};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Random, Version, WallTime};
 
+pub use self::batch::is_transaction_delimiter;
 use crate::collection::encode_member_element;
 use crate::command::Command;
 use crate::context::{Context, Environment, check_output_size};
@@ -43,15 +46,17 @@ pub enum RequestBody<'a> {
         /// The conditions. If one fails, nothing runs and the reply is null.
         watches: &'a [Watch<'a>],
     },
+    /// Commands and transactions of a pipeline, of which a prefix runs.
+    Batch(&'a [Command<'a>], Batch),
 }
 
 impl<'a> RequestBody<'a> {
-    /// Returns the command, or those of the transaction.
+    /// Returns the command, or those of the transaction or the batch.
     #[inline]
     pub fn get_commands(&self) -> &[Command<'a>] {
         match self {
             Self::Command(command) => std::slice::from_ref(command),
-            Self::Transaction { commands, .. } => commands,
+            Self::Transaction { commands, .. } | Self::Batch(commands, _) => commands,
         }
     }
 }
@@ -114,6 +119,7 @@ pub fn execute_request(
         overlay: Overlay::new(view),
         environment: *environment,
         options: &request.options,
+        client_id: request.envelope.map(|envelope| envelope.client_id),
         reply_offset: reply.len(),
         reply: ReplyWriter::new(reply, request.protocol),
         mutations,
@@ -157,6 +163,7 @@ struct Execution<'a> {
     overlay: Overlay<'a>,
     environment: Environment,
     options: &'a RequestOptions,
+    client_id: Option<u64>,
     reply: ReplyWriter<'a>,
     reply_offset: usize,
     mutations: &'a mut MutationBuffer,
@@ -205,6 +212,7 @@ impl Execution<'_> {
         let result = match body {
             RequestBody::Command(command) => self.run_command(command),
             RequestBody::Transaction { commands, watches } => self.run_transaction(commands, watches),
+            RequestBody::Batch(commands, batch) => self.run_batch(commands, batch),
         };
         match result {
             Ok(()) => {}

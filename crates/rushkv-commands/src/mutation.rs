@@ -90,6 +90,8 @@ pub struct MutationBuffer {
     bytes: Vec<u8>,
     /// The position in `bytes` of the name of the last key, if the next mutation may refer to it.
     last_name: Option<Range<usize>>,
+    /// Whether a reply reveals the version that these mutations will get.
+    pub(crate) is_version_reported: bool,
 }
 
 impl MutationBuffer {
@@ -109,6 +111,7 @@ impl MutationBuffer {
     #[inline]
     pub fn clear(&mut self) {
         self.truncate(0);
+        self.is_version_reported = false;
     }
 
     /// Returns the mutations.

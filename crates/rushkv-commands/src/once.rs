@@ -12,7 +12,7 @@
 //! which is never 0.
 
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
-use rushkv_resp::native::Envelope;
+use rushkv_resp::native::{Envelope, Predecessor};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Version, WallTime};
 use smallvec::SmallVec;
@@ -50,6 +50,22 @@ pub fn build_session_name(envelope: Envelope) -> [u8; 13] {
     name[1..9].copy_from_slice(&envelope.client_id.to_be_bytes());
     name[9..].copy_from_slice(&envelope.session_slot.to_be_bytes());
     name
+}
+
+/// Returns whether the session record of `predecessor` shows that all its steps were executed. Once a later write has
+/// replaced the record, the answer is no, which only makes the client send the successor again.
+pub(crate) fn is_batch_complete(
+    view: &dyn View,
+    client_id: u64,
+    predecessor: Predecessor,
+) -> std::result::Result<bool, Miss> {
+    let Predecessor { session_slot, sequence, step_count } = predecessor;
+    let name = build_session_name(Envelope { client_id, session_slot, ..Envelope::default() });
+    let mut expected_prefix = sequence.to_le_bytes().to_vec();
+    ReplyWriter::new(&mut expected_prefix, Protocol::Resp2).write_array_header(step_count as usize);
+    Ok(view
+        .get_header(Key::from_hidden(&name))?
+        .is_some_and(|record| record.value.starts_with(&expected_prefix)))
 }
 
 impl SessionSlot {

@@ -1,7 +1,7 @@
 //! A copy of a request that can be sent to another thread.
 
 use rushkv_resp::Protocol;
-use rushkv_resp::native::Envelope;
+use rushkv_resp::native::{Batch, Envelope};
 use rushkv_types::Version;
 
 use crate::command::Command;
@@ -17,6 +17,7 @@ pub struct OwnedRequest {
     commands: Vec<(&'static CommandSpec, usize)>,
     /// The key, key version and partition version of each watch, or `None` unless the request is a transaction.
     watches: Option<Vec<(Vec<u8>, Version, Version)>>,
+    batch: Option<Batch>,
     envelope: Option<Envelope>,
     protocol: Protocol,
     options: RequestOptions,
@@ -25,9 +26,10 @@ pub struct OwnedRequest {
 impl OwnedRequest {
     /// Copies `request`.
     pub fn new(request: &Request<'_>) -> Self {
-        let (commands, watches) = match &request.body {
-            RequestBody::Command(command) => (std::slice::from_ref(command), None),
-            RequestBody::Transaction { commands, watches } => (*commands, Some(*watches)),
+        let (commands, watches, batch) = match &request.body {
+            RequestBody::Command(command) => (std::slice::from_ref(command), None, None),
+            RequestBody::Transaction { commands, watches } => (*commands, Some(*watches), None),
+            RequestBody::Batch(commands, batch) => (*commands, None, Some(*batch)),
         };
         let mut argument_bytes = Vec::new();
         for argument in commands.iter().flat_map(|command| command.arguments) {
@@ -38,6 +40,7 @@ impl OwnedRequest {
             argument_bytes,
             commands: commands.iter().map(|command| (command.spec, command.arguments.len())).collect(),
             watches: watches.map(|watches| watches.iter().map(copy_watch).collect()),
+            batch,
             envelope: request.envelope,
             protocol: request.protocol,
             options: request.options,
@@ -57,9 +60,10 @@ impl OwnedRequest {
         let watches: Vec<_> = (self.watches.iter().flatten())
             .map(|&(ref key, key_version, partition_version)| Watch { key, key_version, partition_version })
             .collect();
-        let body = match self.watches {
-            Some(_) => RequestBody::Transaction { commands: &commands, watches: &watches },
-            None => RequestBody::Command(commands[0]),
+        let body = match (&self.watches, self.batch) {
+            (Some(_), _) => RequestBody::Transaction { commands: &commands, watches: &watches },
+            (None, Some(batch)) => RequestBody::Batch(&commands, batch),
+            (None, None) => RequestBody::Command(commands[0]),
         };
         visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options: self.options })
     }

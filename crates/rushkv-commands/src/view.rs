@@ -148,6 +148,12 @@ pub trait View {
         Ok(())
     }
 
+    /// Returns whether a request that has produced `mutation_count` mutations can run further commands without
+    /// approaching the limit of its work.
+    fn has_spare_work(&self, _mutation_count: u64) -> bool {
+        true
+    }
+
     /// Is called if a header that the request expects to be that of a collection has missed. The view may then
     /// load it together with its elements.
     fn announce_collection_miss(&self) {}

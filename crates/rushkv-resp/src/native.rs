@@ -10,7 +10,7 @@
 //!
 //! | Sender | Kind | Body |
 //! |---|---|---|
-//! | client | `Call` | tag, flags, optional [`Envelope`], watched keys if it is a transaction, RESP commands |
+//! | client | `Call` | tag, flags, optional [`Envelope`], watched keys of a transaction or a [`Batch`], RESP commands |
 //! | client | `Subscribe` | empty; the server pushes every route now, and changed routes afterwards |
 //! | client | `Ping` | empty |
 //! | server | `Reply` | tag, version of the write or 0, one RESP reply |
@@ -18,8 +18,8 @@
 //! | server | `Routes` | partition count, addresses, then (partition, route epoch, address index) entries |
 //! | server | `Pong` | wall time |
 //!
-//! Calls are independent: a server may execute and answer the calls of one connection in any order. A
-//! *route epoch* is the `primary_epoch` of a configuration, so it orders all claims about a primary.
+//! A server may execute and answer the calls of one connection in any order, but a [`Batch`] can require its
+//! predecessor. A *route epoch* is the `primary_epoch` of a configuration, so it orders all claims about a primary.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -46,6 +46,9 @@ const KIND_PONG: u8 = 132;
 const FLAG_ENVELOPE: u8 = 1;
 const FLAG_TRANSACTION: u8 = 2;
 const FLAG_RESP3: u8 = 4;
+const FLAG_WATCH_VERSION: u8 = 8;
+const FLAG_BATCH: u8 = 16;
+const FLAG_PREDECESSOR: u8 = 32;
 
 /// Pairs a reply with its call. The server treats it as opaque.
 pub type Tag = u64;
@@ -66,7 +69,30 @@ pub struct Envelope {
     pub expires_at: WallTime,
 }
 
-/// One command or one transaction.
+/// Makes a call a batch: consecutive steps of a pipeline, each a command or a transaction with its `MULTI` and `EXEC`.
+///
+/// The server executes a prefix of the steps atomically, and replies with the array of their replies. If not even the
+/// first reply fits, it executes nothing and replies with that reply's size as an integer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    /// The limit of the total size of the steps' replies.
+    pub max_reply_bytes: u32,
+    /// Unless all steps of this batch have been executed, the reply is an empty array. It requires an envelope.
+    pub predecessor: Option<Predecessor>,
+}
+
+/// Identifies an earlier batch with an envelope, of the same client and partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Predecessor {
+    /// Its [`Envelope::session_slot`].
+    pub session_slot: u32,
+    /// Its [`Envelope::sequence`].
+    pub sequence: u64,
+    /// The number of its steps.
+    pub step_count: u32,
+}
+
+/// One command, one transaction or one batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Call<'a> {
     /// Echoed in the reply.
@@ -79,7 +105,11 @@ pub struct Call<'a> {
     pub is_transaction: bool,
     /// The versions that a transaction requires. Empty for a single command.
     pub watches: Watches<'a>,
-    /// RESP arrays, without `MULTI` and `EXEC`. The frame parser does not validate them.
+    /// A committed version of the partition. A watch of an absent key fails if the key was deleted after it.
+    pub watch_version: Option<Version>,
+    /// Present if `commands` are a batch.
+    pub batch: Option<Batch>,
+    /// RESP arrays, with `MULTI` and `EXEC` only in a batch. The frame parser does not validate them.
     pub commands: &'a [u8],
 }
 
@@ -229,7 +259,7 @@ pub fn parse_client_frame(input: &[u8]) -> Result<Option<(ClientFrame<'_>, usize
 fn parse_call(mut reader: Reader<'_>) -> Result<Call<'_>, FrameError> {
     let tag = reader.read_u64()?;
     let flags = reader.read_u8()?;
-    if flags & !(FLAG_ENVELOPE | FLAG_TRANSACTION | FLAG_RESP3) != 0 {
+    if flags >= 2 * FLAG_PREDECESSOR {
         return Err(FrameError::Malformed("unknown call flag"));
     }
     let mut call = Call { tag, is_resp3: flags & FLAG_RESP3 != 0, ..Call::default() };
@@ -244,6 +274,20 @@ fn parse_call(mut reader: Reader<'_>) -> Result<Call<'_>, FrameError> {
     if flags & FLAG_TRANSACTION != 0 {
         call.is_transaction = true;
         call.watches = Watches::parse_watches(reader.read_bytes()?)?;
+    }
+    if flags & FLAG_WATCH_VERSION != 0 {
+        call.watch_version = Some(reader.read_u64()?);
+    }
+    if flags & FLAG_BATCH != 0 {
+        call.batch = Some(Batch { max_reply_bytes: reader.read_u32()?, predecessor: None });
+    }
+    if flags & FLAG_PREDECESSOR != 0 {
+        let batch = call.batch.as_mut().ok_or(FrameError::Malformed("only a batch has a predecessor"))?;
+        batch.predecessor = Some(Predecessor {
+            session_slot: reader.read_u32()?,
+            sequence: reader.read_u64()?,
+            step_count: reader.read_u32()?,
+        });
     }
     call.commands = reader.0;
     Ok(call)
@@ -317,10 +361,14 @@ pub fn write_handshake_reply(output: &mut Vec<u8>, version: &[u8], wall_time: Wa
 pub fn write_call(output: &mut Vec<u8>, call: &Call<'_>) {
     let start = begin_frame(output, KIND_CALL);
     output.extend_from_slice(&call.tag.to_le_bytes());
+    let predecessor = call.batch.and_then(|batch| batch.predecessor);
     output.push(
         (u8::from(call.envelope.is_some()) * FLAG_ENVELOPE)
             | (u8::from(call.is_transaction) * FLAG_TRANSACTION)
-            | (u8::from(call.is_resp3) * FLAG_RESP3),
+            | (u8::from(call.is_resp3) * FLAG_RESP3)
+            | (u8::from(call.watch_version.is_some()) * FLAG_WATCH_VERSION)
+            | (u8::from(call.batch.is_some()) * FLAG_BATCH)
+            | (u8::from(predecessor.is_some()) * FLAG_PREDECESSOR),
     );
     if let Some(envelope) = &call.envelope {
         output.extend_from_slice(&envelope.client_id.to_le_bytes());
@@ -330,6 +378,17 @@ pub fn write_call(output: &mut Vec<u8>, call: &Call<'_>) {
     }
     if call.is_transaction {
         write_bytes(output, call.watches.0);
+    }
+    if let Some(version) = call.watch_version {
+        output.extend_from_slice(&version.to_le_bytes());
+    }
+    if let Some(batch) = call.batch {
+        output.extend_from_slice(&batch.max_reply_bytes.to_le_bytes());
+    }
+    if let Some(predecessor) = predecessor {
+        output.extend_from_slice(&predecessor.session_slot.to_le_bytes());
+        output.extend_from_slice(&predecessor.sequence.to_le_bytes());
+        output.extend_from_slice(&predecessor.step_count.to_le_bytes());
     }
     output.extend_from_slice(call.commands);
     finish_frame(output, start);

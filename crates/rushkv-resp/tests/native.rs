@@ -19,6 +19,11 @@ fn encode_transaction() -> Vec<u8> {
         is_resp3: true,
         is_transaction: true,
         watches: Watches::parse_watches(&watches).unwrap(),
+        watch_version: Some(5),
+        batch: Some(Batch {
+            max_reply_bytes: 6,
+            predecessor: Some(Predecessor { session_slot: 7, sequence: 8, step_count: 9 }),
+        }),
         commands: b"*1\r\n$4\r\nPING\r\n",
     };
     write_call(&mut frame, &call);

@@ -2,6 +2,7 @@
 
 use rushkv_commands::{
     BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, Watch, execute_keyless_command,
+    is_transaction_delimiter,
 };
 use rushkv_replication::Route;
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
@@ -71,6 +72,16 @@ impl Server {
             slot = merge_slots(slot, command.compute_slot()?)?;
         }
         Ok(slot)
+    }
+
+    /// Checks that `identity` may run the `commands` of a batch, and returns their slot.
+    #[inline]
+    pub(crate) fn validate_batch(&self, identity: Identity, commands: &[Command<'_>]) -> CommandResult<Slot> {
+        let mut slot = None;
+        for commands in commands.split(is_transaction_delimiter) {
+            slot = merge_slots(slot, self.validate_commands(identity, Watches::default(), commands)?)?;
+        }
+        Ok(slot.ok_or("ERR a batch names no key")?)
     }
 
     /// Executes or parks validated commands whose keys are in `slot`.
@@ -194,6 +205,10 @@ impl Server {
                 let watches: Vec<_> =
                     watches.map(|(key, key_version)| Watch { key, key_version, partition_version }).collect();
                 let body = RequestBody::Transaction { commands: request.commands, watches: &watches };
+                self.execute_body(host, request, body, sees_pending, &mut reply)
+            }
+            Operation::Batch(batch) => {
+                let body = RequestBody::Batch(request.commands, batch);
                 self.execute_body(host, request, body, sees_pending, &mut reply)
             }
             Operation::CountKeys => self.count_keys(host, header, &mut reply),

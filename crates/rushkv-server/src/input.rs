@@ -263,12 +263,13 @@ impl Server {
         call: &native::Call<'_>,
         commands: &[Command<'_>],
     ) -> CommandResult {
-        let operation = match commands {
-            _ if call.is_transaction => Operation::Transaction(Version::MAX),
-            [command] if command.spec.name == "rkv.partition" => {
+        let operation = match (commands, call.batch) {
+            _ if call.is_transaction => Operation::Transaction(call.watch_version.unwrap_or(Version::MAX)),
+            (_, Some(batch)) => Operation::Batch(batch),
+            ([command], _) if command.spec.name == "rkv.partition" => {
                 return self.submit_partition_command(host, origin, command.arguments);
             }
-            [_] => Operation::Command,
+            ([_], _) => Operation::Command,
             _ => {
                 return Err(
                     format!("ERR a call that is no transaction has {} commands", commands.len()).into()
@@ -283,7 +284,10 @@ impl Server {
                 commands.first().map_or("exec", |c| c.spec.name),
             )?;
         }
-        let slot = self.validate_commands(identity, call.watches, commands)?;
+        let slot = match operation {
+            Operation::Batch(_) => Some(self.validate_batch(identity, commands)?),
+            _ => self.validate_commands(identity, call.watches, commands)?,
+        };
         let submission = Submission {
             origin,
             operation,

@@ -1,7 +1,7 @@
 //! A request for one partition, in its borrowed and its parked form.
 
 use rushkv_commands::{Command, CommandError, resolve_command};
-use rushkv_resp::native::{Envelope, Tag};
+use rushkv_resp::native::{Batch, Envelope, Tag};
 use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
 use rushkv_store::Ticket;
 use rushkv_types::driver::ConnectionId;
@@ -51,6 +51,7 @@ pub(crate) enum Operation {
     Command,
     /// The version is [`rushkv_commands::Watch::partition_version`].
     Transaction(Version),
+    Batch(Batch),
     CountKeys,
     Clear,
     /// One step from this cursor. The request's command is a SCAN, whose own cursor is ignored.

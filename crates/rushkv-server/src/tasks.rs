@@ -278,14 +278,28 @@ impl Server {
         reply
     }
 
-    /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | SCAN cursor [options])`.
+    /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | VERSION | SCAN cursor [options])`.
     pub(crate) fn submit_partition_command(
         &mut self,
         host: &mut dyn Host,
         origin: Origin,
         arguments: &[&[u8]],
     ) -> CommandResult {
-        let (partition, command) = (self.parse_partition(arguments[1])?, resolve_command(&arguments[2..])?);
+        let partition = self.parse_partition(arguments[1])?;
+        if matches!(arguments, [_, _, name] if name.eq_ignore_ascii_case(b"version")) {
+            self.check_role(
+                self.get_identity(origin.connection),
+                crate::UserRole::ReadOnly,
+                "rkv.partition",
+            )?;
+            self.submit_operation(
+                host,
+                partition,
+                Submission::new(origin, Operation::GetCommitVersion, &[], &[]),
+            );
+            return Ok(());
+        }
+        let command = resolve_command(&arguments[2..])?;
         self.check_command(self.get_identity(origin.connection), command)?;
         let operation = match command.spec.name {
             "dbsize" => Operation::CountKeys,

@@ -42,7 +42,7 @@ pub(crate) struct PendingWrite {
 }
 
 /// The cost of staging and committing a mutation.
-const WORK_UNITS_PER_MUTATION: u64 = 16;
+pub(crate) const WORK_UNITS_PER_MUTATION: u64 = 16;
 /// The cost of only committing one.
 const WORK_UNITS_PER_COMMITTED_MUTATION: u64 = 6;
 

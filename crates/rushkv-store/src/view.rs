@@ -11,6 +11,7 @@ use crate::chunk::Point;
 use crate::elements::{KeyRange, ScanEnd, build_successor};
 use crate::load::{Load, PageRequest};
 use crate::object::Object;
+use crate::partition::WORK_UNITS_PER_MUTATION;
 
 /// The first element misses of an attempt read ahead. A request with more names scattered elements.
 const MAX_READ_AHEAD_LOADS: usize = 4;
@@ -204,6 +205,10 @@ impl View for CacheView<'_> {
             _ => object.pin.version,
         });
         if write_version > 0 { write_version } else { self.cache.deletion_floor }
+    }
+
+    fn has_spare_work(&self, mutation_count: u64) -> bool {
+        self.remaining_work.get() > self.limits.work_units / 2 + mutation_count * WORK_UNITS_PER_MUTATION
     }
 
     fn announce_collection_miss(&self) {

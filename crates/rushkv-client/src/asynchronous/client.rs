@@ -4,13 +4,17 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use rushkv_resp::native::Envelope;
 use rushkv_resp::{Reply, parse_reply};
 use rushkv_types::Version;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::config::ClientConfig;
-use super::driver::{Driver, TaskGuard};
-use crate::{CallError, Request};
+use super::driver::{Driver, Responder, TaskGuard, send_response};
+use crate::{BatchId, CallError, Request};
+
+/// Carries the arguments of [`crate::Pipeline::complete_batch`].
+pub type BatchSender = mpsc::UnboundedSender<(BatchId, Result<Vec<u8>, CallError>)>;
 
 /// The undecoded reply to a call.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,12 +52,20 @@ impl Client {
 
     /// Starts a call that is already encoded. Dropping the future does not cancel the call.
     pub fn submit_request(&self, request: Request<'_>) -> PendingCall {
-        let (responder, receiver) = oneshot::channel();
-        let result = self.driver.update_core(|core, now| core.submit_call(now, request, responder));
-        if let Err((responder, error)) = result {
-            responder.send(Err(error)).expect("the receiver is in scope");
-        }
+        let (sender, receiver) = oneshot::channel();
+        self.submit_call(request, Responder::Future(sender));
         PendingCall { receiver, _turn_task: self.turn_task.clone() }
+    }
+
+    /// Starts a batch for [`crate::Pipeline::send_batches`]. Its result goes to `sender` while a handle exists.
+    pub fn submit_batch(&self, request: Request<'_>, id: BatchId, sender: &BatchSender) -> Option<Envelope> {
+        self.submit_call(request, Responder::Batch(sender.clone(), id))
+    }
+
+    fn submit_call(&self, request: Request<'_>, responder: Responder) -> Option<Envelope> {
+        let result =
+            self.driver.update_core(|core, now| core.submit_identified_call(now, request, responder));
+        result.map_err(|(responder, error)| send_response(responder, Err(error))).ok()?
     }
 
     /// Returns the cluster's partition count, or `None` until a server has sent routes.

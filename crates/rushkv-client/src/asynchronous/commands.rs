@@ -119,9 +119,9 @@ impl Client {
             slot: batch.slot.ok_or_else(|| CommandError::from("ERR the request names no key"))?,
             is_write: batch.is_write,
             is_transaction,
-            is_resp3: false,
             watches: Watches::parse_watches(&batch.watches).expect("append_watch encoded the watches"),
             commands: &batch.commands,
+            ..Request::default()
         };
         let response = self.submit_request(request).await?;
         match response.decode_reply().ok_or_else(create_decode_error)? {

@@ -13,15 +13,19 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::AbortHandle;
 
-use super::client::RawResponse;
+use super::client::{BatchSender, RawResponse};
 use super::config::{ClientConfig, create_crypto_provider};
-use crate::{CallError, CallResult, ClientCore, Transport};
+use crate::{BatchId, CallError, CallResult, ClientCore, Transport};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 2;
 
-pub(super) type Responder = oneshot::Sender<Result<RawResponse, CallError>>;
+/// The receiver of one call's result.
+pub(super) enum Responder {
+    Future(oneshot::Sender<Result<RawResponse, CallError>>),
+    Batch(BatchSender, BatchId),
+}
 
 /// Aborts a task when dropped.
 pub(super) struct TaskGuard(AbortHandle);
@@ -126,10 +130,15 @@ pub fn draw_client_seed() -> u64 {
     u64::from_le_bytes(seed)
 }
 
-fn send_response(responder: Responder, result: CallResult<'_>) {
-    // The caller may have dropped its future.
-    let _ = responder
-        .send(result.map(|reply| RawResponse { bytes: reply.bytes.to_vec(), version: reply.version }));
+/// The result is discarded if the caller has dropped its receiver.
+pub(super) fn send_response(responder: Responder, result: CallResult<'_>) {
+    match responder {
+        Responder::Future(sender) => {
+            _ = sender
+                .send(result.map(|reply| RawResponse { bytes: reply.bytes.to_vec(), version: reply.version }))
+        }
+        Responder::Batch(sender, id) => _ = sender.send((id, result.map(|reply| reply.bytes.to_vec()))),
+    }
 }
 
 struct TaskTransport {

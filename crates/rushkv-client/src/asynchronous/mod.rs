@@ -6,7 +6,7 @@ mod config;
 mod connection;
 mod driver;
 
-pub use client::{Client, PendingCall, RawResponse};
+pub use client::{BatchSender, Client, PendingCall, RawResponse};
 pub use commands::{Error, Response, Transaction};
 pub use config::{ClientConfig, ClientOptions, get_server_name};
 pub use connection::{Connection, ConnectionPool};

@@ -4,8 +4,8 @@
 //! slab index with a generation that changes at each attempt, which invalidates late replies and leftover
 //! queue entries without a search.
 
-use rushkv_resp::native::{Envelope, Tag};
-use rushkv_types::{Epoch, Instant, Slot};
+use rushkv_resp::native::{Batch, Envelope, Tag};
+use rushkv_types::{Epoch, Instant, Slot, Version};
 
 use super::{Request, ServerIndex};
 
@@ -39,6 +39,8 @@ pub(super) struct CallState {
     /// The encoded watches, followed by the commands.
     pub request: Vec<u8>,
     pub watch_bytes: u32,
+    pub watch_version: Option<Version>,
+    pub batch: Option<Batch>,
     pub slot: Slot,
     pub is_write: bool,
     pub is_transaction: bool,
@@ -119,6 +121,8 @@ impl<Token> CallTable<Token> {
         entry.call = CallState {
             request: buffer,
             watch_bytes: request.watches.as_bytes().len() as u32,
+            watch_version: request.watch_version,
+            batch: request.batch,
             slot: request.slot,
             is_write: request.is_write,
             is_transaction: request.is_transaction,

@@ -23,7 +23,7 @@
 //!
 //! Calls that are unfinished at the same time take effect in any order, even for one key: a retry can
 //! overtake or fall behind another call. A call submitted after another has returned a reply or
-//! [`CallError::NotApplied`] takes effect after it. Use a transaction to order commands in one round trip.
+//! [`CallError::NotApplied`] takes effect after it. A [`crate::Pipeline`] orders commands without waiting.
 
 mod admission;
 mod calls;
@@ -37,7 +37,7 @@ mod window;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use rushkv_resp::native::{self, Call, Envelope, Tag, Watches};
+use rushkv_resp::native::{self, Batch, Call, Envelope, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{
     Address, Duration, Epoch, Instant, PartitionId, Random, Slot, Version, WallTime, get_partition,
@@ -53,7 +53,7 @@ use crate::{CallError, Cause, ClientSettings};
 pub type ServerIndex = u32;
 
 /// The largest encoded request. The remainder of a frame is reserved for the call's header.
-const MAX_REQUEST_BYTES: usize = native::MAX_CLIENT_FRAME_BYTES - 64;
+const MAX_REQUEST_BYTES: usize = native::MAX_CLIENT_FRAME_BYTES - 128;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The mean interval between two retries of reads, or of writes, while their partition refuses them.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -74,7 +74,7 @@ pub trait Transport {
     fn close_connection(&mut self, connection: ConnectionId);
 }
 
-/// One command or one transaction, within one slot.
+/// One command, one transaction or one batch, within one slot.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Request<'a> {
     /// The slot of the request's keys.
@@ -87,7 +87,11 @@ pub struct Request<'a> {
     pub is_resp3: bool,
     /// The versions that a transaction requires.
     pub watches: Watches<'a>,
-    /// RESP arrays, without `MULTI` and `EXEC`.
+    /// A committed version of the partition. A watch of an absent key fails if the key was deleted after it.
+    pub watch_version: Option<Version>,
+    /// Present if `commands` are a batch.
+    pub batch: Option<Batch>,
+    /// RESP arrays, with `MULTI` and `EXEC` only in a batch.
     pub commands: &'a [u8],
 }
 
@@ -196,6 +200,17 @@ impl<Token> ClientCore<Token> {
         request: Request<'_>,
         token: Token,
     ) -> Result<(), (Token, CallError)> {
+        self.submit_identified_call(now, request, token).map(drop)
+    }
+
+    /// Like [`Self::submit_call`], but also returns the envelope of a write whose partition has a route. With it, a
+    /// later batch can name the call as its predecessor.
+    pub fn submit_identified_call(
+        &mut self,
+        now: Instant,
+        request: Request<'_>,
+        token: Token,
+    ) -> Result<Option<Envelope>, (Token, CallError)> {
         assert!(u32::from(request.slot) < rushkv_types::SLOT_COUNT, "slot {} is out of range", request.slot);
         let size = request.commands.len() + request.watches.as_bytes().len();
         if size > MAX_REQUEST_BYTES {
@@ -213,7 +228,7 @@ impl<Token> ClientCore<Token> {
         let index = self.calls.insert_call(&request, now + self.settings.call_timeout, token);
         self.next_tick_at = self.next_tick_at.min(now + timers::BUSY_TICK_INTERVAL);
         self.route_call(index);
-        Ok(())
+        Ok(self.calls.get_call(index).envelope)
     }
 
     /// Returns the number of unfinished calls.
@@ -334,6 +349,8 @@ impl<Token> ClientCore<Token> {
             is_resp3: call.is_resp3,
             is_transaction: call.is_transaction,
             watches: Watches::parse_watches(watches).expect("watches were valid at submission"),
+            watch_version: call.watch_version,
+            batch: call.batch,
             commands,
         };
         native::write_call(&mut link.output, &frame);

@@ -4,8 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rushkv_client::{CallError, CallResult, ClientCore, ClientSettings, Request, Transport};
 use rushkv_resp::native::{self, Call, ClientFrame, Envelope, Route};
+use rushkv_resp::peek_request;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Epoch, Instant, Version, WallTime, get_slot_range};
+use rushkv_types::{
+    Duration, Epoch, Instant, Version, WallTime, compute_slot, get_partition, get_slot_range,
+};
+
+use crate::pipelines::StringStore;
 
 pub const SERVER_COUNT: usize = 6;
 pub const PARTITION_COUNT: u32 = 6;
@@ -25,6 +30,8 @@ pub struct Server {
     pub held_partition: Option<usize>,
     /// It reads one frame per connection and millisecond.
     pub is_slow: bool,
+    /// It executes the frames of one millisecond in reverse order.
+    pub reverses_frames: bool,
     pub clock_offset_ms: i64,
     pub handshake_error: Option<&'static str>,
     pub call_error: Option<&'static str>,
@@ -85,6 +92,8 @@ pub struct Partition {
     /// The command of each applied write. Its version is its index plus 1.
     pub log: Vec<Vec<u8>>,
     pub sessions: BTreeMap<u32, (Envelope, Version)>,
+    /// The data of batches.
+    pub store: StringStore,
 }
 
 pub struct Cluster {
@@ -201,9 +210,18 @@ impl Cluster {
                 None => connection.is_native = native::write_handshake_reply(&mut output, b"1", wall_time),
             }
         }
+        let (mut frames, mut offset) = (Vec::new(), 0);
         while connection.is_native
-            && let Some((frame, size)) = native::parse_client_frame(&connection.input).unwrap()
+            && (frames.is_empty() || !self.servers[server_index].is_slow)
+            && let Some((frame, size)) = native::parse_client_frame(&connection.input[offset..]).unwrap()
         {
+            frames.push(frame);
+            offset += size;
+        }
+        if self.servers[server_index].reverses_frames {
+            frames.reverse();
+        }
+        for frame in frames {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
                 ClientFrame::Ping => native::write_pong(&mut output, wall_time),
@@ -212,11 +230,8 @@ impl Cluster {
                     output.extend(encode_routes(&self.servers[server_index]));
                 }
             }
-            connection.input.drain(..size);
-            if self.servers[server_index].is_slow {
-                break;
-            }
         }
+        connection.input.drain(..offset);
         connection.output.extend(output);
     }
 
@@ -225,7 +240,11 @@ impl Cluster {
     }
 
     fn execute_call(&mut self, server_index: usize, call: Call<'_>, output: &mut Vec<u8>) {
-        let (partition, wall_time) = (usize::from(call.commands[0] - b'0'), self.get_wall_time());
+        let partition = match peek_request(call.commands).filter(|_| call.batch.is_some()) {
+            Some((key, _)) => get_partition(compute_slot(key), PARTITION_COUNT) as usize,
+            None => usize::from(call.commands[0] - b'0'),
+        };
+        let wall_time = self.get_wall_time();
         let (server, state) = (&mut self.servers[server_index], &mut self.partitions[partition]);
         server.call_count += 1;
         if server.held_partition == Some(partition) {
@@ -239,6 +258,9 @@ impl Cluster {
         if let Some(error) = server.call_error.or((epoch != state.epoch).then_some("-TRYAGAIN no lease\r\n"))
         {
             return native::write_reply(output, call.tag, 0, error.as_bytes());
+        }
+        if call.batch.is_some() {
+            return state.store.execute_batch(call, wall_time, output);
         }
         let Some(envelope) = call.envelope else {
             return native::write_reply(output, call.tag, 0, format!(":{}\r\n", state.log.len()).as_bytes());

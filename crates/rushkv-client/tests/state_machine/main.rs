@@ -1,6 +1,7 @@
 //! Scripted and randomized tests of the client's state machine against a model cluster.
 
 mod cluster;
+mod pipelines;
 
 use rushkv_client::{CallError, Cause};
 use rushkv_types::{Duration, Random};

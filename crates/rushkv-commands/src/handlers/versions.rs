@@ -7,8 +7,10 @@ use crate::command::resolve_command;
 use crate::context::Context;
 use crate::error::{NOT_AN_INTEGER, Result, fail_with};
 
-fn get_key_version(context: &Context<'_>, key: &[u8]) -> Result<Version> {
-    Ok(context.get_header(key)?.map_or(0, |header| header.version))
+fn get_key_version(context: &mut Context<'_>, key: &[u8]) -> Result<Version> {
+    let version = context.get_header(key)?.map(|header| header.version);
+    context.mutations.is_version_reported |= version == Some(context.environment.next_version);
+    Ok(version.unwrap_or(0))
 }
 
 pub(crate) fn execute_version(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {

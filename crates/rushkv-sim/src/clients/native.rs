@@ -107,9 +107,9 @@ impl Session for NativeClient<usize> {
             slot: request.compute_slot(),
             is_write: request.is_write(),
             is_transaction: request.is_transaction(),
-            is_resp3: false,
             watches: Watches::parse_watches(&watches).expect("the watches were just encoded"),
             commands: &commands,
+            ..Default::default()
         };
         if let Err((operation, error)) = self.submit_call(world, call, operation) {
             assert_eq!(

@@ -7,7 +7,7 @@ use rushkv_client::{Client, Request};
 use rushkv_commands::{Command, SYNTAX_ERROR, ScanOptions};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
-use rushkv_types::{PartitionId, get_slot_range};
+use rushkv_types::{PartitionId, Slot, Version, get_partition, get_slot_range};
 
 use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 
@@ -60,6 +60,12 @@ impl<'a> Keyspace<'a> {
     pub async fn count_keys(&self) -> CommandResult<i64> {
         let replies = self.call_all_partitions(b"DBSIZE").await.into_iter().collect::<Result<Vec<_>, _>>()?;
         Ok(replies.iter().filter_map(Reply::as_integer).fold(0, i64::saturating_add))
+    }
+
+    /// Starts to read the committed version of the partition of `slot`.
+    pub fn fetch_commit_version(&self, slot: Slot) -> impl Future<Output = CommandResult<Version>> + use<> {
+        let call = self.call_partition(get_partition(slot, self.partition_count), &[b"VERSION"]);
+        async { Ok(call.await?.as_integer().ok_or(UNEXPECTED_REPLY)? as Version) }
     }
 
     fn call_partition(

@@ -5,10 +5,12 @@
 //! enforce the limits. Each thread runs its own native clients, so a request never crosses threads.
 
 mod backends;
-mod batch;
+mod budget;
+mod connection;
 mod keyspace;
 mod local;
-mod pipeline;
+mod multi_key;
+mod requests;
 mod session;
 mod socket;
 
@@ -17,7 +19,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rushkv_client::{CallError, Client, Request};
 use rushkv_commands::CommandError;
 use rushkv_resp::Reply;
@@ -27,14 +29,19 @@ use tokio::runtime::Builder;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use self::backends::Backends;
+use self::budget::MemoryBudget;
+use self::connection::serve_connection;
 pub use self::keyspace::Keyspace;
 use self::session::Session;
 use crate::frontend::{Frontend, FrontendOptions};
+use crate::size::parse_size;
 
 const ACCEPT_QUEUE_LENGTH: usize = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// An idle connection is probed after this time, which frees the connections of vanished clients.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+/// A request and a reply of the maximum sizes must fit, with their copies.
+const MIN_THREAD_MEMORY_BYTES: u64 = 192 << 20;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const UNEXPECTED_REPLY: &str = "ERR a server sent a reply of an unexpected type";
 
@@ -55,6 +62,9 @@ pub struct ProxyOptions {
     /// The largest number of client connections.
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     max_connections: u32,
+    /// The limit of each thread's buffers for requests and replies.
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
+    thread_memory: u64,
 }
 
 /// The parameters that all threads share.
@@ -62,6 +72,7 @@ pub struct ProxyOptions {
 struct ProxySettings {
     frontend: Frontend,
     allows_non_atomic: bool,
+    thread_memory_bytes: usize,
 }
 
 struct AcceptedConnection {
@@ -72,9 +83,16 @@ struct AcceptedConnection {
 
 /// Runs the proxy until the process is stopped.
 pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
+    ensure!(
+        options.thread_memory >= MIN_THREAD_MEMORY_BYTES,
+        "--thread-memory is {} bytes, expected at least {}MiB",
+        options.thread_memory,
+        MIN_THREAD_MEMORY_BYTES >> 20
+    );
     let settings = ProxySettings {
         frontend: options.frontend.load_frontend()?,
         allows_non_atomic: options.allow_non_atomic,
+        thread_memory_bytes: options.thread_memory as usize,
     };
     rushkv_runtime::raise_file_limit();
     let listener = rushkv_runtime::bind_listener(settings.frontend.address)?;
@@ -122,18 +140,23 @@ async fn accept_connections(
 
 async fn serve_connections(settings: ProxySettings, mut receiver: mpsc::Receiver<AcceptedConnection>) {
     let backends = Rc::new(Backends::new(&settings.frontend));
+    let budget = MemoryBudget::new(settings.thread_memory_bytes);
     while let Some(AcceptedConnection { stream, id, permit }) = receiver.recv().await {
         let (session, tls) =
             (Session::new(id, backends.clone(), settings.allows_non_atomic), settings.frontend.tls.clone());
         // An error concerns only this connection, and ends it.
-        tokio::task::spawn_local(async move {
+        budget.spawn_connection(id, |account| async move {
             let _permit = permit;
             stream.set_nodelay(true)?;
             SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
             let stream = TcpStream::from_std(stream)?;
-            let Some(tls) = tls else { return socket::serve_stream(stream, session).await };
-            let stream = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
-            socket::serve_stream(stream, session).await
+            let Some(tls) = tls else { return serve_connection(stream, session, account).await };
+            // Boxing keeps the future of a plaintext connection small.
+            Box::pin(async {
+                let stream = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
+                serve_connection(stream, session, account).await
+            })
+            .await
         });
     }
 }

@@ -1,25 +1,32 @@
 //! The commands of one connection: dispatch and transactions.
 //!
-//! Commands within one slot go through the [`Pipeline`]. Every other command waits for all earlier ones.
+//! Most requests join the pipeline of [`Requests`]. An *exclusive* one changes the state of the connection, spans
+//! the cluster or blocks. It starts after all earlier ones have their replies, and later ones wait for it.
 
 use std::rc::Rc;
 
-use rushkv_client::{Client, Request};
+use rushkv_client::{Client, ReplyAllowance, Request};
 use rushkv_commands::{Command, CommandError, execute_keyless_command, resolve_command};
 use rushkv_resp::{Protocol, ReplyWriter, encode_request, split_arguments};
-use rushkv_types::WallTime;
+use rushkv_types::{Version, WallTime};
 
-use super::CommandResult;
 use super::backends::Backends;
-use super::batch::Batch;
 use super::keyspace::Keyspace;
-use super::pipeline::Pipeline;
+use super::multi_key::SplitRequest;
+use super::requests::Requests;
+use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, fetch_reply};
+
+/// What [`Session::dispatch_request`] has done.
+pub enum Dispatch {
+    Started,
+    /// Nothing. The request must be passed to [`Session::execute_exclusive_request`] once the pipeline is empty.
+    Exclusive,
+}
 
 /// The state of one client connection.
 pub struct Session {
-    /// Encoded replies.
-    pub output: Vec<u8>,
-    /// Whether the connection closes once `output` is sent.
+    pub requests: Requests,
+    /// Whether the connection closes once all its requests have been answered.
     pub is_closing: bool,
     pub(super) id: u64,
     pub(super) name: Vec<u8>,
@@ -28,9 +35,10 @@ pub struct Session {
     /// `None` until the connection is authenticated.
     pub(super) client: Option<Client>,
     allows_non_atomic: bool,
-    pipeline: Pipeline,
+    /// The reply to the current request, if the proxy composes it.
+    reply: Vec<u8>,
     /// The watched keys and the queued commands.
-    transaction: Batch,
+    transaction: SplitRequest,
     is_queueing: bool,
     is_aborted: bool,
 }
@@ -38,7 +46,7 @@ pub struct Session {
 impl Session {
     pub fn new(id: u64, backends: Rc<Backends>, allows_non_atomic: bool) -> Self {
         Self {
-            output: Vec::new(),
+            requests: Requests::new(),
             is_closing: false,
             id,
             name: Vec::new(),
@@ -46,8 +54,8 @@ impl Session {
             client: backends.get_default_client(),
             backends,
             allows_non_atomic,
-            pipeline: Pipeline::default(),
-            transaction: Batch::default(),
+            reply: Vec::new(),
+            transaction: SplitRequest::default(),
             is_queueing: false,
             is_aborted: false,
         }
@@ -57,115 +65,109 @@ impl Session {
         self.client.is_some()
     }
 
-    pub(super) fn create_writer(&mut self) -> ReplyWriter<'_> {
-        ReplyWriter::new(&mut self.output, self.protocol)
+    pub fn get_transaction_bytes(&self) -> usize {
+        self.transaction.get_memory_bytes()
     }
 
-    /// Starts the request in `frame`. Its reply is in `output` after [`Self::collect_replies`].
-    pub async fn execute_request(&mut self, frame: &[u8]) {
+    pub(super) fn create_writer(&mut self) -> ReplyWriter<'_> {
+        ReplyWriter::new(&mut self.reply, self.protocol)
+    }
+
+    /// See [`rushkv_client::Pipeline::send_batches`].
+    pub fn send_requests(&mut self, allowance: ReplyAllowance) -> bool {
+        self.client.as_ref().is_none_or(|client| self.requests.send_batches(client, self.protocol, allowance))
+    }
+
+    /// Adds the request in `frame` to the pipeline, unless it is exclusive.
+    pub fn dispatch_request(&mut self, frame: &[u8]) -> Dispatch {
         let arguments = split_arguments(frame);
         let result = match resolve_command(&arguments) {
-            Ok(command) => self.execute_command(command, frame).await,
+            Ok(command) if self.is_exclusive(command) => return Dispatch::Exclusive,
+            Ok(command) => self.start_command(command, frame),
             Err(error) => Err(error),
         };
-        if let Err(error) = result {
-            self.refuse_request(error).await;
+        match result {
+            Err(error) => self.refuse_request(error),
+            Ok(()) if self.reply.is_empty() => {}
+            Ok(()) => self.requests.push_reply(&std::mem::take(&mut self.reply)),
         }
+        Dispatch::Started
     }
 
     /// Answers a request with `error`, which also aborts an open transaction.
-    pub async fn refuse_request(&mut self, error: CommandError) {
-        self.collect_replies().await;
+    pub fn refuse_request(&mut self, error: CommandError) {
+        let reply = self.encode_refusal(error);
+        self.requests.push_reply(&reply);
+    }
+
+    fn encode_refusal(&mut self, error: CommandError) -> Vec<u8> {
         self.is_aborted |= self.is_queueing;
+        self.reply.clear();
         self.create_writer().write_error(error);
+        std::mem::take(&mut self.reply)
     }
 
-    /// Waits for all started requests, and appends their replies to `output`.
-    pub async fn collect_replies(&mut self) {
-        while self.pipeline.collect_reply(&mut ReplyWriter::new(&mut self.output, self.protocol)).await {}
-    }
-
-    async fn execute_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
-        if command.spec.is_executable()
-            && !self.is_queueing
-            && let Some(client) = &self.client
-            && let Ok(Some(slot)) = command.compute_slot()
-        {
-            if self.pipeline.is_full() {
-                self.pipeline.collect_reply(&mut ReplyWriter::new(&mut self.output, self.protocol)).await;
-            }
-            let (is_write, is_resp3) = (command.is_write(), self.protocol == Protocol::Resp3);
-            let request = Request { slot, is_write, is_resp3, commands: frame, ..Request::default() };
-            self.pipeline.add_request(client, request);
-            return Ok(());
+    fn is_exclusive(&self, command: Command<'_>) -> bool {
+        if command.spec.is_executable() {
+            return command.get_blocking_condition().is_some()
+                && !self.is_queueing
+                && self.is_authenticated();
         }
-        self.collect_replies().await;
-        // Boxing the rare paths keeps the future of an idle connection small.
-        Box::pin(self.execute_exclusive_command(command)).await
-    }
-
-    /// Executes a command while no other call of this connection is unfinished.
-    async fn execute_exclusive_command(&mut self, command: Command<'_>) -> CommandResult {
-        match (command.spec.name, self.client.clone()) {
-            ("quit", _) => {
-                self.is_closing = true;
-                self.create_writer().write_ok();
-            }
-            ("reset", _) => {
-                let output = std::mem::take(&mut self.output);
-                *self = Self { output, ..Self::new(self.id, self.backends.clone(), self.allows_non_atomic) };
-                self.create_writer().write_simple("RESET");
-            }
-            ("auth", _) if !self.is_queueing => self.execute_auth(command.arguments).await?,
-            ("hello", _) if !self.is_queueing => self.execute_hello(command.arguments).await?,
-            (_, None) => return Err("NOAUTH Authentication required.".into()),
-            (_, Some(client)) if self.is_queueing => self.continue_transaction(&client, command).await?,
-            (_, Some(client)) => self.execute_standalone_command(&client, command).await?,
-        }
-        Ok(())
-    }
-
-    async fn execute_standalone_command(&mut self, client: &Client, command: Command<'_>) -> CommandResult {
-        let mut writer = ReplyWriter::new(&mut self.output, self.protocol);
         match command.spec.name {
+            "reset" => true,
+            "exec" => self.is_queueing && !self.is_aborted && self.transaction.has_watches(),
+            "auth" | "hello" => !self.is_queueing,
+            "watch" | "scan" | "keys" | "dbsize" | "flushall" | "flushdb" => {
+                !self.is_queueing && self.is_authenticated()
+            }
+            _ => false,
+        }
+    }
+
+    /// Adds a command to the pipeline, or writes its reply.
+    fn start_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
+        if command.spec.is_executable() && self.is_authenticated() && !self.is_queueing {
+            return self.start_executable_command(command, frame);
+        }
+        match command.spec.name {
+            "quit" => self.is_closing = true,
+            _ if !self.is_authenticated() => return Err("NOAUTH Authentication required.".into()),
+            _ if self.is_queueing => return self.continue_transaction(command),
             "multi" => self.is_queueing = true,
-            "watch" => self.watch_keys(client, command).await?,
-            "unwatch" => self.transaction = Batch::default(),
+            "unwatch" => self.transaction = SplitRequest::default(),
             "exec" => return Err("ERR EXEC without MULTI".into()),
             "discard" => return Err("ERR DISCARD without MULTI".into()),
-            "scan" | "keys" | "dbsize" | "flushall" | "flushdb" => {
-                return Keyspace::open(client).await?.execute_command(command, &mut writer).await;
-            }
-            _ if !command.spec.is_executable() => return self.execute_local_command(command),
-            _ if command.get_keys().is_empty() => {
-                execute_keyless_command(command, read_wall_time(), &mut writer);
-                return Ok(());
-            }
-            name => {
-                if name == "mset" && !self.allows_non_atomic {
-                    return Err(CommandError::CROSS_SLOT);
-                }
-                let mut batch = Batch::default();
-                batch.add_command(command, true, self.protocol)?;
-                return batch.execute_batch(client, false, &mut writer).await;
-            }
+            _ => return self.execute_local_command(command),
         }
         self.create_writer().write_ok();
         Ok(())
     }
 
-    async fn continue_transaction(&mut self, client: &Client, command: Command<'_>) -> CommandResult {
-        let mut writer = ReplyWriter::new(&mut self.output, self.protocol);
+    fn start_executable_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
+        match command.compute_slot() {
+            Ok(Some(slot)) => self.requests.push_command(slot, command.is_write(), frame),
+            Ok(None) => execute_keyless_command(command, read_wall_time(), &mut self.create_writer()),
+            Err(error) if command.spec.name == "mset" && !self.allows_non_atomic => return Err(error),
+            Err(_) => {
+                let mut request = SplitRequest::default();
+                request.add_command(command, true, self.protocol)?;
+                self.requests.push_split_request(request, false, self.protocol);
+            }
+        }
+        Ok(())
+    }
+
+    fn continue_transaction(&mut self, command: Command<'_>) -> CommandResult {
         match command.spec.name {
             name @ ("exec" | "discard") => {
-                let (batch, is_aborted) = (std::mem::take(&mut self.transaction), self.is_aborted);
+                let (transaction, is_aborted) = (std::mem::take(&mut self.transaction), self.is_aborted);
                 (self.is_queueing, self.is_aborted) = (false, false);
                 match (name, is_aborted) {
-                    ("discard", _) => writer.write_ok(),
+                    ("discard", _) => self.create_writer().write_ok(),
                     (_, true) => {
-                        writer.write_error("EXECABORT Transaction discarded because of previous errors.")
+                        return Err("EXECABORT Transaction discarded because of previous errors.".into());
                     }
-                    (_, false) => batch.execute_batch(client, true, &mut writer).await?,
+                    (_, false) => self.requests.push_split_request(transaction, true, self.protocol),
                 }
             }
             _ if !command.spec.is_executable() => {
@@ -175,24 +177,70 @@ impl Session {
                 if !self.is_aborted {
                     self.transaction.add_command(command, self.allows_non_atomic, self.protocol)?;
                 }
-                writer.write_simple("QUEUED");
+                self.create_writer().write_simple("QUEUED");
             }
         }
         Ok(())
     }
 
-    /// Records the current version of each key. `EXEC` then requires the same versions.
-    async fn watch_keys(&mut self, client: &Client, command: Command<'_>) -> CommandResult {
-        let slot = command.compute_slot()?.expect("WATCH has a key");
-        for key in command.get_keys() {
-            let mut commands = Vec::new();
-            encode_request(&mut commands, &[b"RKV.VERSION", key]);
-            let reply =
-                super::fetch_reply(client, Request { slot, commands: &commands, ..Request::default() })
-                    .await?;
-            let version = reply.as_integer().ok_or(super::UNEXPECTED_REPLY)?;
-            self.transaction.add_watch(slot, key, version as u64)?;
+    /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
+    /// reply.
+    pub async fn execute_exclusive_request(&mut self, frame: &[u8]) -> Vec<u8> {
+        let arguments = split_arguments(frame);
+        let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
+        match self.execute_exclusive_command(command, frame).await {
+            Ok(()) => std::mem::take(&mut self.reply),
+            Err(error) => self.encode_refusal(error),
         }
+    }
+
+    async fn execute_exclusive_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
+        match (command.spec.name, self.client.clone()) {
+            ("reset", _) => {
+                *self = Self::new(self.id, self.backends.clone(), self.allows_non_atomic);
+                self.create_writer().write_simple("RESET");
+            }
+            ("auth", _) => self.execute_auth(command.arguments).await?,
+            ("hello", _) => self.execute_hello(command.arguments).await?,
+            (name, None) => unreachable!("'{name}' is exclusive only after authentication"),
+            ("watch", Some(client)) => self.watch_keys(&client, command).await?,
+            ("exec", Some(client)) => {
+                self.is_queueing = false;
+                self.reply =
+                    std::mem::take(&mut self.transaction).execute_watched(&client, self.protocol).await;
+            }
+            // A command in a batch does not block.
+            (_, Some(client)) if command.spec.is_executable() => {
+                let slot = command.compute_slot()?.ok_or("ERR the command names no key")?;
+                let is_resp3 = self.protocol == Protocol::Resp3;
+                let request =
+                    Request { slot, is_write: true, is_resp3, commands: frame, ..Request::default() };
+                self.reply = client.submit_request(request).await.map_err(convert_call_error)?.bytes;
+            }
+            (_, Some(client)) => {
+                Keyspace::open(&client).await?.execute_command(command, &mut self.create_writer()).await?
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the current versions of the keys and of their partition. `EXEC` then requires the same versions of the
+    /// keys, and that no absent key has been deleted since.
+    async fn watch_keys(&mut self, client: &Client, command: Command<'_>) -> CommandResult {
+        let (slot, keys) = (command.compute_slot()?.expect("WATCH has a key"), command.get_keys());
+        let partition_version = Keyspace::open(client).await?.fetch_commit_version(slot);
+        let mut commands = Vec::new();
+        keys.iter().for_each(|key| encode_request(&mut commands, &[b"RKV.VERSION", *key]));
+        let request = Request { slot, is_transaction: true, commands: &commands, ..Request::default() };
+        let reply = fetch_reply(client, request).await?;
+        let versions =
+            reply.as_array().filter(|versions| versions.len() == keys.len()).ok_or(UNEXPECTED_REPLY)?;
+        let partition_version = partition_version.await?;
+        for (key, version) in keys.iter().zip(versions) {
+            let version = version.as_integer().ok_or(UNEXPECTED_REPLY)? as Version;
+            self.transaction.add_watch(slot, key, version, partition_version)?;
+        }
+        self.create_writer().write_ok();
         Ok(())
     }
 }

@@ -1,88 +1,156 @@
-//! The byte stream of one client: framing, buffering and backpressure.
+//! The byte stream of one client, and its buffers. An idle connection holds none.
 
-use std::io;
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
-use rushkv_resp::{ParsedRequest, RequestParser};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-use super::session::Session;
+/// The most bytes of one read, and the size from which a reply is not copied.
+pub const CHUNK_BYTES: usize = 64 << 10;
+/// Closing a socket with unread input resets it, which can destroy the last replies. Input is therefore discarded
+/// until the client closes too, for at most this long.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Requests wait while this many reply bytes are unsent. It is large because clients send a whole pipeline
-/// before they read.
-const MAX_OUTPUT_BYTES: usize = 64 << 20;
-const MIN_READ_BYTES: usize = 4 << 10;
-const RETAINED_BUFFER_BYTES: usize = 64 << 10;
+thread_local! {
+    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
+}
 
-/// Serves requests until the client disconnects, quits or violates the protocol.
-pub async fn serve_stream(stream: impl AsyncRead + AsyncWrite, mut session: Session) -> io::Result<()> {
-    let (mut reader, mut writer) = tokio::io::split(stream);
-    let (mut parser, mut input) = (RequestParser::default(), Vec::new());
-    let (mut written_bytes, mut needs_flush) = (0, false);
-    loop {
-        let needs_input = execute_requests(&mut session, &mut parser, &mut input).await;
-        let unsent = &session.output[written_bytes..];
-        if session.is_closing && unsent.is_empty() {
-            return writer.shutdown().await;
+/// Replies that have not been sent.
+#[derive(Default)]
+pub struct Output {
+    chunks: VecDeque<Vec<u8>>,
+    /// The length of the prefix of the first chunk that has been sent.
+    offset: usize,
+    /// The total length of the chunks.
+    byte_count: usize,
+}
+
+impl Output {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn copy_reply(&mut self, reply: &[u8]) {
+        self.byte_count += reply.len();
+        match self.chunks.back_mut() {
+            Some(chunk) if chunk.len() + reply.len() <= CHUNK_BYTES => chunk.extend_from_slice(reply),
+            _ => self.chunks.push_back(reply.to_vec()),
         }
-        input.reserve(MIN_READ_BYTES);
-        let write_output = async {
-            match unsent {
-                [] => writer.flush().await.map(|()| 0),
-                _ => writer
-                    .write(unsent)
-                    .await
-                    .and_then(|size| (size > 0).then_some(size).ok_or(io::ErrorKind::WriteZero.into())),
-            }
-        };
-        tokio::select! {
-            biased;
-            size = write_output, if needs_flush || !unsent.is_empty() => {
-                let size = size?;
-                (written_bytes, needs_flush) = (written_bytes + size, size > 0);
-            }
-            size = reader.read_buf(&mut input), if needs_input => session.is_closing = size? == 0,
+    }
+
+    pub fn adopt_reply(&mut self, reply: Vec<u8>) {
+        if reply.len() < CHUNK_BYTES {
+            return self.copy_reply(&reply);
         }
-        // Moving the unsent bytes only once they are the smaller part keeps a large reply linear.
-        if written_bytes * 2 >= session.output.len() {
-            session.output.drain(..std::mem::take(&mut written_bytes));
-        }
-        for buffer in [&mut input, &mut session.output].into_iter().filter(|buffer| buffer.is_empty()) {
-            buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        self.byte_count += reply.len();
+        self.chunks.push_back(reply);
+    }
+}
+
+/// Received bytes that have not been executed.
+#[derive(Default)]
+pub struct Input {
+    bytes: Vec<u8>,
+    /// The length of the prefix of `bytes` that has been executed.
+    offset: usize,
+    /// Whether the client has shut down its side of the connection.
+    pub is_closed: bool,
+}
+
+impl Input {
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes[self.offset..]
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn consume_bytes(&mut self, byte_count: usize) {
+        self.offset += byte_count;
+        // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.
+        if self.offset > 0 && self.offset * 2 >= self.bytes.len() {
+            self.bytes = self.bytes[std::mem::take(&mut self.offset)..].to_vec();
         }
     }
 }
 
-/// Executes and removes complete requests, and returns whether more input is needed to continue.
-async fn execute_requests(session: &mut Session, parser: &mut RequestParser, input: &mut Vec<u8>) -> bool {
-    let mut offset = 0;
-    let needs_input = loop {
-        let (max_request_bytes, max_output_bytes) = match session.is_authenticated() {
-            true => (MAX_REQUEST_BYTES, MAX_OUTPUT_BYTES),
-            false => (MAX_UNAUTHENTICATED_BYTES, MAX_UNAUTHENTICATED_BYTES),
+pub struct Socket<Stream> {
+    stream: Stream,
+    pub input: Input,
+    pub output: Output,
+    /// Whether the last attempt to send was refused, because the client is not reading.
+    pub is_write_blocked: bool,
+    needs_flush: bool,
+}
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
+    pub fn new(stream: Stream) -> Self {
+        Self {
+            stream,
+            input: Input::default(),
+            output: Output::default(),
+            is_write_blocked: false,
+            needs_flush: false,
+        }
+    }
+
+    /// Sends as much output as the client accepts. It is ready if any was sent, or the client has stopped reading.
+    pub fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let (output, mut has_progress) = (&mut self.output, false);
+        while let Some(chunk) = output.chunks.front()
+            && let Poll::Ready(size) =
+                Pin::new(&mut self.stream).poll_write(context, &chunk[output.offset..])?
+        {
+            if size == 0 {
+                return Poll::Ready(Err(ErrorKind::WriteZero.into()));
+            }
+            (output.offset, has_progress, self.needs_flush) = (output.offset + size, true, true);
+            if output.offset == chunk.len() {
+                output.byte_count -= std::mem::take(&mut output.offset);
+                output.chunks.pop_front();
+            }
+        }
+        if self.needs_flush && output.chunks.is_empty() {
+            self.needs_flush = Pin::new(&mut self.stream).poll_flush(context)?.is_pending();
+        }
+        let was_write_blocked = std::mem::replace(&mut self.is_write_blocked, !output.chunks.is_empty());
+        if has_progress || self.is_write_blocked != was_write_blocked {
+            Poll::Ready(Ok(()))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Appends one read to the input, and returns its size.
+    pub fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            match ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer)) {
+                // A TLS client may shut down its side without announcing that.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
+                result => result?,
+            }
+            self.input.bytes.extend_from_slice(buffer.filled());
+            self.input.is_closed = buffer.filled().is_empty();
+            Poll::Ready(Ok(buffer.filled().len()))
+        })
+    }
+
+    /// Closes a connection whose output has been sent.
+    pub async fn close_stream(mut self) -> io::Result<()> {
+        self.stream.shutdown().await?;
+        let discard_input = async {
+            while !self.input.is_closed {
+                self.input.bytes.clear();
+                std::future::poll_fn(|context| self.poll_input(context)).await?;
+            }
+            Ok(())
         };
-        if session.is_closing || session.output.len() >= max_output_bytes {
-            break false;
-        }
-        parser.set_max_request_bytes(max_request_bytes);
-        match parser.parse_request(&input[offset..]) {
-            Ok(ParsedRequest::Incomplete) => break true,
-            Ok(ParsedRequest::Skipped { length }) => offset += length,
-            Ok(ParsedRequest::Request { length, frame }) => {
-                session.execute_request(&frame).await;
-                offset += length;
-            }
-            Ok(ParsedRequest::Oversized { length, error }) => {
-                session.refuse_request(error.into()).await;
-                offset += length;
-            }
-            Err(error) => {
-                session.refuse_request(format!("ERR {error}").into()).await;
-                session.is_closing = true;
-            }
-        }
-    };
-    session.collect_replies().await;
-    input.drain(..offset);
-    needs_input
+        tokio::time::timeout(LINGER_TIMEOUT, discard_input).await?
+    }
 }

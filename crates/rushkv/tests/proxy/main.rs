@@ -2,6 +2,8 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod pipelines;
+mod resources;
 mod support;
 
 use std::collections::BTreeSet;
@@ -10,7 +12,7 @@ use std::process::Command;
 
 use rushkv_client::{ClientConfig, Connection};
 
-use self::common::{BINARY, ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
+use self::common::{BINARY, ClusterSettings, PlainClient, TestCluster};
 use self::support::Proxy;
 
 #[test]
@@ -86,6 +88,38 @@ fn transactions_are_atomic_or_refused() {
     ]);
 }
 
+#[test]
+fn watch_detects_a_key_that_is_created_and_deleted() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let (mut client, mut other_client) = (proxy.connect(), proxy.connect());
+    let acquire_lock = |expected| [("MULTI", "OK"), ("SET {u}:lock 1", "QUEUED"), ("EXEC", expected)];
+    client.assert_replies(&[("WATCH {u}:lock", "OK")]);
+    other_client.assert_replies(&[("SET {u}:lock 2", "OK"), ("DEL {u}:lock", "1")]);
+    client.assert_replies(&[("WATCH {u}:other", "OK")]);
+    client.assert_replies(&acquire_lock("nil"));
+    // Neither an earlier deletion nor that of another key is a conflict.
+    cluster.run_admin(&["balance", "pause"]).unwrap();
+    client.assert_replies(&[("WATCH {u}:lock", "OK")]);
+    other_client.assert_replies(&[("SET {u}:other 2", "OK"), ("DEL {u}:other", "1")]);
+    client.assert_replies(&acquire_lock("[OK]"));
+}
+
+#[test]
+fn nested_multi_or_watch_aborts_the_transaction() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    for command in ["MULTI", "WATCH a"] {
+        proxy.connect().assert_replies(&[
+            ("MULTI", "OK"),
+            ("SET a 1", "QUEUED"),
+            (command, "-ERR"),
+            ("EXEC", "-EXECABORT"),
+            ("GET a", "nil"),
+        ]);
+    }
+}
+
 /// Returns the next cursor and the keys of one `SCAN`.
 fn scan_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
     let reply = client.execute_command(&format!("SCAN {cursor} MATCH key:* COUNT 7")).replace(['[', ']'], "");
@@ -112,32 +146,6 @@ fn keyspace_commands_cover_the_cluster_across_a_failover() {
     }
     assert_eq!(keys.into_iter().collect::<BTreeSet<_>>(), expected_keys);
     client.assert_replies(&[("DBSIZE", "1001"), ("FLUSHALL", "OK"), ("DBSIZE", "0"), ("GET other", "nil")]);
-}
-
-#[test]
-fn pipelined_writes_apply_once_and_in_order_through_failovers() {
-    let mut cluster = TestCluster::start(5);
-    let proxy = Proxy::start(&cluster, &[]);
-    let mut client = proxy.connect();
-    let (key_count, increment_count) = (64, 10);
-    let pipeline: String =
-        (0..key_count * increment_count).map(|index| format!("INCR n{}\r\n", index % key_count)).collect();
-    for round in 0..6 {
-        // Each fault begins while the pipeline is executing, and lasts until all of its replies are read.
-        client.stream.write_all(pipeline.as_bytes()).unwrap();
-        match round {
-            1 => cluster.freeze_node("server-1").unwrap(),
-            2 => cluster.resume_node("server-1").unwrap(),
-            4 => cluster.kill_nodes(&["server-2"]).unwrap(),
-            _ => {}
-        }
-        for expected_count in round * increment_count + 1..=(round + 1) * increment_count {
-            (0..key_count).for_each(|_| assert_eq!(client.read_reply(), Some(expected_count.to_string())));
-        }
-        if round == 3 {
-            cluster.wait_until_healthy(TIMEOUT).unwrap();
-        }
-    }
 }
 
 #[test]
@@ -204,21 +212,10 @@ async fn users_keep_their_permissions_over_tls() {
     assert!(bench.output().unwrap().status.success());
     let sidecar = Proxy::start(&cluster, &["--sidecar-credentials", &format!("{directory}/clients/inbox")]);
     sidecar.connect().assert_replies(&[("SET inbox:2 x", "OK"), ("GET secret", "-NOPERM")]);
-}
-
-#[test]
-fn connection_limit_is_enforced_and_released() {
-    let cluster = TestCluster::start(3);
-    let proxy = Proxy::start(&cluster, &["--max-connections", "1"]);
-    let mut client = proxy.connect();
-    client.assert_replies(&[("PING", "PONG")]);
-    assert_eq!(proxy.connect().read_reply().unwrap(), "-ERR max number of clients reached");
-    drop(client);
-    wait_until(TIMEOUT, || {
-        let mut client = proxy.connect();
-        client.stream.write_all(b"PING\r\n")?;
-        anyhow::ensure!(client.read_reply().as_deref() == Some("PONG"), "the connection was refused");
-        Ok(())
-    })
-    .unwrap();
+    // The keys share a slot, so the refused command is in one batch with the others.
+    sidecar.connect().assert_replies(&[
+        ("INCR inbox:{n}", "1"),
+        ("INCR {n}", "-NOPERM"),
+        ("INCR inbox:{n}", "2"),
+    ]);
 }

@@ -23,6 +23,17 @@ impl Proxy {
         Self { child, address }
     }
 
+    #[track_caller]
+    pub fn assert_peak_memory_below(&self, limit_bytes: u64) {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+        let peak_bytes = line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10;
+        assert!(
+            peak_bytes < limit_bytes,
+            "the proxy had {peak_bytes} resident bytes, expected below {limit_bytes}"
+        );
+    }
+
     pub fn connect(&self) -> PlainClient {
         PlainClient::connect(&self.address)
     }

@@ -1,0 +1,93 @@
+//! Batches: consecutive commands of a client's pipeline, of which a prefix runs as one request.
+//!
+//! The reply is the array of that prefix's replies, or the size of the first reply as an integer if not even that
+//! fits. The other commands have no effect, and the client sends them again.
+
+use rushkv_resp::ReplyWriter;
+use rushkv_resp::native::Batch;
+use rushkv_types::Random;
+
+use super::{Abort, Execution};
+use crate::command::Command;
+use crate::once::is_batch_complete;
+
+/// Returns whether `command` delimits a transaction inside a batch.
+#[inline]
+pub fn is_transaction_delimiter(command: &Command<'_>) -> bool {
+    !command.spec.is_executable() && matches!(command.spec.name, "multi" | "exec")
+}
+
+/// Yields each command outside a transaction, and each transaction with its `MULTI` and `EXEC`.
+fn split_steps<'a, 'c>(mut commands: &'a [Command<'c>]) -> impl Iterator<Item = &'a [Command<'c>]> {
+    std::iter::from_fn(move || {
+        let (first, rest) = commands.split_first()?;
+        let end = is_transaction_delimiter(first).then(|| rest.iter().position(is_transaction_delimiter));
+        commands.split_off(..end.flatten().map_or(1, |index| index + 2))
+    })
+}
+
+impl Execution<'_> {
+    /// Runs the steps of `commands` until a reply does not fit, or the request would become long.
+    pub(super) fn run_batch(&mut self, commands: &[Command<'_>], batch: Batch) -> Result<(), Abort> {
+        if let Some(predecessor) = batch.predecessor {
+            let view = self.overlay.get_base();
+            if !self
+                .client_id
+                .map_or(Ok(false), |client_id| is_batch_complete(view, client_id, predecessor))?
+            {
+                self.reply.write_array_header(0);
+                return Ok(());
+            }
+        }
+        let step_count = split_steps(commands).count();
+        self.reply.write_array_header(step_count);
+        let (header_end, mut random) = (self.reply.buffer.len(), Random::new(self.environment.seed));
+        let (mut executed_count, mut mutation_count, mut is_missing) = (0, 0, false);
+        let mut first_reply_bytes = 0;
+        for step in split_steps(commands) {
+            self.overlay.absorb_mutations(self.mutations)?;
+            self.environment.seed = random.draw_u64();
+            let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
+            let result = match step {
+                [_, commands @ .., _] => self.run_transaction(commands, &[]),
+                _ => self.run_command(step[0]),
+            };
+            match result {
+                // The remaining steps still run, so that the view learns their misses too.
+                Err(Abort::Miss) => is_missing = true,
+                Err(Abort::Oversized(_)) if is_missing => break,
+                result => result?,
+            }
+            if self.reply.buffer.len() - header_end > batch.max_reply_bytes as usize {
+                first_reply_bytes = self.reply.buffer.len() - header_end;
+                self.reply.buffer.truncate(reply_length);
+                self.mutations.truncate(mutation_offset);
+                break;
+            }
+            executed_count += 1;
+            if executed_count < step_count {
+                mutation_count += self.mutations.iter_from(mutation_offset).count() as u64;
+                // All writes of a request share its version, so a later one would not change a version that has
+                // been reported.
+                if self.mutations.is_version_reported
+                    || !self.overlay.get_base().has_spare_work(mutation_count)
+                {
+                    break;
+                }
+            }
+        }
+        if is_missing {
+            return Err(Abort::Miss);
+        }
+        if executed_count < step_count {
+            let mut header = Vec::new();
+            let mut writer = ReplyWriter::new(&mut header, self.reply.protocol);
+            match executed_count {
+                0 => writer.write_unsigned(first_reply_bytes as u64),
+                _ => writer.write_array_header(executed_count),
+            }
+            self.reply.buffer.splice(self.reply_offset..header_end, header);
+        }
+        Ok(())
+    }
+}

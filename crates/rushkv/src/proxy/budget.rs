@@ -1,0 +1,156 @@
+//! The memory limit that the connections of one thread share.
+//!
+//! Pipelines shorten as the memory fills up, and large transfers wait for spare memory. Closing a connection is the
+//! last resort.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
+
+/// How long connections wait without any spare memory before the largest ones are closed.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How much of the budget is in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    /// Less than a quarter.
+    Low,
+    /// Less than half.
+    Moderate,
+    High,
+}
+
+/// The memory of one connection.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub total_bytes: usize,
+    /// The part that does not end with an unfinished call, and may stay until the client reads or sends more.
+    pub buffered_bytes: usize,
+}
+
+/// The usage of a connection, or `None` once it has been closed to free memory.
+type Charge = Rc<Cell<Option<Usage>>>;
+
+pub struct MemoryBudget {
+    limit_bytes: usize,
+    used_bytes: Cell<usize>,
+    connections: RefCell<BTreeMap<u64, (Charge, AbortHandle)>>,
+    /// When to close the largest connections, if connections are waiting for memory.
+    admission_deadline: Cell<Option<Instant>>,
+    spare_memory: Notify,
+}
+
+impl MemoryBudget {
+    pub fn new(limit_bytes: usize) -> Rc<Self> {
+        let (used_bytes, connections, admission_deadline, spare_memory) = Default::default();
+        Rc::new(Self { limit_bytes, used_bytes, connections, admission_deadline, spare_memory })
+    }
+
+    /// Spawns the task of the connection `id`. It is aborted if its memory is needed.
+    pub fn spawn_connection<Task: Future + 'static>(
+        self: &Rc<Self>,
+        id: u64,
+        create_task: impl FnOnce(MemoryAccount) -> Task,
+    ) {
+        let charge = Rc::new(Cell::new(Some(Usage::default())));
+        let task = create_task(MemoryAccount { budget: self.clone(), id, charge: charge.clone() });
+        self.connections.borrow_mut().insert(id, (charge, tokio::task::spawn_local(task).abort_handle()));
+    }
+
+    fn get_pressure(&self) -> Pressure {
+        match self.used_bytes.get() {
+            used_bytes if used_bytes < self.limit_bytes / 4 => Pressure::Low,
+            used_bytes if used_bytes < self.limit_bytes / 2 => Pressure::Moderate,
+            _ => Pressure::High,
+        }
+    }
+
+    fn replace_charge(&self, charge: &Charge, usage: Option<Usage>) {
+        let Some(old_usage) = charge.get() else { return };
+        charge.set(usage);
+        self.used_bytes
+            .set(self.used_bytes.get() - old_usage.total_bytes + usage.unwrap_or_default().total_bytes);
+        if self.get_pressure() < Pressure::High && self.admission_deadline.take().is_some() {
+            self.spare_memory.notify_waiters();
+        }
+    }
+
+    fn sum_buffered_bytes(&self) -> usize {
+        let connections = self.connections.borrow();
+        connections.values().filter_map(|(charge, _)| charge.get()).map(|usage| usage.buffered_bytes).sum()
+    }
+
+    #[cold]
+    fn close_largest_connection(&self, get_size: fn(Usage) -> usize) {
+        let connections = self.connections.borrow();
+        let largest = connections.iter().max_by_key(|(_, (charge, _))| charge.get().map(get_size));
+        let (id, (charge, task)) = largest.expect("memory is charged to a connection");
+        eprintln!(
+            "client buffers hold {} of {} bytes; closing connection {id}, which holds {}",
+            self.used_bytes.get(),
+            self.limit_bytes,
+            charge.get().unwrap_or_default().total_bytes
+        );
+        self.replace_charge(charge, None);
+        task.abort();
+    }
+}
+
+/// One connection's share of a [`MemoryBudget`]. Dropping it releases the share.
+pub struct MemoryAccount {
+    budget: Rc<MemoryBudget>,
+    id: u64,
+    charge: Charge,
+}
+
+impl MemoryAccount {
+    pub fn get_pressure(&self) -> Pressure {
+        self.budget.get_pressure()
+    }
+
+    /// Returns the size of the largest reply for which a connection may reserve memory beyond its own limit.
+    pub fn get_max_reply_bytes(&self) -> usize {
+        match self.get_pressure() {
+            Pressure::High => (self.budget.limit_bytes / 4 * 3).saturating_sub(self.budget.used_bytes.get()),
+            _ => usize::MAX,
+        }
+    }
+
+    /// Records that the connection has `usage`, and closes the largest connections while the limit is exceeded.
+    pub fn set_charge(&self, usage: Usage) {
+        self.budget.replace_charge(&self.charge, Some(usage));
+        while self.budget.used_bytes.get() > self.budget.limit_bytes {
+            self.budget.close_largest_connection(|usage| usage.total_bytes);
+        }
+    }
+
+    /// Returns once the pressure is not high, which it enforces after [`ADMISSION_TIMEOUT`] if clients are the cause.
+    pub async fn wait_for_spare_memory(&self) {
+        let budget = &self.budget;
+        while budget.get_pressure() == Pressure::High {
+            let deadline =
+                budget.admission_deadline.get().unwrap_or_else(|| Instant::now() + ADMISSION_TIMEOUT);
+            budget.admission_deadline.set(Some(deadline));
+            if Instant::now() < deadline {
+                _ = tokio::time::timeout_at(deadline, budget.spare_memory.notified()).await;
+                continue;
+            }
+            budget.admission_deadline.set(Some(Instant::now() + ADMISSION_TIMEOUT));
+            while budget.sum_buffered_bytes() >= budget.limit_bytes / 4 {
+                budget.close_largest_connection(|usage| usage.buffered_bytes);
+            }
+        }
+    }
+}
+
+impl Drop for MemoryAccount {
+    fn drop(&mut self) {
+        self.budget.replace_charge(&self.charge, None);
+        self.budget.connections.borrow_mut().remove(&self.id);
+    }
+}

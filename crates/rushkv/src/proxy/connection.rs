@@ -1,0 +1,224 @@
+//! The loop of one client connection: framing, backpressure and its share of the memory.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::Poll;
+use std::time::Duration;
+
+use rushkv_client::ReplyAllowance;
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
+use rushkv_resp::{ParsedRequest, RequestParser};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Sleep;
+
+use super::budget::{MemoryAccount, Pressure, Usage};
+use super::session::{Dispatch, Session};
+use super::socket::{CHUNK_BYTES, Socket};
+
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The size from which a request or a reply needs spare memory.
+const LARGE_TRANSFER_BYTES: usize = 256 << 10;
+
+/// The limits at which a connection gets backpressure.
+#[derive(Clone, Copy)]
+struct Limits {
+    step_count: usize,
+    /// The limit for the requests in the pipeline, and that for their replies.
+    pipeline_bytes: usize,
+    output_bytes: usize,
+    /// The limit for unexecuted requests while the client is not reading.
+    blocked_input_bytes: usize,
+}
+
+impl Limits {
+    /// Many clients send a whole pipeline before they read, and would deadlock if the proxy stopped reading too.
+    const LOW_PRESSURE: Self = Self {
+        step_count: 8192,
+        pipeline_bytes: 8 << 20,
+        output_bytes: 64 << 20,
+        blocked_input_bytes: 32 << 20,
+    };
+    const MODERATE_PRESSURE: Self = Self { output_bytes: 1 << 20, ..Self::LOW_PRESSURE };
+    const HIGH_PRESSURE: Self =
+        Self { step_count: 32, pipeline_bytes: 16 << 10, output_bytes: 16 << 10, blocked_input_bytes: 0 };
+    const UNAUTHENTICATED: Self = Self { output_bytes: MAX_UNAUTHENTICATED_BYTES, ..Self::HIGH_PRESSURE };
+}
+
+/// Why the execution of the input has stopped.
+#[derive(PartialEq, Eq)]
+enum Stop {
+    /// The rest of the input is at most a part of one request.
+    NeedsInput,
+    Backpressure,
+    /// This request runs alone, and the pipeline is empty.
+    Exclusive(Vec<u8>),
+}
+
+struct Connection<Stream> {
+    socket: Socket<Stream>,
+    parser: RequestParser,
+    session: Session,
+    account: MemoryAccount,
+    /// Whether the connection may receive the rest of a large request, and is charged for a value of the maximum size.
+    has_input_grant: bool,
+    authentication_timer: Option<Pin<Box<Sleep>>>,
+}
+
+/// Serves requests until the client has all replies and has disconnected, quit or violated the protocol.
+pub async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    session: Session,
+    account: MemoryAccount,
+) -> io::Result<()> {
+    let (socket, parser) = (Socket::new(stream), RequestParser::default());
+    let mut connection =
+        Connection { socket, parser, session, account, has_input_grant: false, authentication_timer: None };
+    connection.serve_requests().await?;
+    connection.socket.close_stream().await
+}
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
+    async fn serve_requests(&mut self) -> io::Result<()> {
+        loop {
+            let pressure = self.account.get_pressure();
+            let limits = match pressure {
+                _ if !self.session.is_authenticated() => Limits::UNAUTHENTICATED,
+                Pressure::Low => Limits::LOW_PRESSURE,
+                Pressure::Moderate => Limits::MODERATE_PRESSURE,
+                Pressure::High => Limits::HIGH_PRESSURE,
+            };
+            self.session.requests.collect_replies(&mut self.socket.output);
+            let stop = self.execute_input(limits);
+            if let Stop::Exclusive(frame) = stop {
+                // Boxing the rare path keeps the future of an idle connection small.
+                Box::pin(self.execute_exclusive_request(&frame)).await?;
+                continue;
+            }
+            let allowance = ReplyAllowance {
+                total_bytes: limits.pipeline_bytes,
+                oldest_bytes: self.account.get_max_reply_bytes().max(LARGE_TRANSFER_BYTES),
+            };
+            let has_reply_memory = self.socket.output.get_byte_count() >= limits.output_bytes
+                || self.session.send_requests(allowance);
+            let is_input_finished =
+                self.session.is_closing || (self.socket.input.is_closed && stop == Stop::NeedsInput);
+            if is_input_finished
+                && self.session.requests.is_empty()
+                && self.socket.output.get_byte_count() == 0
+            {
+                return Ok(());
+            }
+            let input_bytes = self.socket.input.get_bytes().len();
+            let is_request_large = stop == Stop::NeedsInput && input_bytes >= LARGE_TRANSFER_BYTES;
+            self.has_input_grant = is_request_large && (self.has_input_grant || pressure < Pressure::High);
+            let has_input_memory = !is_request_large || self.has_input_grant;
+            let has_input_room = match stop {
+                Stop::NeedsInput => has_input_memory,
+                _ => self.socket.is_write_blocked && input_bytes < limits.blocked_input_bytes,
+            };
+            self.update_charge(0);
+            let should_read = has_input_room && !self.session.is_closing && !self.socket.input.is_closed;
+            let is_throttled = stop == Stop::Backpressure && pressure == Pressure::High;
+            self.wait_for_progress(should_read, is_throttled || !has_reply_memory || !has_input_memory)
+                .await?;
+        }
+    }
+
+    /// Starts and removes complete requests.
+    fn execute_input(&mut self, limits: Limits) -> Stop {
+        let (session, input, mut offset) = (&mut self.session, self.socket.input.get_bytes(), 0);
+        let output = &mut self.socket.output;
+        let is_authenticated = session.is_authenticated();
+        self.parser.set_max_request_bytes(if is_authenticated {
+            MAX_REQUEST_BYTES
+        } else {
+            MAX_UNAUTHENTICATED_BYTES
+        });
+        let stop = loop {
+            if session.is_closing
+                || output.get_byte_count() >= limits.output_bytes
+                || session.requests.is_full(limits.step_count, limits.pipeline_bytes)
+            {
+                break Stop::Backpressure;
+            }
+            match self.parser.parse_request(&input[offset..]) {
+                Ok(ParsedRequest::Incomplete) => break Stop::NeedsInput,
+                Ok(ParsedRequest::Skipped { length }) => offset += length,
+                Ok(ParsedRequest::Request { length, frame }) => match session.dispatch_request(&frame) {
+                    Dispatch::Started => offset += length,
+                    Dispatch::Exclusive if !session.requests.is_empty() => break Stop::Backpressure,
+                    Dispatch::Exclusive => {
+                        offset += length;
+                        break Stop::Exclusive(frame.into_owned());
+                    }
+                },
+                Ok(ParsedRequest::Oversized { length, error }) => {
+                    session.refuse_request(error.into());
+                    offset += length;
+                }
+                Err(error) => {
+                    session.refuse_request(format!("ERR {error}").into());
+                    session.is_closing = true;
+                }
+            }
+            session.requests.collect_replies(output);
+        };
+        self.socket.input.consume_bytes(offset);
+        stop
+    }
+
+    /// Executes a request that runs alone, and sends the earlier replies meanwhile.
+    async fn execute_exclusive_request(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.update_charge(frame.len());
+        let mut execution = pin!(self.session.execute_exclusive_request(frame));
+        let reply = poll_fn(|context| match execution.as_mut().poll(context) {
+            Poll::Ready(reply) => Poll::Ready(io::Result::Ok(reply)),
+            Poll::Pending => {
+                _ = self.socket.poll_output(context)?;
+                Poll::Pending
+            }
+        })
+        .await?;
+        self.socket.output.adopt_reply(reply);
+        Ok(())
+    }
+
+    fn update_charge(&self, extra_bytes: usize) {
+        let granted_bytes = if self.has_input_grant { MAX_VALUE_BYTES } else { 0 };
+        let buffered_bytes = self.socket.input.get_memory_bytes().max(granted_bytes)
+            + self.socket.output.get_byte_count()
+            + self.session.get_transaction_bytes();
+        let total_bytes = buffered_bytes + self.session.requests.get_memory_bytes() + extra_bytes;
+        let buffered_bytes = if self.session.requests.has_calls() { buffered_bytes } else { total_bytes };
+        self.account.set_charge(Usage { total_bytes, buffered_bytes });
+    }
+
+    /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory.
+    async fn wait_for_progress(&mut self, should_read: bool, needs_memory: bool) -> io::Result<()> {
+        let timer = self.authentication_timer.take();
+        self.authentication_timer = (!self.session.is_authenticated())
+            .then(|| timer.unwrap_or_else(|| Box::pin(tokio::time::sleep(AUTHENTICATION_TIMEOUT))));
+        let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
+        let mut read_bytes = 0;
+        poll_fn(|context| {
+            if self.authentication_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready())
+            {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            let mut has_progress = self.socket.poll_output(context)?.is_ready();
+            has_progress |= self.session.requests.poll_results(context).is_ready();
+            has_progress |= spare_memory.as_mut().is_some_and(|wait| wait.as_mut().poll(context).is_ready());
+            if should_read && let Poll::Ready(size) = self.socket.poll_input(context)? {
+                (read_bytes, has_progress) = (size, true);
+            }
+            if has_progress { Poll::Ready(io::Result::Ok(())) } else { Poll::Pending }
+        })
+        .await?;
+        // A long pipeline must not delay the other connections, or the sending of its own calls.
+        if read_bytes == CHUNK_BYTES {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}

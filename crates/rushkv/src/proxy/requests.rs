@@ -1,0 +1,131 @@
+//! The unanswered requests of one connection, on a [`Pipeline`].
+
+use std::task::{Context, Poll};
+
+use rushkv_client::{BatchId, BatchSender, CallError, Client, Pipeline, ReplyAllowance, Request};
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::Slot;
+use tokio::sync::mpsc;
+
+use super::convert_call_error;
+use super::multi_key::{MergePlan, PartResults, SplitRequest};
+use super::socket::Output;
+
+/// What the result of a step is for.
+enum Purpose {
+    /// It is the reply to a request.
+    Reply,
+    /// It is one of several, which the plan of the last one merges.
+    Part(Option<Box<MergePlan>>),
+}
+
+/// Requests in the order of their arrival.
+pub struct Requests {
+    pipeline: Pipeline<Purpose>,
+    sender: BatchSender,
+    receiver: mpsc::UnboundedReceiver<(BatchId, Result<Vec<u8>, CallError>)>,
+    /// The finished parts of the oldest request.
+    part_results: PartResults,
+    /// The memory of the merge plans in `pipeline`.
+    plan_bytes: usize,
+}
+
+impl Requests {
+    pub fn new() -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Self {
+            pipeline: Pipeline::default(),
+            sender,
+            receiver,
+            part_results: PartResults::default(),
+            plan_bytes: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pipeline.get_step_count() == 0
+    }
+
+    /// Returns whether the requests have reached `max_step_count` or `max_bytes`, or their replies twice `max_bytes`.
+    pub fn is_full(&self, max_step_count: usize, max_bytes: usize) -> bool {
+        self.pipeline.get_step_count() >= max_step_count
+            || self.pipeline.get_request_bytes() + self.plan_bytes >= max_bytes
+            || self.pipeline.get_reply_bytes() >= 2 * max_bytes
+    }
+
+    /// Returns whether any call is unfinished. Each holds a clone of the sender.
+    pub fn has_calls(&self) -> bool {
+        self.sender.strong_count() > 1
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.pipeline.get_memory_bytes() + self.part_results.get_memory_bytes() + self.plan_bytes
+    }
+
+    /// Adds a command whose keys are in `slot`.
+    pub fn push_command(&mut self, slot: Slot, is_write: bool, frame: &[u8]) {
+        self.pipeline.push_step(slot, is_write, frame, Purpose::Reply);
+    }
+
+    /// Adds a request that the proxy has answered itself.
+    pub fn push_reply(&mut self, reply: &[u8]) {
+        self.pipeline.push_reply(reply, Purpose::Reply);
+    }
+
+    /// Adds a transaction without watches, or a command whose keys span slots.
+    pub fn push_split_request(&mut self, request: SplitRequest, is_transaction: bool, protocol: Protocol) {
+        let (parts, plan) = request.into_parts(is_transaction, protocol);
+        let Some((last_part, other_parts)) = parts.split_last() else {
+            return self.push_reply(&plan.merge_results(PartResults::default()));
+        };
+        for part in other_parts {
+            self.pipeline.push_step(part.slot, part.is_write, &part.commands, Purpose::Part(None));
+        }
+        self.plan_bytes += plan.get_memory_bytes();
+        let purpose = Purpose::Part(Some(Box::new(plan)));
+        self.pipeline.push_step(last_part.slot, last_part.is_write, &last_part.commands, purpose);
+    }
+
+    /// See [`Pipeline::send_batches`].
+    pub fn send_batches(&mut self, client: &Client, protocol: Protocol, allowance: ReplyAllowance) -> bool {
+        self.pipeline.shrink_tables();
+        let is_resp3 = protocol == Protocol::Resp3;
+        self.pipeline.send_batches(allowance, |request, id| {
+            client.submit_batch(Request { is_resp3, ..request }, id, &self.sender)
+        })
+    }
+
+    /// Records the results of all finished calls. It is ready if there was one.
+    pub fn poll_results(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Poll::Ready(first_result) = self.receiver.poll_recv(context) else { return Poll::Pending };
+        for (id, result) in
+            first_result.into_iter().chain(std::iter::from_fn(|| self.receiver.try_recv().ok()))
+        {
+            self.pipeline.complete_batch(id, result);
+        }
+        Poll::Ready(())
+    }
+
+    /// Moves the replies of the oldest requests to `output`, as far as they are finished.
+    pub fn collect_replies(&mut self, output: &mut Output) {
+        while let Some((purpose, result)) = self.pipeline.pop_result() {
+            match (purpose, result) {
+                (Purpose::Reply, Ok(reply)) if reply.spilled() => output.adopt_reply(reply.into_vec()),
+                (Purpose::Reply, Ok(reply)) => output.copy_reply(&reply),
+                (Purpose::Reply, Err(error)) => {
+                    let mut reply = Vec::new();
+                    ReplyWriter::new(&mut reply, Protocol::Resp2).write_error(convert_call_error(*error));
+                    output.adopt_reply(reply);
+                }
+                (Purpose::Part(plan), result) => {
+                    self.part_results
+                        .push_result(result.map(|reply| reply.into_vec()).map_err(|error| *error));
+                    if let Some(plan) = plan {
+                        self.plan_bytes -= plan.get_memory_bytes();
+                        output.adopt_reply(plan.merge_results(std::mem::take(&mut self.part_results)));
+                    }
+                }
+            }
+        }
+    }
+}

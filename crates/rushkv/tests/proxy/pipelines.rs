@@ -1,0 +1,110 @@
+//! The order of pipelined commands.
+
+use std::io::Write;
+use std::net::Shutdown;
+
+use crate::common::{TIMEOUT, TestCluster};
+use crate::support::Proxy;
+
+#[test]
+fn pipelined_writes_apply_once_and_in_order_through_failovers() {
+    let mut cluster = TestCluster::start(5);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    let (key_count, increment_count) = (64, 10);
+    let pipeline: String =
+        (0..key_count * increment_count).map(|index| format!("INCR n{}\r\n", index % key_count)).collect();
+    for round in 0..6 {
+        // Each fault begins while the pipeline is executing, and lasts until all of its replies are read.
+        client.stream.write_all(pipeline.as_bytes()).unwrap();
+        match round {
+            1 => cluster.freeze_node("server-1").unwrap(),
+            2 => cluster.resume_node("server-1").unwrap(),
+            4 => cluster.kill_nodes(&["server-2"]).unwrap(),
+            _ => {}
+        }
+        for expected_count in round * increment_count + 1..=(round + 1) * increment_count {
+            (0..key_count).for_each(|_| assert_eq!(client.read_reply(), Some(expected_count.to_string())));
+        }
+        if round == 3 {
+            cluster.wait_until_healthy(TIMEOUT).unwrap();
+        }
+    }
+}
+
+#[test]
+fn pipeline_on_one_slot_keeps_its_order_while_the_primary_fails() {
+    let mut cluster = TestCluster::start(5);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    let partition = rushkv_types::get_partition(rushkv_types::compute_slot(b"n"), 32) as usize;
+    let (pipeline, repetition_count) = ("GET n\r\nINCR n\r\nMULTI\r\nINCR n\r\nGET n\r\nEXEC\r\n", 20_000);
+    client.assert_replies(&[("SET n 0", "OK")]);
+    let mut count = 0;
+    for is_frozen in [true, false] {
+        let status = cluster.wait_until_healthy(TIMEOUT).unwrap();
+        let primary = cluster.find_node(&status.partitions[partition].primary).unwrap();
+        client.stream.write_all(pipeline.repeat(repetition_count).as_bytes()).unwrap();
+        let mut writer = client.stream.try_clone().unwrap();
+        // The second half is sent while the primary fails.
+        let sender =
+            std::thread::spawn(move || writer.write_all(pipeline.repeat(repetition_count).as_bytes()));
+        match is_frozen {
+            true => cluster.freeze_node(&primary).unwrap(),
+            false => cluster.kill_nodes(&[&primary]).unwrap(),
+        }
+        for _ in 0..2 * repetition_count {
+            let replies = [(); 6].map(|()| client.read_reply().unwrap()).join(" ");
+            assert_eq!(replies, format!("{count} {} OK QUEUED QUEUED [{1} {1}]", count + 1, count + 2));
+            count += 2;
+        }
+        sender.join().unwrap().unwrap();
+        if is_frozen {
+            cluster.resume_node(&primary).unwrap();
+        }
+    }
+}
+
+#[test]
+fn pipeline_on_one_slot_shares_log_entries_but_no_reported_version() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    client.execute_pipeline(&["INCR n"; 1000]);
+    let version: u64 = client.execute_command("RKV.VERSION n").parse().unwrap();
+    assert!(version < 500, "1000 pipelined writes took {version} log entries");
+    let replies = client.execute_pipeline(&["INCR n", "RKV.VERSION n", "INCR n"]);
+    client.assert_replies(&[(&format!("RKV.IFVERSION n {} DEL n", replies[1]), "-CONFLICT")]);
+}
+
+#[test]
+fn replies_that_exceed_their_reservation_arrive_in_order() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut commands = Vec::new();
+    for size in [10, 3_000_000, 20, 40_000, 500_000] {
+        commands.extend([
+            format!("SETRANGE k {} x", size - 1),
+            "GET k".into(),
+            "GETDEL k".into(),
+            "GET k".into(),
+        ]);
+    }
+    for replies in proxy.connect().execute_pipeline(&commands).chunks(4) {
+        let size: usize = replies[0].parse().unwrap();
+        assert_eq!((replies[1].len(), replies[2].len(), &*replies[3]), (size, size, "nil"));
+    }
+}
+
+#[test]
+fn half_closed_connection_loses_no_command_or_reply() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let (mut client, increment_count) = (proxy.connect(), 20_000);
+    write!(client.stream, "{}DBSIZE\r\nGET n\r\nINCR", "INCR n\r\n".repeat(increment_count)).unwrap();
+    client.stream.shutdown(Shutdown::Write).unwrap();
+    for expected in (1..=increment_count).chain([1, increment_count]) {
+        assert_eq!(client.read_reply(), Some(expected.to_string()));
+    }
+    assert_eq!(client.read_reply(), None);
+}

@@ -1,0 +1,79 @@
+//! The limits of connections and memory.
+
+use std::io::Write;
+use std::time::Duration;
+
+use crate::common::{PlainClient, TIMEOUT, TestCluster, wait_until};
+use crate::support::Proxy;
+
+const VALUE_BYTES: usize = 4 << 20;
+
+#[test]
+fn connection_limit_is_enforced_and_released() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &["--max-connections", "1"]);
+    let mut client = proxy.connect();
+    client.assert_replies(&[("PING", "PONG")]);
+    assert_eq!(proxy.connect().read_reply().unwrap(), "-ERR max number of clients reached");
+    drop(client);
+    wait_until(TIMEOUT, || {
+        let mut client = proxy.connect();
+        client.stream.write_all(b"PING\r\n")?;
+        anyhow::ensure!(client.read_reply().as_deref() == Some("PONG"), "the connection was refused");
+        Ok(())
+    })
+    .unwrap();
+}
+
+/// Starts a proxy with one thread, and stores 32 values of [`VALUE_BYTES`] in different slots.
+fn start_loaded_proxy(cluster: &TestCluster) -> Proxy {
+    let proxy = Proxy::start(cluster, &["--threads", "1"]);
+    let mut client = proxy.connect();
+    for index in 0..32 {
+        client.assert_replies(&[(
+            &format!("SETRANGE k{index} {} x", VALUE_BYTES - 1),
+            &VALUE_BYTES.to_string(),
+        )]);
+    }
+    proxy
+}
+
+fn send_reads(proxy: &Proxy, read_count: usize) -> PlainClient {
+    let mut client = proxy.connect();
+    let pipeline: String = (0..read_count).map(|index| format!("GET k{}\r\n", index % 32)).collect();
+    client.stream.write_all(pipeline.as_bytes()).unwrap();
+    client
+}
+
+fn read_values(client: &mut PlainClient, read_count: usize) {
+    (0..read_count).for_each(|_| assert_eq!(client.read_reply().map(|value| value.len()), Some(VALUE_BYTES)));
+}
+
+#[test]
+fn clients_that_do_not_read_get_backpressure_and_later_their_replies() {
+    let cluster = TestCluster::start(3);
+    let proxy = start_loaded_proxy(&cluster);
+    let mut clients: Vec<_> = (0..5).map(|_| send_reads(&proxy, 2_000)).collect();
+    std::thread::sleep(Duration::from_secs(2));
+    read_values(&mut send_reads(&proxy, 4), 4);
+    read_values(&mut clients[0], 40);
+    proxy.assert_peak_memory_below(400 << 20);
+}
+
+#[test]
+fn many_clients_that_do_not_read_are_closed_and_the_others_served() {
+    let cluster = TestCluster::start(3);
+    let proxy = start_loaded_proxy(&cluster);
+    let _clients: Vec<_> = (0..60).map(|_| send_reads(&proxy, 2_000)).collect();
+    proxy.connect().assert_replies(&[("INCR n", "1")]);
+    read_values(&mut send_reads(&proxy, 2), 2);
+    proxy.assert_peak_memory_below(400 << 20);
+}
+
+#[test]
+fn merged_reply_is_limited() {
+    let cluster = TestCluster::start(3);
+    let proxy = start_loaded_proxy(&cluster);
+    let keys: String = (0..32).map(|index| format!(" k{index}")).collect();
+    proxy.connect().assert_replies(&[(&format!("MGET{keys}"), "-ERR reply"), (&format!("DEL{keys}"), "32")]);
+}
