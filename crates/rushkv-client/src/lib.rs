@@ -5,6 +5,7 @@
 
 #[cfg(feature = "tokio")]
 mod asynchronous;
+mod cluster_pin;
 mod error;
 mod pipeline;
 mod sans_io;
@@ -12,6 +13,7 @@ mod settings;
 
 #[cfg(feature = "tokio")]
 pub use asynchronous::*;
+pub use cluster_pin::{CLUSTER_COMMAND, ClusterPin};
 pub use error::{CallError, Cause, is_retryable_error, parse_moved_error};
 pub use pipeline::{BatchId, Pipeline, ReplyAllowance, StepResult};
 pub use sans_io::{CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport};

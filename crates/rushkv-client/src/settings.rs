@@ -4,6 +4,8 @@ use std::fmt;
 
 use rushkv_types::{Address, Duration};
 
+use crate::ClusterPin;
+
 /// A user name and password. `Debug` omits the password.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Credentials {
@@ -31,6 +33,8 @@ impl fmt::Debug for Credentials {
 pub struct ClientSettings {
     /// Client addresses of any servers. The client learns the other addresses from them.
     pub addresses: Vec<Address>,
+    /// The cluster that every server must belong to. Clones of the settings share it.
+    pub cluster: ClusterPin,
     /// Sent on every new connection.
     pub credentials: Option<Credentials>,
     /// The time for which a call is retried. The default exceeds the 10 s that a reconfiguration may take.
@@ -56,6 +60,7 @@ impl ClientSettings {
     pub fn new(addresses: Vec<Address>) -> Self {
         Self {
             addresses,
+            cluster: ClusterPin::default(),
             credentials: None,
             call_timeout: Duration::from_secs(15),
             connection_timeout: Duration::from_secs(1),

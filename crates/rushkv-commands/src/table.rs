@@ -194,6 +194,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_server("readonly", 1, Access::Connection),
     define_server("readwrite", 1, Access::Connection),
     define_server("asking", 1, Access::Connection),
+    define_server("rkv.cluster", -1, Access::Connection),
     define_server("rkv.native", 2, Access::Connection),
     define_server("rkv.admin", 2, Access::Admin),
     define_server("rkv.verify", 2, Access::Admin),

@@ -9,7 +9,7 @@ use rushkv_types::control::{
     ToManager,
 };
 use rushkv_types::driver::Host;
-use rushkv_types::{MapDelta, PartitionId, StoreState};
+use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState};
 
 use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
@@ -22,6 +22,11 @@ use crate::wall_clock::WallSample;
 use crate::{Notification, Replicator};
 
 impl Replicator {
+    /// Returns the cluster that the store has joined.
+    pub fn get_cluster(&self) -> Option<ClusterId> {
+        self.context.checkpoint.cluster
+    }
+
     pub(crate) fn is_registered(&self) -> bool {
         self.context.member.incarnation != 0
     }

@@ -1,6 +1,6 @@
 //! The native protocol: tagged calls with out-of-order replies, exactly-once envelopes and pushed routes.
 //!
-//! A connection starts in plain RESP. The client sends `AUTH` if it has credentials, then
+//! A connection starts in plain RESP. The client sends `RKV.CLUSTER`, `AUTH` if it has credentials, and
 //! `RKV.NATIVE <version>`. The server answers with an error, or with its wall time as a RESP integer
 //! ([`write_handshake_reply`]). After that reply both sides exchange only frames. The client sends no frame
 //! before the reply, so a server that refuses the handshake never parses a frame as a command.

@@ -64,7 +64,7 @@ impl Server {
     #[inline]
     pub(crate) fn check_command(&self, identity: Identity, command: Command<'_>) -> CommandResult {
         if identity == Identity::Unrestricted
-            || matches!(command.spec.name, "auth" | "hello" | "quit" | "reset")
+            || matches!(command.spec.name, "auth" | "hello" | "quit" | "reset" | "rkv.cluster")
         {
             return Ok(());
         }

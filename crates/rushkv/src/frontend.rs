@@ -4,8 +4,9 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use rushkv_client::ClientConfig;
+use rushkv_client::{ClientConfig, ClusterPin};
 use rushkv_runtime::security::{AUTHORITY_FILE, Security};
+use rushkv_types::ClusterId;
 use tokio_rustls::TlsAcceptor;
 
 /// The options that `rushkv proxy` and `rushkv status-page` share.
@@ -17,6 +18,10 @@ pub struct FrontendOptions {
     /// Client addresses of any servers.
     #[arg(long = "address", value_name = "ADDR,...", value_delimiter = ',', required = true)]
     addresses: Vec<String>,
+    /// The id of the cluster, as `admin status` shows it. Servers of any other cluster are refused. The default is the
+    /// cluster of the servers at --address when they first answer.
+    #[arg(long, value_name = "ID")]
+    cluster: Option<ClusterId>,
     /// The `node` directory made by `rushkv credentials create`. Clients must then use TLS and authenticate.
     /// Required unless --listen is a loopback address.
     #[arg(long, value_name = "DIR")]
@@ -51,6 +56,7 @@ impl FrontendOptions {
              run `rushkv credentials create DIR` and pass --credentials DIR/node"
         );
         let (mut cluster, mut tls) = (ClientConfig::new(self.addresses.clone()), None);
+        cluster.settings.cluster = ClusterPin::new(self.cluster);
         if let Some(directory) = &self.sidecar_credentials {
             cluster.load_credentials(directory)?;
         }

@@ -4,12 +4,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rushkv_types::ClusterId;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
-use crate::{ClientSettings, Credentials};
+use crate::{ClientSettings, ClusterPin, Credentials};
 
 /// The command-line options of every tool that connects to a cluster.
 #[derive(Clone, Debug, clap::Args)]
@@ -17,6 +18,10 @@ pub struct ClientOptions {
     /// Client addresses of any servers.
     #[arg(long = "address", value_name = "ADDR,...", value_delimiter = ',', env = "RUSHKV_ADDRESS")]
     pub addresses: Vec<String>,
+    /// The id of the cluster, as `admin status` shows it. Servers of any other cluster are refused. The default is the
+    /// cluster of the servers at --address.
+    #[arg(long, value_name = "ID", env = "RUSHKV_CLUSTER")]
+    pub cluster: Option<ClusterId>,
     /// A directory with the files `username` and `password`, and `ca.pem` if the cluster uses TLS.
     #[arg(long, value_name = "DIR", env = "RUSHKV_CREDENTIALS")]
     pub credentials: Option<PathBuf>,
@@ -30,6 +35,7 @@ impl ClientOptions {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "pass --address, or set RUSHKV_ADDRESS"));
         }
         let mut config = ClientConfig::new(self.addresses.clone());
+        config.settings.cluster = ClusterPin::new(self.cluster);
         if let Some(directory) = &self.credentials {
             config.load_credentials(directory)?;
         }

@@ -6,10 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rushkv_resp::{Reply, ReplyFramer, encode_request, parse_reply};
+use rushkv_types::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
 
 use super::config::{ClientConfig, Stream};
+use crate::CLUSTER_COMMAND;
 
 /// The delay before [`Connection::open_any`] also tries the next address.
 const CONNECT_STAGGER: Duration = Duration::from_millis(50);
@@ -24,13 +26,17 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects to `address`, and returns once the server has answered. An error of kind
-    /// `PermissionDenied` holds the server's refusal of the credentials.
+    /// Connects to `address`, and returns once the server has answered. A server of another cluster than the pinned
+    /// one is an error. An error of kind `PermissionDenied` holds the server's refusal of the credentials.
     pub async fn open(address: &str, config: &ClientConfig) -> io::Result<Self> {
+        config.discover_cluster().await?;
+        Self::open_checked(address, config).await
+    }
+
+    async fn open_checked(address: &str, config: &ClientConfig) -> io::Result<Self> {
         run_with_timeout(address, config.settings.connection_timeout * 4, async {
-            let stream = config.open_stream(address).await?;
-            let timeout = config.settings.call_timeout;
-            let mut connection = Self { address: address.to_owned(), stream, timeout };
+            let (mut connection, cluster) = Self::open_unchecked(address, config).await?;
+            config.settings.cluster.check_cluster(cluster).map_err(io::Error::other)?;
             let mut request = Vec::new();
             match &config.settings.credentials {
                 Some(credentials) => credentials.write_auth_command(&mut request),
@@ -47,8 +53,25 @@ impl Connection {
         .await
     }
 
+    /// Connects without credentials, and returns the server's cluster. A proxy or a server that has not joined has none.
+    pub(super) async fn open_unchecked(
+        address: &str,
+        config: &ClientConfig,
+    ) -> io::Result<(Self, Option<ClusterId>)> {
+        let (stream, timeout) = (config.open_stream(address).await?, config.settings.call_timeout);
+        let mut connection = Self { address: address.to_owned(), stream, timeout };
+        let mut request = Vec::new();
+        encode_request(&mut request, &[CLUSTER_COMMAND]);
+        let cluster = match decode_reply(&connection.exchange_bytes(&request, 1).await?)? {
+            Reply::Simple(text) => String::from_utf8_lossy(&text).parse().ok(),
+            _ => None,
+        };
+        Ok((connection, cluster))
+    }
+
     /// Connects to whichever configured address answers first, so that a frozen server costs no timeout.
     pub async fn open_any(config: &ClientConfig) -> io::Result<Self> {
+        config.discover_cluster().await?;
         let mut attempts = JoinSet::new();
         let shared_config = Arc::new(config.clone());
         for (address, index) in config.settings.addresses.iter().cloned().zip(0..) {
@@ -57,7 +80,7 @@ impl Connection {
                 if index > 0 {
                     tokio::time::sleep(CONNECT_STAGGER * index).await;
                 }
-                Self::open(&address, &config).await
+                Self::open_checked(&address, &config).await
             });
         }
         let mut last_error = io::Error::new(ErrorKind::InvalidInput, "no server address is configured");

@@ -95,6 +95,7 @@ impl Driver {
         address: &str,
         chunks: &mut mpsc::Receiver<Vec<u8>>,
     ) -> io::Result<()> {
+        self.config.discover_cluster().await?;
         let (mut reader, mut writer) = tokio::io::split(self.config.open_stream(address).await?);
         let read_replies = async {
             let mut buffer = vec![0; READ_BUFFER_BYTES];

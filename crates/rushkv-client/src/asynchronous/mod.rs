@@ -4,6 +4,7 @@ mod client;
 mod commands;
 mod config;
 mod connection;
+mod discovery;
 mod driver;
 
 pub use client::{BatchSender, Client, PendingCall, RawResponse};

@@ -11,7 +11,7 @@ use super::admission::AdmissionControl;
 use super::pacing::SendPacer;
 use super::window::SendWindow;
 use super::{ServerIndex, Transport, draw_backoff};
-use crate::ClientSettings;
+use crate::{CLUSTER_COMMAND, ClientSettings};
 
 /// Further calls wait in the queue while this many bytes are unsent.
 const MAX_OUTPUT_BYTES: usize = 256 << 10;
@@ -29,6 +29,8 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 pub(super) enum LinkState {
     #[default]
     Disconnected,
+    /// The reply to `RKV.CLUSTER` is next.
+    Identifying,
     Handshaking,
     Ready,
 }
@@ -102,8 +104,9 @@ impl Link {
     }
 
     pub fn start_handshake(&mut self, now: Instant, settings: &ClientSettings) {
-        self.state = LinkState::Handshaking;
+        self.state = LinkState::Identifying;
         self.probe_started_at = Some(now);
+        rushkv_resp::encode_request(&mut self.output, &[CLUSTER_COMMAND]);
         if let Some(credentials) = &settings.credentials {
             credentials.write_auth_command(&mut self.output);
         }

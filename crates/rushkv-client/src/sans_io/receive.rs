@@ -95,7 +95,7 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) -> Result<usize, String> {
         let mut offset = 0;
-        while self.links[server as usize].state == LinkState::Handshaking {
+        while self.links[server as usize].state != LinkState::Ready {
             let rest = &input[offset..];
             let Some(line_end) = rest.iter().position(|&byte| byte == b'\n') else {
                 if rest.len() > MAX_HANDSHAKE_LINE_BYTES {
@@ -140,10 +140,16 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) -> Result<(), String> {
         let text = get_error_text(line);
-        if text == "+OK" {
+        let link = &mut self.links[server as usize];
+        if link.state == LinkState::Identifying {
+            // The epochs of another cluster would displace the routes, so its servers count as unreachable.
+            if let Some(cluster) = text.strip_prefix('+').and_then(|digits| digits.parse().ok()) {
+                link.state = LinkState::Handshaking;
+                return self.settings.cluster.check_cluster(Some(cluster));
+            }
+        } else if text == "+OK" {
             return Ok(());
-        }
-        if let Some(wall_time) = text.strip_prefix(':').and_then(|digits| digits.parse().ok()) {
+        } else if let Some(wall_time) = text.strip_prefix(':').and_then(|digits| digits.parse().ok()) {
             self.clock.record_sample(now, server, wall_time);
             self.links[server as usize].finish_handshake(now);
             self.mark_dirty(server);

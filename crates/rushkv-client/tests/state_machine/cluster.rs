@@ -33,6 +33,7 @@ pub struct Server {
     /// It executes the frames of one millisecond in reverse order.
     pub reverses_frames: bool,
     pub clock_offset_ms: i64,
+    pub cluster: rushkv_types::ClusterId,
     pub handshake_error: Option<&'static str>,
     pub call_error: Option<&'static str>,
     pub routes: Vec<(Epoch, usize)>,
@@ -205,6 +206,7 @@ impl Cluster {
             self.get_wall_time().saturating_add_signed(self.servers[server_index].clock_offset_ms);
         if !connection.is_native && connection.input.ends_with(b"RKV.NATIVE\r\n$1\r\n1\r\n") {
             connection.input.clear();
+            output.extend_from_slice(format!("+{}\r\n", self.servers[server_index].cluster).as_bytes());
             match self.servers[server_index].handshake_error {
                 Some(error) => output.extend_from_slice(error.as_bytes()),
                 None => connection.is_native = native::write_handshake_reply(&mut output, b"1", wall_time),

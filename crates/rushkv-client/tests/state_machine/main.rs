@@ -42,6 +42,19 @@ fn call_to_any_frozen_primary_is_resent_when_the_route_changes() {
 }
 
 #[test]
+fn server_of_another_cluster_receives_no_call() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].cluster = rushkv_types::ClusterId(2);
+    cluster.break_connections_silently(3);
+    let call = cluster.submit_call(3, true);
+    cluster.advance_time(3_000);
+    assert_eq!((cluster.partitions[3].log.len(), &cluster.results[call]), (0, &None));
+    cluster.move_primary(3, 4);
+    cluster.advance_time(1_000);
+    assert_reply(&cluster, call, ":1");
+}
+
+#[test]
 fn write_whose_reply_is_lost_is_applied_once() {
     let mut cluster = Cluster::start_connected();
     cluster.servers[3].loses_output = true;

@@ -28,6 +28,26 @@ pub(super) fn run_reset(server: &mut Server, call: &mut Invocation<'_>) -> Comma
     Ok(())
 }
 
+/// Replies with the cluster id. If an argument names another one, no later command of the connection is executed.
+pub(super) fn run_cluster_check(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let cluster = server.replicator.get_cluster().map(|cluster| cluster.to_string());
+    let result = match (cluster, &call.arguments[1..]) {
+        (None, _) => Err("CLUSTERDOWN this server has not joined a cluster".to_owned()),
+        (Some(cluster), []) => Ok(cluster),
+        (Some(cluster), [expected]) if expected.eq_ignore_ascii_case(cluster.as_bytes()) => Ok(cluster),
+        (Some(cluster), [expected]) => Err(format!(
+            "WRONGCLUSTER this server belongs to cluster {cluster}, not {}",
+            format_argument(expected)
+        )),
+        _ => Err("ERR wrong number of arguments for 'rkv.cluster' command".to_owned()),
+    };
+    if result.is_err() && call.arguments.len() > 1 {
+        server.get_caller(call).barrier = Barrier::Closing;
+    }
+    call.writer.write_simple(&result?);
+    Ok(())
+}
+
 pub(super) fn run_native_handshake(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     // A client keeps its calls queued until the handshake succeeds. It would otherwise retry each of them.
     server.get_partition_count()?;

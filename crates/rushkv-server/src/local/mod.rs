@@ -47,6 +47,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "quit" => client::run_quit,
         "reset" => client::run_reset,
         "client" => client::run_client,
+        "rkv.cluster" => client::run_cluster_check,
         "rkv.native" => client::run_native_handshake,
         "cluster" => cluster::run_cluster,
         "asking" | "readonly" | "readwrite" => cluster::run_routing_hint,

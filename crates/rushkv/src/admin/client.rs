@@ -54,7 +54,15 @@ impl AdminClient {
     /// Returns the state of the cluster.
     pub async fn fetch_status(&self) -> anyhow::Result<ClusterStatus> {
         match self.execute_request(&AdminRequest::Status).await? {
-            AdminReply::Status(status) => Ok(*status),
+            AdminReply::Status(status) => {
+                // The server that forwarded the request may not have joined the cluster yet.
+                self.config
+                    .settings
+                    .cluster
+                    .check_cluster(status.cluster.parse().ok())
+                    .map_err(anyhow::Error::msg)?;
+                Ok(*status)
+            }
             reply => bail!("unexpected reply to a status request: {reply:?}"),
         }
     }

@@ -17,6 +17,7 @@ pub use status::{format_bytes, format_partitions, group_problems};
 /// The arguments of `rushkv admin`.
 #[derive(Args)]
 #[command(mut_arg("addresses", |argument| argument.global(true)))]
+#[command(mut_arg("cluster", |argument| argument.global(true)))]
 #[command(mut_arg("credentials", |argument| argument.global(true)))]
 pub struct AdminArguments {
     #[command(flatten)]

@@ -177,6 +177,8 @@ mod tests {
         tokio::spawn(async move {
             while let Ok((mut stream, _)) = listener.accept().await {
                 tokio::spawn(async move {
+                    stream.read_exact(&mut [0; b"*1\r\n$11\r\nRKV.CLUSTER\r\n".len()]).await?;
+                    stream.write_all(b"+1\r\n").await?;
                     stream.read_exact(&mut [0; b"*1\r\n$4\r\nPING\r\n".len()]).await?;
                     stream.write_all(b"+PONG\r\n").await?;
                     stream.read_u8().await?;

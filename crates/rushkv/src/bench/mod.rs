@@ -176,6 +176,10 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
         workload,
         rate,
     };
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(run.config.discover_cluster())?;
     let default_max_waiting = rate.saturating_mul(TOLERATED_STALL_S).max(MIN_DEFAULT_MAX_WAITING) as usize;
     let max_waiting = arguments.max_waiting.map_or(default_max_waiting, NonZeroUsize::get);
     let max_call_count = max_waiting.div_ceil(run.thread_count).max(worker::MAX_PRELOAD_CALLS);

@@ -159,8 +159,11 @@ fn print_fault(record: &FaultRecord) {
 }
 
 fn record_external_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
-    let options =
-        ClientOptions { addresses: arguments.address.clone(), credentials: arguments.credentials.clone() };
+    let options = ClientOptions {
+        addresses: arguments.address.clone(),
+        cluster: None,
+        credentials: arguments.credentials.clone(),
+    };
     let mut settings = RecorderSettings::new(options.load_config()?, arguments.seed);
     let max_outage = Duration::from_secs(arguments.max_outage);
     settings.client.settings.call_timeout = max_outage.saturating_add(Duration::from_secs(5));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use rushkv_client::{Credentials, Transport};
+use rushkv_client::{CLUSTER_COMMAND, ClientSettings, Transport};
 use rushkv_resp::{ReplyFramer, encode_request};
 use rushkv_types::Instant;
 use rushkv_types::driver::ConnectionId;
@@ -18,7 +18,7 @@ pub struct StockCall {
 
 /// What the next reply on a connection answers.
 pub enum Expectation {
-    /// `AUTH` or `PING`.
+    /// `RKV.CLUSTER`, `AUTH` or `PING`.
     Handshake,
     /// `CLUSTER SLOTS`.
     Topology,
@@ -55,12 +55,17 @@ impl Connection {
         &mut self,
         now: Instant,
         index: usize,
-        credentials: Option<&Credentials>,
+        settings: &ClientSettings,
         transport: &mut impl Transport,
     ) {
         (self.is_open, self.last_progress_at) = (true, now);
         transport.open_connection(self.get_id(index), &self.address);
-        match credentials {
+        // A server of another cluster executes none of the calls that follow.
+        if let Some(cluster) = settings.cluster.get_cluster() {
+            encode_request(&mut self.output, &[CLUSTER_COMMAND, &cluster.to_string()]);
+            self.expectations.push_back(Expectation::Handshake);
+        }
+        match &settings.credentials {
             Some(credentials) => credentials.write_auth_command(&mut self.output),
             None => encode_request(&mut self.output, &["PING"]),
         }

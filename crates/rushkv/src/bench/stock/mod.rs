@@ -225,7 +225,7 @@ impl StockClient {
             {
                 self.close_connection(index, "the server does not answer");
             } else if is_needed && !connection.is_open {
-                self.connections[index].open(now, index, self.settings.credentials.as_ref(), transport);
+                self.connections[index].open(now, index, &self.settings, transport);
                 self.writable_connections.push(index);
             }
         }
@@ -260,7 +260,7 @@ impl StockClient {
         (self.needs_topology, self.topology_request_count) = (false, self.topology_request_count + 1);
         let connection = &mut self.connections[TOPOLOGY_CONNECTION];
         connection.address.clone_from(address);
-        connection.open(now, TOPOLOGY_CONNECTION, self.settings.credentials.as_ref(), transport);
+        connection.open(now, TOPOLOGY_CONNECTION, &self.settings, transport);
         encode_request(&mut connection.output, &["CLUSTER", "SLOTS"]);
         connection.expectations.push_back(Expectation::Topology);
         self.writable_connections.push(TOPOLOGY_CONNECTION);

@@ -1,0 +1,36 @@
+//! The cluster that a client belongs to. An address is no identity: a server of another cluster can start at it.
+
+use std::sync::{Arc, OnceLock};
+
+use rushkv_types::ClusterId;
+
+/// The command that returns a server's cluster id. It needs no authentication.
+pub const CLUSTER_COMMAND: &str = "RKV.CLUSTER";
+
+/// A cluster id that is set once. Clones share it, so all threads and users of a program agree.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterPin(Arc<OnceLock<ClusterId>>);
+
+impl ClusterPin {
+    /// Pins `cluster`, or else the first cluster that is checked.
+    pub fn new(cluster: Option<ClusterId>) -> Self {
+        Self(Arc::new(cluster.map(OnceLock::from).unwrap_or_default()))
+    }
+
+    /// Returns the pinned cluster.
+    pub fn get_cluster(&self) -> Option<ClusterId> {
+        self.0.get().copied()
+    }
+
+    /// Pins the `cluster` of a server if none is pinned yet, and fails if another one is.
+    pub fn check_cluster(&self, cluster: Option<ClusterId>) -> Result<(), String> {
+        match (cluster, self.get_cluster()) {
+            (None, None) => Ok(()),
+            (None, Some(expected)) => Err(format!("the server has not joined cluster {expected}")),
+            (Some(cluster), _) => match *self.0.get_or_init(|| cluster) {
+                expected if expected == cluster => Ok(()),
+                expected => Err(format!("the server belongs to cluster {cluster}, not {expected}")),
+            },
+        }
+    }
+}
