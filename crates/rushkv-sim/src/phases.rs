@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
-use rushkv_types::{Duration, PartitionId, StoreState, compute_slot, get_partition};
+use rushkv_types::{Duration, PartitionId, StoreState};
 
-use crate::clients::MAX_TTL;
+use crate::clients::{Clients, MAX_TTL};
 use crate::driver::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::faults::MAX_WALL_CLOCK_SKEW_MS;
 use crate::plan::{Plan, Topology};
@@ -29,11 +29,8 @@ struct ServiceProbe {
 }
 
 impl ServiceProbe {
-    fn new(partition: PartitionId, partition_count: u32, now: Time) -> Self {
-        let mut keys = (0..).map(|index| format!("{{probe.{now}.{index}}}:a"));
-        let is_in_partition =
-            |key: &String| get_partition(compute_slot(key.as_bytes()), partition_count) == partition;
-        let key = keys.find(is_in_partition).expect("every partition has a key");
+    fn new(clients: &Clients, partition: PartitionId, now: Time) -> Self {
+        let key = clients.find_key(&format!("probe.{now}"), partition);
         let remaining_requests =
             [format!("GET {key}"), format!("SET {key} t{now}")].map(Request::Command).into();
         Self { partition, remaining_requests, operation: None }
@@ -157,7 +154,7 @@ impl Simulation {
     /// Returns whether all partitions did.
     pub fn check_service(&mut self, partition_count: u32) -> Result<bool, Violation> {
         let start_time = self.world.now;
-        let create_probe = |partition| ServiceProbe::new(partition, partition_count, start_time);
+        let create_probe = |partition| ServiceProbe::new(&self.clients, partition, start_time);
         let mut probes: Vec<_> = (0..partition_count).map(create_probe).collect();
         let mut late_partition = None;
         self.wait_until(start_time + SERVICE_DEADLINE, |simulation| {

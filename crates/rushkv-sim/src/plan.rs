@@ -6,7 +6,7 @@
 use rushkv_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
-use crate::driver::{Hardware, LinkEffect, Padding};
+use crate::driver::{Hardware, JobClass, LinkEffect, Padding};
 use crate::scenarios::{FleetSize, Scenario};
 
 /// The version of the JSON form of [`Plan`].
@@ -119,6 +119,9 @@ pub struct Load {
     pub max_pending_count: usize,
     /// The time after which a client abandons a request.
     pub call_timeout_ms: u64,
+    /// Replaces the time by which the exactly-once records of native load clients outlive their calls.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expiry_margin_ms: Option<u64>,
     /// The number of hash keys that requests use.
     pub hash_key_count: u32,
     /// The size of the largest values. Zero keeps all values short.
@@ -209,6 +212,8 @@ pub enum Target {
     Managers,
     /// All servers and managers.
     Machines,
+    /// A target whose roles are those at the latest [`FaultKind::SaveRoles`].
+    Saved(Box<Target>),
     /// The union of several targets.
     Union(Vec<Target>),
 }
@@ -264,6 +269,13 @@ pub enum FaultKind {
     StallDisk,
     /// Adds this many milliseconds to each job.
     SlowDiskMs(u64),
+    /// Lets a few jobs run on time, and reports their results only when the fault ends.
+    DelayCompletions {
+        /// The lanes of the jobs.
+        class: JobClass,
+        /// The largest number of delayed jobs.
+        job_count: u64,
+    },
     /// Refuses writes that allocate space.
     FillDisk,
     /// Fails the next sync.
@@ -283,6 +295,8 @@ pub enum FaultKind {
     },
     /// Resets the target's client connections, and reports its peer connections as reset.
     ResetConnections,
+    /// Delivers the bytes of one random client connection of a server only when the fault ends.
+    DelayConnection(LinkDirection),
     /// Sets the rate of the monotonic clock, in thousandths of the true rate, for the rest of the run.
     SetClockRate(u64),
     /// Shifts the wall clock by this many milliseconds for the duration.
@@ -292,6 +306,11 @@ pub enum FaultKind {
     /// Cuts the server off from the managers and sends `admin remove`, if the cluster must survive the loss
     /// of its data. After the duration, it returns with an empty disk.
     Remove,
+    /// Records the configurations for [`Target::Saved`].
+    SaveRoles,
+    /// One client keeps reading a key of this partition from the server. Once another server is the primary, a second
+    /// client keeps writing the key there.
+    PollPartition(PartitionId),
 }
 
 /// The directions of a link that a fault affects, seen from its target.

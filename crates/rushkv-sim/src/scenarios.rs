@@ -164,6 +164,7 @@ impl Scenario {
                 max_burst_size: 1,
                 max_pending_count: 8,
                 call_timeout_ms: 15_000,
+                expiry_margin_ms: None,
                 hash_key_count: 64,
                 max_value_bytes: 0,
             },

@@ -100,7 +100,12 @@ impl Simulation {
     pub fn get_injector(&mut self) -> (&mut Injector, Scope<'_>) {
         (
             &mut self.injector,
-            Scope { world: &mut self.world, cluster: &mut self.cluster, operator: &mut self.operator },
+            Scope {
+                world: &mut self.world,
+                cluster: &mut self.cluster,
+                operator: &mut self.operator,
+                clients: &mut self.clients,
+            },
         )
     }
 

@@ -3,8 +3,13 @@
 //! Each seed enables only a random subset of the fault kinds, because faults mask each other: a run with
 //! frequent crashes never reaches the states that a long freeze produces. Faults come in bursts that
 //! concentrate on one partition, since most protocol bugs need a second fault during the first recovery.
+//! One plan in four has `sequences` of faults in a fixed order, in addition to the bursts or instead of them.
+
+mod probes;
+mod sequences;
 
 use rushkv_types::{PartitionId, Random};
+use sequences::SEQUENCE_KINDS;
 
 use crate::driver::{Hardware, LinkEffect};
 use crate::plan::{
@@ -37,10 +42,12 @@ enum FaultClass {
     WallClockJump,
     Drain,
     Remove,
+    DelayedCompletions,
+    DelayedConnection,
 }
 
 /// Splits are listed twice, because they have the most variants.
-const FAULT_CLASSES: [FaultClass; 23] = {
+const FAULT_CLASSES: [FaultClass; 25] = {
     use FaultClass::*;
     [
         Crash,
@@ -66,6 +73,8 @@ const FAULT_CLASSES: [FaultClass; 23] = {
         WallClockJump,
         Drain,
         Remove,
+        DelayedCompletions,
+        DelayedConnection,
     ]
 };
 
@@ -90,8 +99,13 @@ pub fn draw_plan(seed: u64) -> Plan {
     if random.draw_chance(1, 16) {
         enable_large_values(&mut plan, choose_value(&mut random, &[32 << 10, 128 << 10, 512 << 10, 2 << 20]));
     }
+    let sequence_kind = random.draw_chance(1, 4).then(|| choose_value(&mut random, &SEQUENCE_KINDS));
+    sequence_kind.inspect(|kind| kind.adapt_plan(&mut plan));
     let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
-    let (mut faults, mut outages) = (generator.draw_schedule(), generator.draw_outages(60));
+    let has_bursts = sequence_kind.is_none() || generator.random.draw_chance(1, 3);
+    let mut faults = if has_bursts { generator.draw_schedule() } else { generator.draw_background_faults() };
+    faults.extend(sequence_kind.into_iter().flat_map(|kind| generator.draw_sequences(kind)));
+    let mut outages = generator.draw_outages(60);
     if generator.random.draw_chance(1, 8) {
         faults.extend(generator.draw_undecided_proposal());
     }
@@ -222,6 +236,8 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
         max_burst_size,
         max_pending_count: choose_value(random, &[2, 4, 8]),
         call_timeout_ms: choose_value(random, &[300, 2_000, 15_000]),
+        // With the default margin, no exactly-once record expires during a run.
+        expiry_margin_ms: choose_value(random, &[None, Some(100)]),
         hash_key_count: partition_count * choose_value(random, &[1, 2, 4]),
         max_value_bytes: 0,
     }
@@ -354,13 +370,8 @@ impl FaultGenerator<'_> {
         use FaultClass::{Crash, Freeze, StalledDisk};
         let (at_ms, grace_period_ms) =
             (self.random.draw_below(self.plan.fault_phase_ms / 2), self.plan.tuning.grace_period_ms);
-        let causes = [
-            (FaultKind::Drain, "role_swap"),
-            (FaultKind::StallDisk, "handover"),
-            (FaultKind::Freeze, "failover"),
-        ];
-        let (cause, change) = choose_value(&mut self.random, &causes);
-        let probe_prefix = format!("replication_{change}_proposed");
+        let (cause, probe) = self.draw_proposal_cause(at_ms, Target::Primary(self.partition));
+        let probe_prefix = probe.to_owned();
         let trigger = Some(Trigger { probe_prefix, skip_count: 0, ..self.draw_trigger() });
         let class = choose_value(&mut self.random, &[Crash, Freeze, StalledDisk, StalledDisk]);
         let outage_ms = self.random.draw_between(grace_period_ms, 3 * grace_period_ms);
@@ -371,7 +382,7 @@ impl FaultGenerator<'_> {
         );
         let link_fault = FaultKind::Link { peers, direction: LinkDirection::Inbound, effect };
         [
-            create_fault(at_ms, Target::Primary(self.partition), cause, grace_period_ms * 3 / 2),
+            cause,
             Fault {
                 trigger: trigger.clone(),
                 ..create_fault(at_ms, Target::Managers, self.draw_kind(class), outage_ms)
@@ -433,8 +444,7 @@ impl FaultGenerator<'_> {
     }
 
     fn draw_trigger(&mut self) -> Trigger {
-        let prefixes = ["replication_", "replication_", "manager_", "sim_configuration_changed", ""];
-        let probe_prefix = choose_value(&mut self.random, &prefixes).to_owned();
+        let probe_prefix = choose_value(&mut self.random, &probes::BURST_PREFIXES).to_owned();
         let is_single_probe = probe_prefix.starts_with("sim_");
         let round_trip_us = 2 * self.plan.hardware.network_latency_us + self.plan.hardware.sync_latency_us;
         Trigger {
@@ -556,6 +566,8 @@ impl FaultGenerator<'_> {
             }
             FaultClass::Drain => FaultKind::Drain,
             FaultClass::Remove => FaultKind::Remove,
+            FaultClass::DelayedCompletions => self.draw_completion_delay(),
+            FaultClass::DelayedConnection => FaultKind::DelayConnection(self.draw_direction()),
         }
     }
 

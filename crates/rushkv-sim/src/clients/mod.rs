@@ -7,6 +7,7 @@
 mod native;
 mod open_loop;
 mod operator;
+mod polling;
 mod stock;
 mod window;
 
@@ -15,9 +16,11 @@ use std::collections::BTreeMap;
 use native::NativeClient;
 pub use open_loop::{OpenLoopLoad, WindowId};
 pub use operator::Operator;
+pub use polling::Polling;
 use rushkv_check::history::{GeneratorSettings, History, Outcome, Reply, Request, RequestGenerator};
+use rushkv_client::ClientSettings;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Random, Slot};
+use rushkv_types::{Duration, PartitionId, Random, Slot, compute_slot, get_partition};
 use stock::StockClient;
 pub use window::WindowResult;
 
@@ -47,6 +50,9 @@ trait Session {
     /// Sends `request`, which later completes exactly once.
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request);
 
+    /// Makes the next request for `partition` go to `server`. A native client keeps its own routes.
+    fn set_route(&mut self, _partition: PartitionId, _server: Endpoint) {}
+
     fn handle_stream(
         &mut self,
         world: &mut World,
@@ -71,7 +77,7 @@ struct Client {
 
 /// All clients except the operator.
 pub struct Clients {
-    /// The load clients, followed by the auditor.
+    /// The load clients, the polling clients if the plan has any, and the auditor.
     clients: Vec<Client>,
     first_endpoint: Endpoint,
     load: Load,
@@ -89,7 +95,7 @@ pub struct Clients {
 impl Clients {
     /// Returns the number of endpoints that the clients of `plan` occupy.
     pub fn count_endpoints(plan: &Plan) -> usize {
-        plan.load.count_clients() + 1
+        plan.load.count_clients() + polling::count_polling_clients(plan) + 1
     }
 
     /// Creates idle clients at the endpoints that follow the machines.
@@ -111,7 +117,12 @@ impl Clients {
             let is_native = is_auditor || index < plan.load.native_client_count;
             let session: Box<dyn Session> = if is_native {
                 let addresses = servers.clone().map(|server| world.machines[server].client_address.clone());
-                Box::new(NativeClient::new(endpoint, addresses.collect(), timeout_ms, random.draw_u64()))
+                let mut settings = ClientSettings::new(addresses.collect());
+                settings.call_timeout = Duration::from_millis(timeout_ms);
+                if let Some(margin_ms) = plan.load.expiry_margin_ms.filter(|_| !is_auditor) {
+                    settings.expiry_margin = Duration::from_millis(margin_ms);
+                }
+                Box::new(NativeClient::new(endpoint, settings, random.draw_u64()))
             } else {
                 let (timeout, random) = (timeout_ms.min(3_000) * MILLISECOND, random.fork_stream());
                 Box::new(StockClient::new(endpoint, servers.clone(), partition_count, timeout, random))
@@ -144,7 +155,7 @@ impl Clients {
 
     /// Starts or stops the generation of requests.
     pub fn set_load_enabled(&mut self, world: &mut World, is_enabled: bool) {
-        for index in 0..self.clients.len() - 1 {
+        for index in 0..self.load.count_clients() {
             self.clients[index].next_burst_time = if is_enabled { world.now } else { Time::MAX };
             self.finish_turn(world, index);
         }
@@ -166,6 +177,14 @@ impl Clients {
             client.generator =
                 RequestGenerator::new(client.generator_settings.clone(), index, client.random.draw_u64());
         }
+    }
+
+    /// Returns a key of `partition` whose hash key starts with `namespace`.
+    pub fn find_key(&self, namespace: &str, partition: PartitionId) -> String {
+        let mut keys = (0..).map(|index| format!("{{{namespace}.{index}}}:a"));
+        let is_in_partition =
+            |key: &String| get_partition(compute_slot(key.as_bytes()), self.partition_count) == partition;
+        keys.find(is_in_partition).expect("every partition has a key")
     }
 
     /// Returns the number of unfinished operations.

@@ -5,8 +5,8 @@ use hashbrown::HashMap;
 use rushkv_check::history::{Outcome, Request};
 use rushkv_client::{CallError, CallResult, Cause, ClientCore, ClientSettings, Transport};
 use rushkv_resp::native::Watches;
+use rushkv_types::Instant;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Address, Duration, Instant};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
@@ -29,9 +29,7 @@ pub(super) struct NativeClient<Token> {
 }
 
 impl<Token> NativeClient<Token> {
-    pub fn new(endpoint: Endpoint, addresses: Vec<Address>, timeout_ms: u64, seed: u64) -> Self {
-        let call_timeout = Duration::from_millis(timeout_ms);
-        let settings = ClientSettings { call_timeout, ..ClientSettings::new(addresses) };
+    pub fn new(endpoint: Endpoint, settings: ClientSettings, seed: u64) -> Self {
         Self {
             endpoint,
             core: ClientCore::new(settings, seed),

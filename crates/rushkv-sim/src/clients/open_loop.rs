@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use rushkv_check::report::RequestLabel;
 use rushkv_check::workload::{Generator, Operation, ReplyError, Workload};
-use rushkv_client::{CallResult, Request};
+use rushkv_client::{CallResult, ClientSettings, Request};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Instant, PartitionId, Random, get_partition};
+use rushkv_types::{Duration, Instant, PartitionId, Random, get_partition};
 
 use super::native::NativeClient;
 use super::window::{Window, WindowResult};
@@ -117,13 +117,10 @@ impl OpenLoopLoad {
         let first_server = plan.topology.manager_count;
         let addresses: Vec<_> =
             world.machines[first_server..].iter().map(|server| server.client_address.clone()).collect();
+        let call_timeout = Duration::from_millis(plan.load.call_timeout_ms);
+        let settings = ClientSettings { call_timeout, ..ClientSettings::new(addresses) };
         let create_client = |endpoint| Client {
-            native: NativeClient::new(
-                endpoint,
-                addresses.clone(),
-                plan.load.call_timeout_ms,
-                random.draw_u64(),
-            ),
+            native: NativeClient::new(endpoint, settings.clone(), random.draw_u64()),
             generator: None,
             next_arrival_time: Time::MAX,
             wake_time: Time::MAX,

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use rushkv_check::history::{Outcome, Reply, Request};
 use rushkv_resp::{ReplyFramer, encode_request};
-use rushkv_types::Random;
 use rushkv_types::driver::ConnectionId;
+use rushkv_types::{PartitionId, Random};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
@@ -157,6 +157,10 @@ impl Session for StockClient {
             is_refused: false,
             deadline: world.now + self.timeout,
         });
+    }
+
+    fn set_route(&mut self, partition: PartitionId, server: Endpoint) {
+        self.routes[partition as usize] = Some(server);
     }
 
     fn handle_stream(

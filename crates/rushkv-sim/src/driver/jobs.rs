@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use rushkv_types::Random;
 use rushkv_types::driver::{Job, JobLane, JobOutput};
+use serde::{Deserialize, Serialize};
 
 use super::machine::Input;
 use super::{Action, Device, Endpoint, MICROSECOND, Step, Time, World, draw_latency};
@@ -21,6 +22,39 @@ fn get_worker_count(lane: JobLane) -> usize {
         JobLane::Bulk => 2,
         JobLane::UrgentCopy => 3,
     }
+}
+
+/// A group of job lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobClass {
+    /// The reads for requests.
+    Read,
+    /// The writes to the log and to the engine.
+    Write,
+    /// Scans, sweeps, copies and the managers' decisions.
+    Bulk,
+}
+
+impl JobClass {
+    fn from_lane(lane: JobLane) -> Self {
+        match lane {
+            JobLane::Read => Self::Read,
+            JobLane::Log | JobLane::EngineWrite => Self::Write,
+            JobLane::Bulk | JobLane::UrgentCopy => Self::Bulk,
+        }
+    }
+}
+
+/// Delays the completions of some jobs, as if their threads were descheduled after the last storage operation.
+#[derive(Clone, Copy, Debug)]
+pub struct CompletionDelay {
+    /// Each job of this class is delayed with a probability of one half.
+    pub class: JobClass,
+    /// The number of jobs that are still to be delayed.
+    pub job_count: u64,
+    /// The time at which the delayed jobs complete.
+    pub end_time: Time,
 }
 
 struct StartedJob {
@@ -126,11 +160,8 @@ impl World {
         self.trace.enter_endpoint(self.now, index);
         self.trace.record_event(self.now, index, "job", lane as u64, &[]);
         let output = job(machine.device.get_storage());
-        let mut completion_time = self.charge_usage(
-            index,
-            1,
-            matches!(lane, JobLane::EngineWrite | JobLane::Bulk | JobLane::UrgentCopy),
-        );
+        let is_background = matches!(lane, JobLane::EngineWrite | JobLane::Bulk | JobLane::UrgentCopy);
+        let mut completion_time = self.charge_usage(index, 1, is_background);
         if lane == JobLane::Read {
             let latency = self.hardware.read_latency_us * MICROSECOND;
             completion_time += draw_latency(
@@ -138,6 +169,16 @@ impl World {
                 latency,
                 self.hardware.get_calibration().disk_tail,
             );
+        }
+        let machine = &mut self.machines[index];
+        if let Some(delay) = &mut machine.completion_delay
+            && delay.class == JobClass::from_lane(lane)
+            && delay.job_count > 0
+            && completion_time < delay.end_time
+            && machine.random.draw_chance(1, 2)
+        {
+            (delay.job_count, completion_time) = (delay.job_count - 1, delay.end_time);
+            self.count_probe("sim_completion_delayed", index, self.now);
         }
         self.queue.push_event(completion_time, Action::CompleteJob { machine: index, run, lane, output });
     }

@@ -6,7 +6,7 @@ use rushkv_types::driver::{ConnectionId, JobOutput};
 use rushkv_types::{Address, Instant, Random, TurnShare};
 
 use super::bandwidth::BandwidthQueue;
-use super::jobs::JobQueues;
+use super::jobs::{CompletionDelay, JobQueues};
 use super::stream::Sockets;
 use super::{Action, Device, Endpoint, Frame, MICROSECOND, SECOND, Step, Time, World};
 
@@ -71,6 +71,8 @@ pub struct Machine {
     pub is_powered: bool,
     /// The latency added to each job, and the time until which it applies.
     pub disk_delay: (Time, Time),
+    /// The jobs whose results are still to be delayed.
+    pub completion_delay: Option<CompletionDelay>,
     /// The time for which each job of the bulk lane waits for a core, because of its low priority.
     pub bulk_job_delay: Time,
     /// A freeze that waits for its call of `read_clock`.
@@ -93,6 +95,7 @@ impl Machine {
             device: Device::default(),
             is_powered: true,
             disk_delay: (0, 0),
+            completion_delay: None,
             bulk_job_delay: 0,
             clock_freeze: None,
             random,

@@ -1,6 +1,7 @@
 //! Client connections: reliable byte streams with fragmentation, flow control and resets.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -39,6 +40,8 @@ struct Segment {
 struct Pipe {
     segments: VecDeque<Segment>,
     is_pump_queued: bool,
+    /// No further segment arrives before this time.
+    delayed_until: Time,
 }
 
 /// The two directions of a connection.
@@ -129,6 +132,27 @@ impl World {
         }
     }
 
+    /// Delays what is sent from now on over one random open connection from `clients` to `server`, until `end_time`.
+    /// `directions` selects the requests and the replies.
+    pub fn delay_connection(
+        &mut self,
+        server: Endpoint,
+        clients: Range<Endpoint>,
+        directions: [bool; 2],
+        end_time: Time,
+    ) {
+        let mut ids = self.find_connections(server);
+        ids.retain(|id| {
+            clients.contains(&self.connections[id].client) && !self.connections[id].is_client_closed
+        });
+        let Some(id) = ids.get(self.stream_random.draw_below(ids.len() as u64) as usize) else { return };
+        let connection = self.connections.get_mut(id).expect("the connection was just listed");
+        for (pipe, _) in connection.pipes.iter_mut().zip(directions).filter(|(_, is_selected)| *is_selected) {
+            pipe.delayed_until = end_time;
+        }
+        self.count_probe("sim_connection_delayed", server, self.now);
+    }
+
     /// Discards what a process had not written by `end_time`, and closes its connections if `sends_reset`.
     pub(super) fn abort_server_streams(&mut self, server: Endpoint, end_time: Time, sends_reset: bool) {
         for id in self.find_connections(server) {
@@ -194,6 +218,7 @@ impl World {
         let arrival_time =
             self.network.route_segment(connection.get_link(direction), departure_time, byte_count);
         let pipe = &mut connection.pipes[direction as usize];
+        let arrival_time = arrival_time.max(pipe.delayed_until);
         pipe.segments.push_back(Segment { departure_time, arrival_time, event });
         if !std::mem::replace(&mut pipe.is_pump_queued, true) {
             self.queue

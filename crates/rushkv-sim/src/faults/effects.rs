@@ -4,11 +4,15 @@ use rushkv_manager::admin::AdminRequest;
 use rushkv_types::StoreState;
 
 use super::{Injector, Scope, Timer};
+use crate::clients::Polling;
 use crate::cluster::DiskLineage;
-use crate::driver::{ClockFreeze, Device, Endpoint, LinkEffect, LinkRule, MILLISECOND, Time, World};
-use crate::plan::{DataLoss, FaultKind, LinkDirection, Outage, OutageKind, StopKind};
+use crate::driver::{
+    ClockFreeze, CompletionDelay, Device, Endpoint, LinkEffect, LinkRule, MILLISECOND, Time, World,
+};
+use crate::plan::{DataLoss, FaultKind, LinkDirection, Outage, OutageKind, StopKind, Target};
 
 const REMOVAL_RETRY_INTERVAL: Time = 150 * MILLISECOND;
+const MAX_POLLING_INTERVAL: Time = 8 * MILLISECOND;
 
 fn add_link_rule(
     world: &mut World,
@@ -49,6 +53,9 @@ impl Injector {
             let names = format_names(scope.world, &peers);
             scope.world.trace.add_note(now, None, None, format_args!("      with peers [{names}]"));
             return add_link_rule(scope.world, (targets, peers), *direction, *effect, end_time);
+        }
+        if fault.kind == FaultKind::SaveRoles {
+            return self.saved_configurations.clone_from(&scope.cluster.map.partitions);
         }
         for endpoint in targets {
             match fault.kind {
@@ -94,6 +101,18 @@ impl Injector {
             }
             FaultKind::StallDisk => scope.world.stall_disk(machine, end_time),
             FaultKind::SlowDiskMs(delay_ms) => hardware.disk_delay = (delay_ms * MILLISECOND, end_time),
+            FaultKind::DelayCompletions { class, job_count } => {
+                hardware.completion_delay = Some(CompletionDelay { class, job_count, end_time });
+            }
+            FaultKind::DelayConnection(direction) => {
+                let clients = self.machines.len()..self.machines.len() + self.load_client_count;
+                let directions = [direction != LinkDirection::Outbound, direction != LinkDirection::Inbound];
+                scope.world.delay_connection(machine, clients, directions, end_time);
+            }
+            FaultKind::PollPartition(partition) if !scope.cluster.map.partitions.is_empty() => {
+                let partition = partition % scope.cluster.map.partitions.len() as u32;
+                self.continue_polling(scope, Polling { partition, server: machine, end_time });
+            }
             FaultKind::FillDisk => {
                 hardware.device.is_full.set(true);
                 state.disk_full_until = end_time;
@@ -119,6 +138,15 @@ impl Injector {
             _ => {
                 scope.world.trace.add_note(now, Some(machine), None, format_args!("the fault does not apply"))
             }
+        }
+    }
+
+    pub(super) fn continue_polling(&mut self, scope: &mut Scope<'_>, polling: Polling) {
+        let primary = self.resolve_target(scope, &Target::Primary(polling.partition), None).pop();
+        scope.clients.poll_partition(scope.world, polling, primary);
+        let next_time = scope.world.now + self.random.draw_between(1, MAX_POLLING_INTERVAL);
+        if next_time < polling.end_time {
+            self.set_timer(scope.world, next_time, Timer::ContinuePolling(polling));
         }
     }
 

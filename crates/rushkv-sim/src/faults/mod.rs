@@ -11,9 +11,9 @@ mod targets;
 use std::collections::BTreeSet;
 
 pub use policy::MAX_WALL_CLOCK_SKEW_MS;
-use rushkv_types::{Random, StoreId};
+use rushkv_types::{Configuration, Random, StoreId};
 
-use crate::clients::Operator;
+use crate::clients::{Clients, Operator, Polling};
 use crate::cluster::Cluster;
 use crate::driver::{Device, Endpoint, MICROSECOND, MILLISECOND, Step, Time, World};
 use crate::plan::{Fault, Plan, StopKind};
@@ -27,6 +27,8 @@ pub struct Scope<'a> {
     pub cluster: &'a mut Cluster,
     /// The administrator's client.
     pub operator: &'a mut Operator,
+    /// The other clients.
+    pub clients: &'a mut Clients,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +43,7 @@ enum Timer {
     ActivateServer(Endpoint),
     /// Repeats `admin remove` until the given time, and then replaces the disk.
     ContinueRemoval(Endpoint, Time),
+    ContinuePolling(Polling),
 }
 
 /// The injector's state of one machine.
@@ -69,6 +72,8 @@ pub struct Injector {
     /// The faults that wait for their trigger, with the probes seen so far.
     armed_faults: Vec<(usize, BTreeSet<&'static str>)>,
     machines: Vec<MachineState>,
+    /// The configurations at the latest `FaultKind::SaveRoles`.
+    saved_configurations: Vec<Configuration>,
     random: Random,
     /// The time from which no wall clock is far from true time.
     wall_clock_jump_end: Time,
@@ -92,6 +97,7 @@ impl Injector {
             timers: Vec::new(),
             armed_faults: Vec::new(),
             machines: (0..machine_count).map(|_| MachineState::default()).collect(),
+            saved_configurations: Vec::new(),
             random,
             wall_clock_jump_end: 0,
             end_time: 0,
@@ -157,6 +163,7 @@ impl Injector {
             }
             Timer::ActivateServer(server) => self.send_drain_request(scope, server, false),
             Timer::ContinueRemoval(server, end_time) => self.continue_removal(scope, server, end_time),
+            Timer::ContinuePolling(polling) => self.continue_polling(scope, polling),
         }
         Ok(())
     }

@@ -14,10 +14,19 @@ impl Injector {
         target: &Target,
         trigger_source: Option<Endpoint>,
     ) -> Vec<Endpoint> {
+        self.resolve_roles(scope, &scope.cluster.map.partitions, target, trigger_source)
+    }
+
+    fn resolve_roles(
+        &self,
+        scope: &Scope<'_>,
+        partitions: &[Configuration],
+        target: &Target,
+        trigger_source: Option<Endpoint>,
+    ) -> Vec<Endpoint> {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
         let (servers, managers) = (cluster.get_servers(), cluster.get_managers());
         let find_role = |partition: PartitionId, select_store: &dyn Fn(&Configuration) -> _| {
-            let partitions = &cluster.map.partitions;
             let configuration = partitions.get((partition as usize).checked_rem(partitions.len())?)?;
             cluster.find_store(world, select_store(configuration)?)
         };
@@ -48,9 +57,13 @@ impl Injector {
             Target::Servers => servers.collect(),
             Target::Managers => managers.collect(),
             Target::Machines => (0..servers.end).collect(),
-            Target::Union(ref targets) => {
-                targets.iter().flat_map(|target| self.resolve_target(scope, target, trigger_source)).collect()
+            Target::Saved(ref target) => {
+                self.resolve_roles(scope, &self.saved_configurations, target, trigger_source)
             }
+            Target::Union(ref targets) => targets
+                .iter()
+                .flat_map(|target| self.resolve_roles(scope, partitions, target, trigger_source))
+                .collect(),
         };
         endpoints.sort_unstable();
         endpoints.dedup();

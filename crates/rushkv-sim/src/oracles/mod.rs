@@ -191,6 +191,9 @@ impl Oracles {
                 list.add_targets(world, cluster, partition);
             }
             record_configuration(world, &cluster.map, machine, partition);
+            if old.is_some_and(|old| old.primary_epoch != configuration.primary_epoch) {
+                world.count_probe("sim_primary_changed", machine, world.now);
+            }
             check_transition(old, configuration)
                 .map_err(|message| Violation::new(ViolationKind::Configuration, Some(partition), message))?;
             let record = &self.partitions[partition as usize];

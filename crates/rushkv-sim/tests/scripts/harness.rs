@@ -77,6 +77,7 @@ fn create_plan(seed: u64) -> Plan {
         max_burst_size: 1,
         max_pending_count: 2,
         call_timeout_ms: 15_000,
+        expiry_margin_ms: None,
         hash_key_count: 4,
         max_value_bytes: 0,
     };

@@ -1,0 +1,292 @@
+//! Sequences of faults whose order and timing independent faults almost never produce.
+//!
+//! A sequence knows roles, links, disks and [probes](super::probes), but no message and no state of a replica. Each
+//! starts by saving the roles, so that its later faults hit the same servers after a failover.
+
+use super::{FaultClass, FaultGenerator, choose_value, create_fault, draw_magnitude, probes};
+use crate::driver::{JobClass, LinkEffect};
+use crate::plan::{DataLoss, Fault, FaultKind, LinkDirection, Plan, Target, Trigger};
+
+/// The shortest fault phase of a plan with sequences. It leaves time for several after the servers have started.
+const MIN_FAULT_PHASE_MS: u64 = 8_000;
+
+/// The kind of the sequences of one plan.
+#[derive(Clone, Copy)]
+pub(super) enum SequenceKind {
+    InterruptedLeaseGrant,
+    DivergentOldDisk,
+    UninformedMembers,
+    IsolatedPrimary,
+    DelayedCompletions,
+    DelayedConnections,
+}
+
+pub(super) const SEQUENCE_KINDS: [SequenceKind; 6] = {
+    use SequenceKind::*;
+    [
+        InterruptedLeaseGrant,
+        DivergentOldDisk,
+        UninformedMembers,
+        IsolatedPrimary,
+        DelayedCompletions,
+        DelayedConnections,
+    ]
+};
+
+impl SequenceKind {
+    /// Changes the settings of `plan` under which the sequences could have no effect.
+    pub fn adapt_plan(self, plan: &mut Plan) {
+        let Plan { fault_phase_ms, tuning, load, .. } = plan;
+        *fault_phase_ms = MIN_FAULT_PHASE_MS.max(*fault_phase_ms);
+        match self {
+            // What a job has read becomes stale only if a write, a checkpoint and an eviction overtake it.
+            Self::DelayedCompletions => {
+                tuning.checkpoint_interval_ms = 100;
+                tuning.cache_bytes = tuning.cache_bytes.min(4 << 10);
+                tuning.page_elements = tuning.page_elements.min(2);
+                load.hash_key_count = plan.topology.partition_count;
+                load.max_pending_count = 8;
+            }
+            // Only a native client repeats a write on another connection, after a second without a reply.
+            Self::DelayedConnections => {
+                load.native_client_count = load.native_client_count.max(3);
+                load.sequential_client_count = load.sequential_client_count.min(1);
+                load.call_timeout_ms = 2_000;
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The members of a partition at the start of a sequence.
+struct Roles {
+    primary: Target,
+    /// The first backup in the order of succession.
+    successor: Target,
+    other_backup: Target,
+}
+
+fn create_cut(
+    at_ms: u64,
+    target: &Target,
+    direction: LinkDirection,
+    peers: &Target,
+    duration_ms: u64,
+) -> Fault {
+    let kind = FaultKind::Link { peers: peers.clone(), direction, effect: LinkEffect::Drop };
+    create_fault(at_ms, target.clone(), kind, duration_ms)
+}
+
+fn join_targets(first: &Target, second: &Target) -> Target {
+    Target::Union(vec![first.clone(), second.clone()])
+}
+
+fn add_trigger(fault: Fault, probe: &str, delay_us: u64) -> Fault {
+    Fault { trigger: Some(Trigger { probe_prefix: probe.to_owned(), skip_count: 0, delay_us }), ..fault }
+}
+
+impl FaultGenerator<'_> {
+    /// Fills the fault phase with sequences of `kind`, one after another.
+    pub(super) fn draw_sequences(&mut self, kind: SequenceKind) -> Vec<Fault> {
+        let (mut faults, mut at_ms) = (Vec::new(), self.random.draw_below(1_500));
+        while at_ms < self.plan.fault_phase_ms {
+            self.partition = self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32;
+            let select_saved = |target| Target::Saved(Box::new(target));
+            let roles = Roles {
+                primary: select_saved(Target::Primary(self.partition)),
+                successor: select_saved(Target::Backup(self.partition, 0)),
+                other_backup: select_saved(Target::Backup(self.partition, 1)),
+            };
+            let sequence = match kind {
+                SequenceKind::InterruptedLeaseGrant => self.draw_interrupted_lease_grant(at_ms, &roles),
+                SequenceKind::DivergentOldDisk => self.draw_divergent_old_disk(at_ms, &roles),
+                SequenceKind::UninformedMembers => self.draw_uninformed_members(at_ms, &roles),
+                SequenceKind::IsolatedPrimary => self.draw_isolated_primary(at_ms, &roles),
+                SequenceKind::DelayedCompletions => self.draw_delayed_completions(at_ms),
+                SequenceKind::DelayedConnections => self.draw_delayed_connections(at_ms, &roles),
+            };
+            faults.push(create_fault(at_ms, Target::Servers, FaultKind::SaveRoles, 0));
+            let end_ms = sequence.iter().map(|fault| fault.at_ms + fault.duration_ms).max().unwrap_or(at_ms);
+            at_ms = end_ms + self.random.draw_between(200, 1_000);
+            faults.extend(sequence);
+        }
+        faults
+    }
+
+    /// Returns the silence after which a backup proposes itself. The sequences scale with it.
+    fn get_failover_timeout_ms(&self) -> u64 {
+        self.plan.tuning.grace_period_ms
+    }
+
+    fn create_polling(&self, at_ms: u64, roles: &Roles, duration_ms: u64) -> Fault {
+        create_fault(at_ms, roles.primary.clone(), FaultKind::PollPartition(self.partition), duration_ms)
+    }
+
+    /// Makes the primary's lease last as long as possible, measured by the clocks of its backups.
+    fn create_opposed_drift(at_ms: u64, roles: &Roles) -> [Fault; 2] {
+        let backups = join_targets(&roles.successor, &roles.other_backup);
+        [(roles.primary.clone(), 900), (backups, 1_100)].map(|(target, rate_permille)| {
+            create_fault(at_ms, target, FaultKind::SetClockRate(rate_permille), 0)
+        })
+    }
+
+    /// Cuts the primary from its backups until their grants have lapsed, restores the links for a few frames, and cuts
+    /// them again: first the frames of the primary, and then the grants that answer them.
+    fn draw_interrupted_lease_grant(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        use LinkDirection::{Both, Inbound, Outbound};
+        let (timeout_ms, Roles { primary, successor, other_backup }) =
+            (self.get_failover_timeout_ms(), roles);
+        let backups = join_targets(successor, other_backup);
+        let (direction, cut_ms) =
+            match choose_value(&mut self.random, &[Inbound, Inbound, Inbound, Outbound, Both]) {
+                // A backup that still hears the primary takes several timeouts to stop granting.
+                Inbound => (Inbound, self.random.draw_between(timeout_ms / 2, 6 * timeout_ms)),
+                direction => (direction, self.random.draw_between(timeout_ms / 4, timeout_ms * 3 / 2)),
+            };
+        let outbound_ms = at_ms + cut_ms + self.random.draw_between(1, timeout_ms / 3);
+        let inbound_ms = outbound_ms + self.random.draw_below(timeout_ms / 4);
+        let (peers, duration_ms) = (Target::Machines, 2 * timeout_ms);
+        vec![
+            create_cut(at_ms, primary, direction, &backups, cut_ms),
+            create_cut(outbound_ms, primary, Outbound, &peers, duration_ms),
+            create_cut(inbound_ms, primary, Inbound, &peers, duration_ms),
+            self.create_polling(outbound_ms, roles, duration_ms),
+        ]
+    }
+
+    /// Lets the primary and one backup log entries that the successor lacks, and saves their disks at the failover.
+    /// Soon after it, all members stop and one of the two returns with the saved disk.
+    fn draw_divergent_old_disk(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        let Roles { primary, successor, other_backup } = roles;
+        let cut_ms = self.get_failover_timeout_ms() * self.random.draw_between(3, 12) / 2;
+        let old_disk = choose_value(&mut self.random, &[other_backup, other_backup, primary]).clone();
+        let mut faults = vec![
+            create_cut(
+                at_ms,
+                primary,
+                LinkDirection::Both,
+                &join_targets(successor, &Target::Managers),
+                cut_ms,
+            ),
+            add_trigger(
+                create_fault(at_ms, old_disk.clone(), FaultKind::SaveDiskImage, 0),
+                probes::PRIMARY_CHANGED,
+                0,
+            ),
+        ];
+        let delay_us = 1_000 * draw_magnitude(&mut self.random, 2, 500);
+        let other_members = Target::Union(vec![primary.clone(), successor.clone(), other_backup.clone()]);
+        let stop = FaultKind::Stop(self.draw_stop_kind());
+        for (target, kind) in [(old_disk, FaultKind::LoseData(DataLoss::OldDisk)), (other_members, stop)] {
+            let fault = create_fault(at_ms, target, kind, draw_magnitude(&mut self.random, 5, 1_000));
+            faults.push(add_trigger(fault, probes::PRIMARY_CHANGED, delay_us));
+        }
+        faults
+    }
+
+    /// Causes the proposal of a new primary, and returns the fault and the probe of that proposal.
+    pub(super) fn draw_proposal_cause(&mut self, at_ms: u64, primary: Target) -> (Fault, &'static str) {
+        let causes = [
+            (FaultKind::Drain, probes::ROLE_SWAP_PROPOSED),
+            (FaultKind::StallDisk, probes::HANDOVER_PROPOSED),
+            (FaultKind::Freeze, probes::FAILOVER_PROPOSED),
+        ];
+        let (kind, probe) = choose_value(&mut self.random, &causes);
+        (create_fault(at_ms, primary, kind, self.get_failover_timeout_ms() * 3 / 2), probe)
+    }
+
+    /// Lets the proposal of a new primary commit, and keeps that from the primary and from one backup.
+    fn draw_uninformed_members(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        let (cause, probe) = self.draw_proposal_cause(at_ms, roles.primary.clone());
+        let backups = [(&roles.other_backup, &roles.successor), (&roles.successor, &roles.other_backup)];
+        let (uninformed_backup, informed_backup) = backups[usize::from(self.random.draw_chance(1, 4))];
+        let uninformed = join_targets(&roles.primary, uninformed_backup);
+        let duration_ms = self.get_failover_timeout_ms() * self.random.draw_between(2, 8);
+        let mut faults = vec![
+            create_cut(at_ms, &uninformed, LinkDirection::Inbound, &Target::Managers, duration_ms),
+            self.create_polling(at_ms, roles, duration_ms),
+        ];
+        if self.random.draw_chance(1, 3) {
+            faults.push(create_cut(at_ms, &uninformed, self.draw_direction(), informed_backup, duration_ms));
+        }
+        faults.into_iter().map(|fault| add_trigger(fault, probe, 0)).chain([cause]).collect()
+    }
+
+    /// Cuts the primary from the managers and from its successor while its lease may still run. It keeps its clients,
+    /// and in half of the cases its other backup.
+    ///
+    /// A backup that only suspects a silent primary proposes itself late in that lease. In two of three cases, the cut
+    /// therefore waits for the commit of a proposal that the managers have delayed, while the primary kept renewing.
+    fn draw_isolated_primary(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        let (timeout_ms, Roles { primary, successor, .. }) = (self.get_failover_timeout_ms(), roles);
+        let peers =
+            choose_value(&mut self.random, &[Target::Machines, join_targets(successor, &Target::Managers)]);
+        let duration_ms = timeout_ms * self.random.draw_between(2, 4);
+        let mut isolation = vec![
+            create_cut(at_ms, primary, self.draw_direction(), &peers, duration_ms),
+            create_cut(at_ms, primary, LinkDirection::Inbound, &Target::Managers, duration_ms),
+            self.create_polling(at_ms, roles, duration_ms),
+        ];
+        let mut faults = Vec::new();
+        if self.random.draw_chance(2, 3) {
+            let (cause, probe) = self.draw_proposal_cause(at_ms, primary.clone());
+            let class = choose_value(&mut self.random, &[FaultClass::Freeze, FaultClass::StalledDisk]);
+            let delay_ms = self.random.draw_between(timeout_ms / 2, 2 * timeout_ms);
+            let delay = create_fault(at_ms, Target::Managers, self.draw_kind(class), delay_ms);
+            isolation =
+                isolation.into_iter().map(|fault| add_trigger(fault, probes::PRIMARY_CHANGED, 0)).collect();
+            faults.extend([add_trigger(delay, probe, 0), cause]);
+        }
+        faults.extend(isolation);
+        // The next primary must wait for both of its predecessors.
+        if self.random.draw_chance(1, 3) {
+            let kinds = [FaultKind::FailSync, FaultKind::Freeze, FaultKind::Shutdown, FaultKind::Drain];
+            let kind = choose_value(&mut self.random, &kinds);
+            let fault = create_fault(at_ms, Target::Primary(self.partition), kind, duration_ms);
+            let delay_us = draw_magnitude(&mut self.random, 10, 250 * timeout_ms);
+            faults.push(add_trigger(fault, probes::PRIMARY_CHANGED, delay_us));
+        }
+        if self.random.draw_chance(1, 2) {
+            faults.extend(Self::create_opposed_drift(at_ms, roles));
+        }
+        faults
+    }
+
+    /// Delays the completions of a few jobs on every server, several times. In one case of three, the primary changes
+    /// repeatedly in the meantime, so that a result can arrive after its server has lost the role and regained it.
+    fn draw_delayed_completions(&mut self, mut at_ms: u64) -> Vec<Fault> {
+        let (mut faults, start_ms) = (Vec::new(), at_ms);
+        for _ in 0..6 {
+            let duration_ms = draw_magnitude(&mut self.random, 200, 2_000);
+            faults.push(create_fault(at_ms, Target::Servers, self.draw_completion_delay(), duration_ms));
+            at_ms += duration_ms;
+        }
+        if self.random.draw_chance(1, 3) {
+            for cause_ms in (start_ms..at_ms).step_by(2 * self.get_failover_timeout_ms() as usize) {
+                faults.push(self.draw_proposal_cause(cause_ms, Target::Primary(self.partition)).0);
+            }
+        }
+        faults
+    }
+
+    pub(super) fn draw_completion_delay(&mut self) -> FaultKind {
+        // One worker of a parallel lane stays free, so that later jobs overtake the delayed ones.
+        let choices = [(JobClass::Read, 3), (JobClass::Read, 3), (JobClass::Bulk, 1), (JobClass::Write, 1)];
+        let (class, job_count) = choose_value(&mut self.random, &choices);
+        FaultKind::DelayCompletions { class, job_count }
+    }
+
+    /// Delays several client connections of the primary, one after another.
+    fn draw_delayed_connections(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        let draw_fault = |index: u64| {
+            let kind = FaultKind::DelayConnection(self.draw_direction());
+            create_fault(
+                at_ms + 200 * index,
+                roles.primary.clone(),
+                kind,
+                self.random.draw_between(500, 4_000),
+            )
+        };
+        (0..6).map(draw_fault).collect()
+    }
+}
