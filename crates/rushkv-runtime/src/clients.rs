@@ -9,7 +9,7 @@ use mio::Registry;
 use rushkv_types::driver::{ConnectionId, Event};
 use rushkv_types::{Duration, Instant};
 
-use crate::listener::{Listener, Source};
+use crate::listener::{CLIENT_LIMIT_REPLY, Listener, Source};
 use crate::metrics::Counters;
 use crate::security::Security;
 use crate::stream::{ReadBuffers, Stream};
@@ -92,10 +92,11 @@ impl Clients {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        if !self.ready_queue.is_empty() || self.listener.as_ref().is_some_and(|listener| listener.is_ready) {
+        if !self.ready_queue.is_empty() {
             return Instant::ZERO;
         }
-        self.linger_deadlines.front().map_or(Instant::NEVER, |&(deadline, _)| deadline)
+        let accept_deadline = self.listener.as_ref().map_or(Instant::NEVER, |listener| listener.ready_at);
+        self.linger_deadlines.front().map_or(Instant::NEVER, |&(deadline, _)| deadline).min(accept_deadline)
     }
 
     /// Accepts one connection. Returns `None` if none is waiting or it was refused.
@@ -103,7 +104,7 @@ impl Clients {
         let (mut socket, address) = self.listener.as_mut()?.accept_connection()?;
         if self.clients.len() >= self.max_clients {
             counters.count_event("runtime_client_refused");
-            socket.write_all(b"-ERR max number of clients reached\r\n").ok();
+            socket.write_all(CLIENT_LIMIT_REPLY).ok();
             return None;
         }
         let id = self.next_id;

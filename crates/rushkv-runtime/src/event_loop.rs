@@ -306,9 +306,9 @@ impl Driver {
         for event in &self.events {
             match Source::from(event.token()) {
                 Source::Mailbox => {}
-                Source::PeerListener => peers.listener.is_ready = true,
+                Source::PeerListener => peers.listener.ready_at = Instant::ZERO,
                 Source::ClientListener => {
-                    clients.listener.iter_mut().for_each(|listener| listener.is_ready = true)
+                    clients.listener.iter_mut().for_each(|listener| listener.ready_at = Instant::ZERO)
                 }
                 Source::Peer(id) => peers.record_event(id, event),
                 Source::Client(id) => clients.record_event(id, event),

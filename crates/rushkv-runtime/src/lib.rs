@@ -34,7 +34,9 @@ pub use disk::FileDisk;
 pub use engine::{EngineSettings, RocksEngine};
 pub use event_loop::{Driver, DriverHandle, DriverSettings};
 pub use lanes::SharedStorage;
-pub use listener::bind_listener;
+pub use listener::{
+    ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, bind_listener, compute_max_clients,
+};
 pub use logging::LogWriter;
 pub use monitoring::serve_monitoring;
 pub use stream::{ReadBuffers, Stream};

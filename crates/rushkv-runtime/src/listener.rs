@@ -2,12 +2,22 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
 
 use anyhow::Context;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
-use socket2::{Domain, Socket, Type};
+use rushkv_types::{Duration, Instant};
+use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::system::read_clock;
+
+/// The reply to a client that is refused at the limit of connections or of open files.
+pub const CLIENT_LIMIT_REPLY: &[u8] = b"-ERR max number of clients reached\r\n";
+/// The time after which a listener is tried again if it could neither accept nor refuse a connection.
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Descriptors that client connections may not use, so that peers and storage never run out.
+const RESERVED_DESCRIPTORS: u64 = 4096;
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 16_384;
 
@@ -57,33 +67,82 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<std::net::TcpListene
     bind_socket().with_context(|| format!("cannot listen on {address}"))
 }
 
+/// Returns the number of client connections that a process with `file_limit` open files can have.
+pub fn compute_max_clients(file_limit: u64) -> usize {
+    file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(file_limit / 2) as usize
+}
+
+/// A descriptor that is given up to refuse a connection at the limit on open files. Without it, the connection would
+/// stay in the backlog, and its client would wait for a timeout.
+pub struct DescriptorReserve(Option<OwnedFd>);
+
+impl DescriptorReserve {
+    /// Reserves a duplicate of the descriptor of `listener`.
+    pub fn new(listener: &impl AsFd) -> Self {
+        Self(listener.as_fd().try_clone_to_owned().ok())
+    }
+
+    /// If `accept_error` is a lack of descriptors, accepts one connection of the non-blocking `listener`, sends `reply`
+    /// and closes it. Otherwise returns `accept_error`.
+    pub fn refuse_connection(
+        &mut self,
+        listener: &impl AsFd,
+        accept_error: io::Error,
+        reply: &[u8],
+    ) -> io::Result<()> {
+        if !matches!(accept_error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) {
+            return Err(accept_error);
+        }
+        self.0 = None;
+        let flags = libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL;
+        let result =
+            SockRef::from(listener).accept().map(|(socket, _)| _ = socket.send_with_flags(reply, flags));
+        *self = Self::new(listener);
+        result
+    }
+}
+
 pub(crate) struct Listener {
     socket: TcpListener,
-    /// Connections may be waiting.
-    pub is_ready: bool,
+    reserve: DescriptorReserve,
+    refusal_reply: &'static [u8],
+    /// The time from which connections may be waiting and can be accepted.
+    pub ready_at: Instant,
+    /// Whether a failure has been logged since the last accepted connection.
+    is_failing: bool,
 }
 
 impl Listener {
     pub fn register(socket: std::net::TcpListener, registry: &Registry, source: Source) -> io::Result<Self> {
         let mut socket = TcpListener::from_std(socket);
         registry.register(&mut socket, source.into(), Interest::READABLE)?;
-        Ok(Self { socket, is_ready: true })
+        let refusal_reply = if matches!(source, Source::ClientListener) { CLIENT_LIMIT_REPLY } else { b"" };
+        let reserve = DescriptorReserve::new(&socket);
+        Ok(Self { socket, reserve, refusal_reply, ready_at: Instant::ZERO, is_failing: false })
     }
 
-    /// Returns a waiting connection. After an error such as `EMFILE`, the next connection causes a retry.
+    /// Returns a waiting connection. After `None`, it must be called again at `ready_at`, because the poll reports only
+    /// new connections.
     pub fn accept_connection(&mut self) -> Option<(TcpStream, SocketAddr)> {
-        while self.is_ready {
-            match self.socket.accept() {
-                Ok(connection) => return Some(connection),
-                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                Err(error) => {
-                    self.is_ready = false;
-                    if error.kind() != ErrorKind::WouldBlock {
-                        tracing::warn!(%error, "cannot accept a connection");
-                    }
-                }
-            }
+        if self.ready_at == Instant::NEVER || self.ready_at > read_clock() {
+            return None;
         }
+        let error = match self.socket.accept() {
+            Ok(connection) => {
+                self.is_failing = false;
+                return Some(connection);
+            }
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => return None,
+            Err(error) => error,
+        };
+        if error.kind() != ErrorKind::WouldBlock && !std::mem::replace(&mut self.is_failing, true) {
+            tracing::warn!(%error, "cannot accept connections");
+        }
+        self.ready_at = match self.reserve.refuse_connection(&self.socket, error, self.refusal_reply) {
+            Ok(()) => Instant::ZERO,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Instant::NEVER,
+            Err(_) => read_clock() + ACCEPT_RETRY_DELAY,
+        };
         None
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::config::ClientConfig;
 use super::driver::{Driver, Responder, TaskGuard, send_response};
-use crate::{BatchId, CallError, Request};
+use crate::{BatchId, CallError, ClientCounters, Request};
 
 /// Carries the arguments of [`crate::Pipeline::complete_batch`].
 pub type BatchSender = mpsc::UnboundedSender<(BatchId, Result<Vec<u8>, CallError>)>;
@@ -66,6 +66,11 @@ impl Client {
         let result =
             self.driver.update_core(|core, now| core.submit_identified_call(now, request, responder));
         result.map_err(|(responder, error)| send_response(responder, Err(error))).ok()?
+    }
+
+    /// Returns the counts of rare events.
+    pub fn get_counters(&self) -> ClientCounters {
+        self.driver.lock_core().get_counters()
     }
 
     /// Returns the cluster's partition count, or `None` until a server has sent routes.

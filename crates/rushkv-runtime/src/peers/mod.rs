@@ -151,7 +151,7 @@ impl Peers {
     pub fn get_deadline(&self) -> Instant {
         let is_idle =
             self.read_queue.is_empty() && self.write_queue.is_empty() && self.unreachable_links.is_empty();
-        if is_idle && !self.listener.is_ready { self.timer_deadline } else { Instant::ZERO }
+        if is_idle { self.timer_deadline.min(self.listener.ready_at) } else { Instant::ZERO }
     }
 
     fn find_or_add_link(&mut self, address: &str, lane: FrameLane) -> LinkIndex {

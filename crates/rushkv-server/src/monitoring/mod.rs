@@ -115,6 +115,8 @@ impl Monitor {
             _ if submission.origin.destination == Destination::Task => return None,
             (Operation::Command, [command]) if command.get_blocking_condition().is_some() => return None,
             (Operation::Command, [command]) => command.spec,
+            // A batch counts as one request, of its first command.
+            (Operation::Batch(_), [command, ..]) if command.spec.is_executable() => command.spec,
             _ => find_command(b"exec")?,
         };
         let kind = RequestKind::new(submission.commands.iter().any(|command| command.is_write()));

@@ -12,6 +12,7 @@ use crate::credentials::get_node_directory;
 /// Each kind of port has a range of this size, unless there are more servers.
 const PORT_RANGE_SIZE: u32 = 300;
 const MAX_MANAGERS: u32 = 9;
+pub(super) const DEFAULT_BASE_PORT: u32 = 7000;
 const LAYOUT_FILE: &str = "layout.json";
 
 /// The values that a second run on the same directory reuses.
@@ -24,7 +25,7 @@ pub(super) struct Layout {
 }
 
 /// One entry of `cluster.json`.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(super) struct NodeEntry {
     pub name: String,
     pub role: &'static str,
@@ -43,6 +44,17 @@ impl NodeEntry {
     pub fn add_option(&mut self, name: &str, value: impl std::fmt::Display) {
         self.command.extend([format!("--{name}"), value.to_string()]);
     }
+
+    /// Adds the options for the credentials of `options`, if there are any.
+    pub fn add_credentials(&mut self, options: &DevOptions) -> std::io::Result<()> {
+        let Some(directory) = &options.credentials else { return Ok(()) };
+        let path = std::path::absolute(get_node_directory(directory))?;
+        self.add_option("credentials", path.display());
+        if !path.join(AUTHORITY_FILE).exists() {
+            self.command.push("--plaintext".to_owned());
+        }
+        Ok(())
+    }
 }
 
 impl Layout {
@@ -59,7 +71,7 @@ impl Layout {
             server_count: 6,
             manager_count: 3,
             partition_count: 2048,
-            base_port: 7000,
+            base_port: DEFAULT_BASE_PORT,
         });
         let layout = Self {
             server_count: options.servers.unwrap_or(base.server_count),
@@ -85,7 +97,7 @@ impl Layout {
             "--managers is {}, expected 1 to {MAX_MANAGERS}",
             layout.manager_count
         );
-        let last_port = layout.base_port + 3 * layout.get_range_size() + 2 * MAX_MANAGERS;
+        let last_port = layout.get_last_port();
         ensure!(
             last_port <= u16::MAX.into(),
             "--base-port {} needs ports up to {last_port}",
@@ -96,6 +108,11 @@ impl Layout {
 
     pub fn store_layout(&self, directory: &Path) -> anyhow::Result<()> {
         write_json_file(&directory.join(LAYOUT_FILE), self)
+    }
+
+    /// Returns the port after those of all nodes.
+    pub fn get_last_port(&self) -> u32 {
+        self.base_port + 3 * self.get_range_size() + 2 * MAX_MANAGERS
     }
 
     fn get_range_size(&self) -> u32 {
@@ -118,8 +135,6 @@ impl Layout {
     /// Returns the managers, then the servers, with a `pid` of 0.
     pub fn plan_nodes(&self, options: &DevOptions, directory: &Path) -> anyhow::Result<Vec<NodeEntry>> {
         let executable = std::env::current_exe()?.display().to_string();
-        let credentials =
-            options.credentials.as_deref().map(get_node_directory).map(std::path::absolute).transpose()?;
         let managers = (0..self.manager_count)
             .map(|index| ("manager", index, [(3, index), (3, index), (3, MAX_MANAGERS + index)]));
         let servers =
@@ -140,13 +155,13 @@ impl Layout {
                 command: vec![executable.clone(), role.to_owned()],
                 name,
             };
-            self.add_options(&mut node, options, credentials.as_deref());
-            node
+            self.add_options(&mut node, options)?;
+            Ok(node)
         };
-        Ok(managers.chain(servers).map(plan_node).collect())
+        managers.chain(servers).map(plan_node).collect()
     }
 
-    fn add_options(&self, node: &mut NodeEntry, options: &DevOptions, credentials: Option<&Path>) {
+    fn add_options(&self, node: &mut NodeEntry, options: &DevOptions) -> std::io::Result<()> {
         node.add_option("data-dir", node.data_dir.clone().display());
         node.add_option("listen", node.address.clone());
         node.add_option("managers", self.list_managers().join(","));
@@ -154,12 +169,7 @@ impl Layout {
         if let Some(path) = node.fault_file.clone() {
             node.add_option("fault-file", path.display());
         }
-        if let Some(path) = credentials {
-            node.add_option("credentials", path.display());
-            if !path.join(AUTHORITY_FILE).exists() {
-                node.command.push("--plaintext".to_owned());
-            }
-        }
+        node.add_credentials(options)?;
         let mut extra_options = &options.manager_options;
         if node.role == "server" {
             extra_options = &options.server_options;
@@ -170,5 +180,6 @@ impl Layout {
             }
         }
         node.command.extend(extra_options.iter().map(|option| format!("--{option}")));
+        Ok(())
     }
 }

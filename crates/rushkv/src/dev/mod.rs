@@ -2,6 +2,7 @@
 
 mod children;
 mod layout;
+mod proxy;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -41,6 +42,13 @@ pub struct DevOptions {
     /// Server i listens for clients on this port plus i [default: 7000].
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u32).range(1..=65_535))]
     base_port: Option<u32>,
+    /// The port of a proxy, to which plain Redis clients connect [default: 6379 if the base port is 7000, otherwise
+    /// no proxy].
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    proxy_port: Option<u16>,
+    /// Start no proxy.
+    #[arg(long, conflicts_with_all = ["proxy_port", "proxy_options"])]
+    no_proxy: bool,
     /// The memory of each server, such as 512MiB.
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
@@ -59,6 +67,9 @@ pub struct DevOptions {
     /// An option for every manager, without its leading dashes. May be repeated.
     #[arg(long = "manager-option", value_name = "NAME=VALUE")]
     manager_options: Vec<String>,
+    /// An option for the proxy, without its leading dashes, such as allow-non-atomic. May be repeated.
+    #[arg(long = "proxy-option", value_name = "NAME=VALUE")]
+    proxy_options: Vec<String>,
     /// When the cluster serves, print the contents of cluster.json on one line instead of usage hints.
     #[arg(long)]
     json: bool,
@@ -68,6 +79,15 @@ pub struct DevOptions {
 struct ClusterFile<'a> {
     managers: Vec<String>,
     nodes: &'a [NodeEntry],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proxy: Option<ProxyEntry<'a>>,
+}
+
+#[derive(Serialize)]
+struct ProxyEntry<'a> {
+    pid: u32,
+    address: &'a str,
+    command: &'a [String],
 }
 
 fn write_json_file(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
@@ -109,17 +129,35 @@ async fn run_cluster(options: &DevOptions, directory: &Path, cluster_path: &Path
     if options.pin_loops {
         reserve_loop_cpus(&mut nodes, layout.server_count as usize)?;
     }
+    let node_count = nodes.len();
+    nodes.extend(proxy::plan_proxy(options, &layout, directory)?);
     let mut children = Children::start_nodes(&mut nodes)?;
+    let proxy = nodes.get(node_count);
+    let wait_for_service = async {
+        start_service(config, &layout, directory).await?;
+        if let Some(proxy) = proxy {
+            proxy::wait_until_listening(proxy).await;
+        }
+        anyhow::Ok(())
+    };
     tokio::select! {
-        result = start_service(config, &layout, directory) => result?,
+        result = wait_for_service => result?,
         description = wait_for_exit(&mut children, &nodes) => bail!("{description}"),
     }
-    let cluster = ClusterFile { managers: layout.list_managers(), nodes: &nodes };
+    let cluster = ClusterFile {
+        managers: layout.list_managers(),
+        nodes: &nodes[..node_count],
+        proxy: proxy.map(|NodeEntry { pid, address, command, .. }| ProxyEntry {
+            pid: *pid,
+            address,
+            command,
+        }),
+    };
     write_json_file(cluster_path, &cluster)?;
     if options.json {
         println!("{}", serde_json::to_string(&cluster)?);
     } else {
-        print_usage(options, &layout, start_time.elapsed());
+        print_usage(options, &layout, proxy, start_time.elapsed());
     }
     loop {
         eprintln!("{}", wait_for_exit(&mut children, &nodes).await);
@@ -181,7 +219,7 @@ async fn start_service(config: ClientConfig, layout: &Layout, directory: &Path) 
     }
 }
 
-fn print_usage(options: &DevOptions, layout: &Layout, elapsed: Duration) {
+fn print_usage(options: &DevOptions, layout: &Layout, proxy: Option<&NodeEntry>, elapsed: Duration) {
     let Layout { server_count, manager_count, partition_count, base_port } = layout;
     let executable = std::env::args().next().unwrap_or_default();
     let mut target = format!("--address 127.0.0.1:{base_port}");
@@ -189,6 +227,15 @@ fn print_usage(options: &DevOptions, layout: &Layout, elapsed: Duration) {
         "RushKV is serving after {:.1} s: {server_count} servers, {manager_count} managers, {partition_count} partitions.\n",
         elapsed.as_secs_f64()
     );
+    match (proxy.and_then(|proxy| proxy.address.rsplit(':').next()), &options.credentials) {
+        (Some(port), None) => {
+            println!("  Any Redis client:          valkey-cli -p {port} SET greeting hello")
+        }
+        (Some(port), Some(_)) => {
+            println!("  Any Redis client:          port {port}, with a user's credentials")
+        }
+        (None, _) => println!("  Any Redis client:          needs a proxy; add --proxy-port PORT"),
+    }
     match &options.credentials {
         Some(credentials) => {
             target += &format!(" --credentials {}", get_admin_directory(credentials).display())

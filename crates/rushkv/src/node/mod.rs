@@ -23,9 +23,6 @@ use rushkv_types::driver::Node;
 use rushkv_types::storage::{Engine, Storage, StorageResult};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-/// Descriptors that client connections may not use, so that peers and storage never run out.
-const RESERVED_DESCRIPTORS: u64 = 4096;
-
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum LogFormat {
     Text,
@@ -77,7 +74,7 @@ fn parse_address(text: &str) -> Result<String, String> {
     }
 }
 
-fn resolve_address(address: &str) -> anyhow::Result<SocketAddr> {
+pub fn resolve_address(address: &str) -> anyhow::Result<SocketAddr> {
     let candidates = address.to_socket_addrs().with_context(|| format!("cannot resolve {address}"))?;
     // Peers also try IPv4 first.
     candidates.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no IP address"))
@@ -136,7 +133,7 @@ impl<'a> NodeProcess<'a> {
             peer_listener: bind_listener(peers.socket_address)?,
             peer_address: peers.advertised.clone(),
             client_listener: clients.map(|endpoint| bind_listener(endpoint.socket_address)).transpose()?,
-            max_clients: file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(file_limit / 2) as usize,
+            max_clients: rushkv_runtime::compute_max_clients(file_limit),
             security,
             fault_file: options.fault_file.clone(),
             loop_cpu: None,

@@ -75,6 +75,13 @@ impl Backends {
         }
     }
 
+    /// Returns the attempts after the first of all current clients.
+    pub fn count_retries(&self) -> u64 {
+        let users = self.users.borrow();
+        let clients = users.values().map(|backend| &backend.client).chain(&self.default_client);
+        clients.map(|client| client.get_counters().retry_count).sum()
+    }
+
     fn find_client(&self, user: &str, password: &str) -> Option<(Client, Instant)> {
         let users = self.users.borrow();
         let backend =

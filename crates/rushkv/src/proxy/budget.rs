@@ -12,6 +12,9 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
+use super::backends::Backends;
+use super::metrics::ThreadState;
+
 /// How long connections wait without any spare memory before the largest ones are closed.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -43,12 +46,20 @@ pub struct MemoryBudget {
     /// When to close the largest connections, if connections are waiting for memory.
     admission_deadline: Cell<Option<Instant>>,
     spare_memory: Notify,
+    eviction_count: Cell<u64>,
 }
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Rc<Self> {
-        let (used_bytes, connections, admission_deadline, spare_memory) = Default::default();
-        Rc::new(Self { limit_bytes, used_bytes, connections, admission_deadline, spare_memory })
+        let (used_bytes, connections, admission_deadline, spare_memory, eviction_count) = Default::default();
+        Rc::new(Self {
+            limit_bytes,
+            used_bytes,
+            connections,
+            admission_deadline,
+            spare_memory,
+            eviction_count,
+        })
     }
 
     /// Spawns the task of the connection `id`. It is aborted if its memory is needed.
@@ -60,6 +71,19 @@ impl MemoryBudget {
         let charge = Rc::new(Cell::new(Some(Usage::default())));
         let task = create_task(MemoryAccount { budget: self.clone(), id, charge: charge.clone() });
         self.connections.borrow_mut().insert(id, (charge, tokio::task::spawn_local(task).abort_handle()));
+    }
+
+    pub fn describe_thread(&self, backends: &Backends) -> ThreadState {
+        ThreadState {
+            connection_count: self.connections.borrow().len(),
+            used_bytes: self.used_bytes.get(),
+            limit_bytes: self.limit_bytes,
+            eviction_count: self.eviction_count.get(),
+            retry_count: backends.count_retries(),
+            has_routes: backends
+                .get_default_client()
+                .is_none_or(|client| client.get_partition_count().is_some()),
+        }
     }
 
     fn get_pressure(&self) -> Pressure {
@@ -97,6 +121,7 @@ impl MemoryBudget {
             charge.get().unwrap_or_default().total_bytes
         );
         self.replace_charge(charge, None);
+        self.eviction_count.set(self.eviction_count.get() + 1);
         task.abort();
     }
 }

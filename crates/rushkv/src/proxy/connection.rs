@@ -90,6 +90,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             };
             self.session.requests.collect_replies(&mut self.socket.output);
             let stop = self.execute_input(limits);
+            self.session.requests.metrics.finish_pass();
             if let Stop::Exclusive(frame) = stop {
                 // Boxing the rare path keeps the future of an idle connection small.
                 Box::pin(self.execute_exclusive_request(&frame)).await?;

@@ -9,6 +9,7 @@ mod budget;
 mod connection;
 mod keyspace;
 mod local;
+mod metrics;
 mod multi_key;
 mod requests;
 mod session;
@@ -17,12 +18,17 @@ mod socket;
 use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rushkv_client::{CallError, Client, Request};
 use rushkv_commands::CommandError;
 use rushkv_resp::Reply;
+use rushkv_runtime::{
+    ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, bind_listener, compute_max_clients,
+    raise_file_limit, serve_monitoring,
+};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
@@ -32,12 +38,14 @@ use self::backends::Backends;
 use self::budget::MemoryBudget;
 use self::connection::serve_connection;
 pub use self::keyspace::Keyspace;
+use self::metrics::{SharedMetrics, ThreadMetrics, ThreadState};
 use self::session::Session;
 use crate::frontend::{Frontend, FrontendOptions};
+use crate::node::resolve_address;
 use crate::size::parse_size;
 
-const ACCEPT_QUEUE_LENGTH: usize = 256;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MESSAGE_QUEUE_LENGTH: usize = 256;
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// An idle connection is probed after this time, which frees the connections of vanished clients.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// A request and a reply of the maximum sizes must fit, with their copies.
@@ -65,6 +73,9 @@ pub struct ProxyOptions {
     /// The limit of each thread's buffers for requests and replies.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
     thread_memory: u64,
+    /// Serve /metrics, /health and /ready over HTTP at this address, without authentication.
+    #[arg(long, value_name = "ADDR")]
+    metrics_listen: Option<String>,
 }
 
 /// The parameters that all threads share.
@@ -81,6 +92,11 @@ struct AcceptedConnection {
     permit: OwnedSemaphorePermit,
 }
 
+enum Message {
+    Connected(AcceptedConnection),
+    StateRequested(std::sync::mpsc::Sender<ThreadState>),
+}
+
 /// Runs the proxy until the process is stopped.
 pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     ensure!(
@@ -94,56 +110,92 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
         allows_non_atomic: options.allow_non_atomic,
         thread_memory_bytes: options.thread_memory as usize,
     };
-    rushkv_runtime::raise_file_limit();
-    let listener = rushkv_runtime::bind_listener(settings.frontend.address)?;
+    let file_limit = raise_file_limit();
+    let max_connection_count = compute_max_clients(file_limit).min(options.max_connections as usize);
+    if max_connection_count < options.max_connections as usize {
+        eprintln!("the limit of {file_limit} open files allows only {max_connection_count} connections");
+    }
+    let (listener, metrics) = (bind_listener(settings.frontend.address)?, SharedMetrics::new());
     let mut senders = Vec::new();
     for thread_index in 0..options.threads.get() {
-        let (sender, receiver) = mpsc::channel(ACCEPT_QUEUE_LENGTH);
+        let (sender, receiver) = mpsc::channel(MESSAGE_QUEUE_LENGTH);
         let (runtime, settings) = (Builder::new_current_thread().enable_all().build()?, settings.clone());
+        let metrics = ThreadMetrics::new(options.metrics_listen.is_some().then(|| metrics.clone()));
         std::thread::Builder::new().name(format!("proxy-{thread_index}")).spawn(move || {
-            tokio::task::LocalSet::new().block_on(&runtime, serve_connections(settings, receiver))
+            tokio::task::LocalSet::new().block_on(&runtime, serve_connections(settings, metrics, receiver))
         })?;
         senders.push(sender);
     }
-    println!("proxy listening on {}", listener.local_addr()?);
+    if let Some(address) = &options.metrics_listen {
+        let (senders, metrics) = (senders.clone(), metrics.clone());
+        serve_monitoring(bind_listener(resolve_address(address)?)?, move || {
+            let threads = senders.iter().map(fetch_thread_state).collect::<Option<Vec<_>>>()?;
+            Some(metrics.build_report(&threads, max_connection_count))
+        })?;
+    }
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async { accept_connections(TcpListener::from_std(listener)?, &senders, options).await })
+    runtime.block_on(async {
+        let listener = TcpListener::from_std(listener)?;
+        accept_connections(listener, &senders, max_connection_count, &metrics).await
+    })
+}
+
+/// Returns `None` if the thread does not answer within [`REPORT_TIMEOUT`].
+fn fetch_thread_state(thread: &mpsc::Sender<Message>) -> Option<ThreadState> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    thread.try_send(Message::StateRequested(sender)).ok()?;
+    receiver.recv_timeout(REPORT_TIMEOUT).ok()
 }
 
 /// Hands accepted connections to the threads in turn.
 async fn accept_connections(
     listener: TcpListener,
-    senders: &[mpsc::Sender<AcceptedConnection>],
-    options: &ProxyOptions,
+    senders: &[mpsc::Sender<Message>],
+    max_connection_count: usize,
+    metrics: &SharedMetrics,
 ) -> anyhow::Result<()> {
-    let permits = Arc::new(Semaphore::new(options.max_connections as usize));
+    let (permits, mut reserve) =
+        (Arc::new(Semaphore::new(max_connection_count)), DescriptorReserve::new(&listener));
+    println!("proxy listening on {}", listener.local_addr()?);
     for (sender, id) in senders.iter().cycle().zip(1..) {
         let accept_stream = async { listener.accept().await?.0.into_std() };
-        let mut stream = match accept_stream.await {
-            Ok(stream) => stream,
-            Err(error) => {
-                eprintln!("cannot accept a connection: {error}");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        match accept_stream.await.map(|stream| (stream, permits.clone().try_acquire_owned())) {
+            Ok((stream, Ok(permit))) => {
+                let message = Message::Connected(AcceptedConnection { stream, id, permit });
+                sender.send(message).await.ok().context("a thread ended")?;
                 continue;
             }
-        };
-        match permits.clone().try_acquire_owned() {
-            Ok(permit) => {
-                sender.send(AcceptedConnection { stream, id, permit }).await.ok().context("a thread ended")?
-            }
             // The connection is closed whether or not the message fits.
-            Err(_) => drop(std::io::Write::write(&mut stream, b"-ERR max number of clients reached\r\n")),
+            Ok((mut stream, Err(_))) => _ = std::io::Write::write(&mut stream, CLIENT_LIMIT_REPLY),
+            Err(error) => {
+                if reserve.refuse_connection(&listener, error, CLIENT_LIMIT_REPLY).is_err() {
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            }
         }
+        metrics.refused_connection_count.fetch_add(1, Ordering::Relaxed);
     }
     Ok(())
 }
 
-async fn serve_connections(settings: ProxySettings, mut receiver: mpsc::Receiver<AcceptedConnection>) {
-    let backends = Rc::new(Backends::new(&settings.frontend));
+async fn serve_connections(
+    settings: ProxySettings,
+    metrics: ThreadMetrics,
+    mut receiver: mpsc::Receiver<Message>,
+) {
+    let (backends, metrics) = (Rc::new(Backends::new(&settings.frontend)), Rc::new(metrics));
     let budget = MemoryBudget::new(settings.thread_memory_bytes);
-    while let Some(AcceptedConnection { stream, id, permit }) = receiver.recv().await {
-        let (session, tls) =
-            (Session::new(id, backends.clone(), settings.allows_non_atomic), settings.frontend.tls.clone());
+    while let Some(message) = receiver.recv().await {
+        let AcceptedConnection { stream, id, permit } = match message {
+            Message::Connected(connection) => connection,
+            Message::StateRequested(sender) => {
+                _ = sender.send(budget.describe_thread(&backends));
+                continue;
+            }
+        };
+        let session = Session::new(id, backends.clone(), metrics.clone(), settings.allows_non_atomic);
+        let tls = settings.frontend.tls.clone();
         // An error concerns only this connection, and ends it.
         budget.spawn_connection(id, |account| async move {
             let _permit = permit;

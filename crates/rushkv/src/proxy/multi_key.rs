@@ -55,6 +55,10 @@ pub struct SplitRequest {
 }
 
 impl SplitRequest {
+    pub fn is_write(&self) -> bool {
+        self.groups.values().any(|group| group.is_write)
+    }
+
     pub fn has_watches(&self) -> bool {
         !self.watches.is_empty()
     }

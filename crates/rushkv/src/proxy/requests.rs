@@ -1,13 +1,16 @@
 //! The unanswered requests of one connection, on a [`Pipeline`].
 
+use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use rushkv_client::{BatchId, BatchSender, CallError, Client, Pipeline, ReplyAllowance, Request};
+use rushkv_commands::{Command, CommandSpec};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::Slot;
 use tokio::sync::mpsc;
 
 use super::convert_call_error;
+use super::metrics::{RequestTiming, ThreadMetrics};
 use super::multi_key::{MergePlan, PartResults, SplitRequest};
 use super::socket::Output;
 
@@ -21,7 +24,8 @@ enum Purpose {
 
 /// Requests in the order of their arrival.
 pub struct Requests {
-    pipeline: Pipeline<Purpose>,
+    pipeline: Pipeline<(Purpose, Option<RequestTiming>)>,
+    pub metrics: Rc<ThreadMetrics>,
     sender: BatchSender,
     receiver: mpsc::UnboundedReceiver<(BatchId, Result<Vec<u8>, CallError>)>,
     /// The finished parts of the oldest request.
@@ -31,10 +35,11 @@ pub struct Requests {
 }
 
 impl Requests {
-    pub fn new() -> Self {
+    pub fn new(metrics: Rc<ThreadMetrics>) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         Self {
             pipeline: Pipeline::default(),
+            metrics,
             sender,
             receiver,
             part_results: PartResults::default(),
@@ -63,27 +68,29 @@ impl Requests {
     }
 
     /// Adds a command whose keys are in `slot`.
-    pub fn push_command(&mut self, slot: Slot, is_write: bool, frame: &[u8]) {
-        self.pipeline.push_step(slot, is_write, frame, Purpose::Reply);
+    pub fn push_command(&mut self, slot: Slot, command: Command<'_>, frame: &[u8]) {
+        let timing = self.metrics.begin_request(command.spec, command.is_write());
+        self.pipeline.push_step(slot, command.is_write(), frame, (Purpose::Reply, timing));
     }
 
     /// Adds a request that the proxy has answered itself.
     pub fn push_reply(&mut self, reply: &[u8]) {
-        self.pipeline.push_reply(reply, Purpose::Reply);
+        self.pipeline.push_reply(reply, (Purpose::Reply, None));
     }
 
-    /// Adds a transaction without watches, or a command whose keys span slots.
-    pub fn push_split_request(&mut self, request: SplitRequest, is_transaction: bool, protocol: Protocol) {
-        let (parts, plan) = request.into_parts(is_transaction, protocol);
+    /// Adds the `EXEC` of a transaction without watches, or a command whose keys span slots.
+    pub fn push_split_request(&mut self, request: SplitRequest, spec: &CommandSpec, protocol: Protocol) {
+        let (parts, plan) = request.into_parts(spec.name == "exec", protocol);
         let Some((last_part, other_parts)) = parts.split_last() else {
             return self.push_reply(&plan.merge_results(PartResults::default()));
         };
         for part in other_parts {
-            self.pipeline.push_step(part.slot, part.is_write, &part.commands, Purpose::Part(None));
+            self.pipeline.push_step(part.slot, part.is_write, &part.commands, (Purpose::Part(None), None));
         }
         self.plan_bytes += plan.get_memory_bytes();
-        let purpose = Purpose::Part(Some(Box::new(plan)));
-        self.pipeline.push_step(last_part.slot, last_part.is_write, &last_part.commands, purpose);
+        let timing = self.metrics.begin_request(spec, parts.iter().any(|part| part.is_write));
+        let token = (Purpose::Part(Some(Box::new(plan))), timing);
+        self.pipeline.push_step(last_part.slot, last_part.is_write, &last_part.commands, token);
     }
 
     /// See [`Pipeline::send_batches`].
@@ -108,7 +115,9 @@ impl Requests {
 
     /// Moves the replies of the oldest requests to `output`, as far as they are finished.
     pub fn collect_replies(&mut self, output: &mut Output) {
-        while let Some((purpose, result)) = self.pipeline.pop_result() {
+        while let Some(((purpose, timing), result)) = self.pipeline.pop_result() {
+            self.metrics.finish_request(timing);
+            let result = result.inspect_err(|error| self.metrics.count_failure(error));
             match (purpose, result) {
                 (Purpose::Reply, Ok(reply)) if reply.spilled() => output.adopt_reply(reply.into_vec()),
                 (Purpose::Reply, Ok(reply)) => output.copy_reply(&reply),

@@ -12,6 +12,7 @@ use rushkv_types::{Version, WallTime};
 
 use super::backends::Backends;
 use super::keyspace::Keyspace;
+use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::requests::Requests;
 use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, fetch_reply};
@@ -44,9 +45,9 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(id: u64, backends: Rc<Backends>, allows_non_atomic: bool) -> Self {
+    pub fn new(id: u64, backends: Rc<Backends>, metrics: Rc<ThreadMetrics>, allows_non_atomic: bool) -> Self {
         Self {
-            requests: Requests::new(),
+            requests: Requests::new(metrics),
             is_closing: false,
             id,
             name: Vec::new(),
@@ -145,13 +146,13 @@ impl Session {
 
     fn start_executable_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
         match command.compute_slot() {
-            Ok(Some(slot)) => self.requests.push_command(slot, command.is_write(), frame),
+            Ok(Some(slot)) => self.requests.push_command(slot, command, frame),
             Ok(None) => execute_keyless_command(command, read_wall_time(), &mut self.create_writer()),
             Err(error) if command.spec.name == "mset" && !self.allows_non_atomic => return Err(error),
             Err(_) => {
                 let mut request = SplitRequest::default();
                 request.add_command(command, true, self.protocol)?;
-                self.requests.push_split_request(request, false, self.protocol);
+                self.requests.push_split_request(request, command.spec, self.protocol);
             }
         }
         Ok(())
@@ -167,7 +168,7 @@ impl Session {
                     (_, true) => {
                         return Err("EXECABORT Transaction discarded because of previous errors.".into());
                     }
-                    (_, false) => self.requests.push_split_request(transaction, true, self.protocol),
+                    (_, false) => self.requests.push_split_request(transaction, command.spec, self.protocol),
                 }
             }
             _ if !command.spec.is_executable() => {
@@ -188,7 +189,13 @@ impl Session {
     pub async fn execute_exclusive_request(&mut self, frame: &[u8]) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
-        match self.execute_exclusive_command(command, frame).await {
+        let metrics = self.requests.metrics.clone();
+        let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
+        let timing = metrics.begin_request(command.spec, is_write);
+        metrics.finish_pass();
+        let result = self.execute_exclusive_command(command, frame).await;
+        metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
+        match result {
             Ok(()) => std::mem::take(&mut self.reply),
             Err(error) => self.encode_refusal(error),
         }
@@ -197,7 +204,12 @@ impl Session {
     async fn execute_exclusive_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
         match (command.spec.name, self.client.clone()) {
             ("reset", _) => {
-                *self = Self::new(self.id, self.backends.clone(), self.allows_non_atomic);
+                *self = Self::new(
+                    self.id,
+                    self.backends.clone(),
+                    self.requests.metrics.clone(),
+                    self.allows_non_atomic,
+                );
                 self.create_writer().write_simple("RESET");
             }
             ("auth", _) => self.execute_auth(command.arguments).await?,

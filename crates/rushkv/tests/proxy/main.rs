@@ -7,13 +7,13 @@ mod resources;
 mod support;
 
 use std::collections::BTreeSet;
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::process::Command;
 
 use rushkv_client::{ClientConfig, Connection};
 
 use self::common::{BINARY, ClusterSettings, PlainClient, TestCluster};
-use self::support::Proxy;
+use self::support::{Proxy, find_free_port};
 
 #[test]
 fn commands_behave_as_on_a_standalone_server() {
@@ -146,6 +146,34 @@ fn keyspace_commands_cover_the_cluster_across_a_failover() {
     }
     assert_eq!(keys.into_iter().collect::<BTreeSet<_>>(), expected_keys);
     client.assert_replies(&[("DBSIZE", "1001"), ("FLUSHALL", "OK"), ("DBSIZE", "0"), ("GET other", "nil")]);
+}
+
+#[test]
+fn dev_runs_a_proxy_that_exports_metrics() {
+    let [address, metrics_address] = [(); 2].map(|()| format!("127.0.0.1:{}", find_free_port()));
+    let extra_arguments = vec![
+        format!("--proxy-port={}", address.split(':').nth(1).unwrap()),
+        format!("--proxy-option=metrics-listen={metrics_address}"),
+    ];
+    let settings = ClusterSettings { server_count: 3, extra_arguments, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_with_settings(settings);
+    let description = std::fs::read(cluster.get_directory().join("cluster.json")).unwrap();
+    let description: serde_json::Value = serde_json::from_slice(&description).unwrap();
+    assert_eq!(description["proxy"]["address"], address);
+    let mut client = PlainClient::connect(&address);
+    client.assert_replies(&[("INCR a", "1"), ("INCR a", "2"), ("MGET a b", "[2 nil]"), ("DBSIZE", "1")]);
+    let (mut stream, mut metrics) = (std::net::TcpStream::connect(metrics_address).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut metrics).unwrap();
+    for expected in [
+        "rushkv_proxy_request_latency_seconds_count{command=\"incr\",kind=\"write\"} 2\n",
+        "rushkv_proxy_request_latency_seconds_count{command=\"mget\",kind=\"read\"} 1\n",
+        "rushkv_proxy_request_latency_seconds_count{command=\"dbsize\",kind=\"read\"} 1\n",
+        "rushkv_proxy_buffer_limit_bytes 536870912\n",
+        "rushkv_proxy_connections 1\n",
+    ] {
+        assert!(metrics.contains(expected), "{expected} is missing from {metrics}");
+    }
 }
 
 #[test]

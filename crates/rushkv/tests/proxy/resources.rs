@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::Duration;
 
-use crate::common::{PlainClient, TIMEOUT, TestCluster, wait_until};
+use crate::common::{ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
 use crate::support::Proxy;
 
 const VALUE_BYTES: usize = 4 << 20;
@@ -16,13 +16,50 @@ fn connection_limit_is_enforced_and_released() {
     client.assert_replies(&[("PING", "PONG")]);
     assert_eq!(proxy.connect().read_reply().unwrap(), "-ERR max number of clients reached");
     drop(client);
+    wait_until_served(&proxy.address);
+}
+
+fn wait_until_served(address: &str) {
     wait_until(TIMEOUT, || {
-        let mut client = proxy.connect();
+        let mut client = PlainClient::connect(address);
         client.stream.write_all(b"PING\r\n")?;
         anyhow::ensure!(client.read_reply().as_deref() == Some("PONG"), "the connection was refused");
         Ok(())
     })
     .unwrap();
+}
+
+/// Lets the process `pid` open only a few more files, fills them with connections to `address`, and checks that further
+/// clients are refused at once, that the others are served, and that the limit ends with them.
+fn check_file_limit(pid: u32, address: &str) {
+    let mut first_client = PlainClient::connect(address);
+    first_client.assert_replies(&[("INCR n", "1")]);
+    let file_count = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
+    let limit = libc::rlimit { rlim_cur: file_count + 20, rlim_max: file_count + 20 };
+    // SAFETY: the pointer is that of a valid `rlimit`, and the process belongs to this test.
+    assert_eq!(unsafe { libc::prlimit(pid as i32, libc::RLIMIT_NOFILE, &limit, std::ptr::null_mut()) }, 0);
+    let mut clients: Vec<_> = (0..60).map(|_| PlainClient::connect(address)).collect();
+    for client in &mut clients[50..] {
+        assert_eq!(client.read_reply().as_deref(), Some("-ERR max number of clients reached"));
+    }
+    first_client.assert_replies(&[("INCR n", "2")]);
+    drop(clients);
+    wait_until_served(address);
+}
+
+#[test]
+fn proxy_refuses_clients_at_the_limit_on_open_files() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    check_file_limit(proxy.get_pid(), &proxy.address);
+}
+
+#[test]
+fn server_refuses_clients_at_the_limit_on_open_files() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_with_settings(settings);
+    let primary = cluster.fetch_status().unwrap().partitions.remove(0).primary;
+    check_file_limit(cluster.get_node(&cluster.find_node(&primary).unwrap()).pid, &primary);
 }
 
 /// Starts a proxy with one thread, and stores 32 values of [`VALUE_BYTES`] in different slots.

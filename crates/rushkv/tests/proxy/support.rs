@@ -23,6 +23,10 @@ impl Proxy {
         Self { child, address }
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
     #[track_caller]
     pub fn assert_peak_memory_below(&self, limit_bytes: u64) {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
@@ -37,6 +41,11 @@ impl Proxy {
     pub fn connect(&self) -> PlainClient {
         PlainClient::connect(&self.address)
     }
+}
+
+/// Returns a loopback port that was free just now.
+pub fn find_free_port() -> u16 {
+    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
 }
 
 impl Drop for Proxy {
