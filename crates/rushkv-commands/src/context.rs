@@ -45,7 +45,7 @@ impl Environment {
 pub(crate) struct Context<'a> {
     pub(crate) view: &'a dyn View,
     pub(crate) environment: Environment,
-    pub(crate) options: &'a RequestOptions,
+    pub(crate) options: &'a RequestOptions<'a>,
     pub(crate) reply: ReplyWriter<'a>,
     /// The offset in the reply buffer at which the reply of the request starts.
     pub(crate) reply_offset: usize,

@@ -16,6 +16,7 @@ use crate::handlers::blocking::BlockingMode;
 use crate::mutation::MutationBuffer;
 use crate::once::{Admission, SessionSlot};
 use crate::overlay::{EmptyView, Overlay};
+use crate::scripting::ScriptAccess;
 use crate::view::{Key, Miss, View};
 
 /// A command with more arguments announces their cost, because filling a new collection reads nothing.
@@ -63,9 +64,11 @@ impl<'a> RequestBody<'a> {
 
 /// What the server adds to a request for some commands.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct RequestOptions {
+pub struct RequestOptions<'a> {
     /// Must be [`BlockingMode::Disabled`] for a transaction.
     pub blocking_mode: BlockingMode,
+    /// Without it, a script is refused.
+    pub scripts: Option<ScriptAccess<'a>>,
 }
 
 /// A request whose keys are all in one slot.
@@ -78,7 +81,7 @@ pub struct Request<'a> {
     /// The encoding of the reply.
     pub protocol: Protocol,
     /// See [`RequestOptions`].
-    pub options: RequestOptions,
+    pub options: RequestOptions<'a>,
 }
 
 impl<'a> Request<'a> {
@@ -115,15 +118,9 @@ pub fn execute_request(
     mutations: &mut MutationBuffer,
 ) -> std::result::Result<Outcome, Miss> {
     mutations.clear();
-    let mut execution = Execution {
-        overlay: Overlay::new(view),
-        environment: *environment,
-        options: &request.options,
-        client_id: request.envelope.map(|envelope| envelope.client_id),
-        reply_offset: reply.len(),
-        reply: ReplyWriter::new(reply, request.protocol),
-        mutations,
-    };
+    let reply = ReplyWriter::new(reply, request.protocol);
+    let mut execution = Execution::new(view, *environment, &request.options, reply, mutations);
+    execution.client_id = request.envelope.map(|envelope| envelope.client_id);
     let result = match request.envelope {
         None => execution.run_body(request.body).map(|()| None),
         Some(envelope) => execution.run_enveloped_body(request.body, envelope),
@@ -146,7 +143,7 @@ pub fn execute_keyless_command(command: Command<'_>, now: WallTime, reply: &mut 
 }
 
 /// A failure that ends the whole request.
-enum Abort {
+pub(crate) enum Abort {
     Miss,
     Oversized(LimitError),
     Blocked,
@@ -158,18 +155,51 @@ impl From<Miss> for Abort {
     }
 }
 
-struct Execution<'a> {
+/// Runs commands one after another, each of which sees the mutations of the earlier ones.
+pub(crate) struct Execution<'a> {
     /// The view, plus the mutations that later commands of the request must see.
     overlay: Overlay<'a>,
     environment: Environment,
-    options: &'a RequestOptions,
+    options: &'a RequestOptions<'a>,
     client_id: Option<u64>,
-    reply: ReplyWriter<'a>,
+    pub(crate) reply: ReplyWriter<'a>,
     reply_offset: usize,
     mutations: &'a mut MutationBuffer,
 }
 
-impl Execution<'_> {
+impl<'a> Execution<'a> {
+    /// Creates an execution whose output follows the contents of `reply`. `mutations` must be empty.
+    #[inline]
+    pub(crate) fn new(
+        view: &'a dyn View,
+        environment: Environment,
+        options: &'a RequestOptions<'a>,
+        reply: ReplyWriter<'a>,
+        mutations: &'a mut MutationBuffer,
+    ) -> Self {
+        let reply_offset = reply.buffer.len();
+        Self {
+            overlay: Overlay::new(view),
+            environment,
+            options,
+            client_id: None,
+            reply,
+            reply_offset,
+            mutations,
+        }
+    }
+
+    /// Runs `command`, with the random `seed`, after the earlier commands of a transaction or script.
+    pub(crate) fn run_next_command(
+        &mut self,
+        command: Command<'_>,
+        seed: u64,
+    ) -> std::result::Result<(), Abort> {
+        self.overlay.absorb_mutations(self.mutations)?;
+        self.environment.seed = seed;
+        self.run_command(command)
+    }
+
     /// Returns the version of the original write if the request is a repetition.
     fn run_enveloped_body(
         &mut self,
@@ -247,9 +277,9 @@ impl Execution<'_> {
         self.reply.write_array_header(commands.len());
         let mut random = Random::new(self.environment.seed);
         for &command in commands {
-            self.overlay.absorb_mutations(self.mutations)?;
-            self.environment.seed = random.draw_u64();
-            match self.run_command(command) {
+            match self.run_next_command(command, random.draw_u64()) {
+                // The overlay may lack mutations of the earlier commands.
+                Err(Abort::Miss) if self.overlay.get_remaining_work() == 0 => return Err(Abort::Miss),
                 Err(Abort::Miss) => is_missing = true,
                 Err(Abort::Oversized(_)) if is_missing => break,
                 result => result?,

@@ -24,6 +24,7 @@ mod once;
 mod overlay;
 mod owned_request;
 mod scan;
+mod scripting;
 mod spec;
 mod table;
 mod view;
@@ -44,6 +45,10 @@ pub use mutation::{
 pub use once::{ONCE_RETENTION_MS, build_session_name};
 pub use owned_request::OwnedRequest;
 pub use scan::ScanOptions;
+pub use scripting::{
+    MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES, NO_SCRIPT_ERROR, ScriptAccess, ScriptEngine,
+    is_key_permitted,
+};
 pub use spec::CommandSpec;
 pub use table::{COMMAND_COUNT, find_command, get_commands};
 pub use view::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, ObjectType, View};

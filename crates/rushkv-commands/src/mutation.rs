@@ -157,6 +157,12 @@ impl MutationBuffer {
         self.push_change(key, Change::DeleteHeader);
     }
 
+    /// Appends the mutations of `other`.
+    pub(crate) fn append_mutations(&mut self, other: &Self) {
+        self.bytes.extend_from_slice(&other.bytes);
+        self.last_name = None;
+    }
+
     /// Returns an offset for `truncate` and `iter_from`.
     #[inline]
     pub(crate) fn mark_offset(&mut self) -> usize {

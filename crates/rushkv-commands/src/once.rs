@@ -22,6 +22,7 @@ use crate::command::{Command, resolve_command};
 use crate::context::Context;
 use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, quote_argument};
 use crate::mutation::{Change, MutationBuffer, read_bytes, write_bytes};
+use crate::scripting::NO_SCRIPT_ERROR;
 use crate::view::{Header, Key, Miss, ObjectType, View};
 
 /// How long `RKV.ONCE` remembers a request id, in milliseconds.
@@ -179,7 +180,8 @@ fn capture_reply(context: &mut Context<'_>, command: Command<'_>, protocol: Prot
         ..*context
     };
     match inner_context.run_handler(command) {
-        Err(Failure::Error(error)) => {
+        // A client answers this error by loading the script and repeating the request.
+        Err(Failure::Error(error)) if error.as_bytes() != NO_SCRIPT_ERROR.as_bytes() => {
             inner_context.mutations.truncate(mutation_offset);
             inner_context.reply.buffer.clear();
             inner_context.reply.write_error(error);

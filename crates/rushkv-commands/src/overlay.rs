@@ -149,6 +149,10 @@ impl View for Overlay<'_> {
         self.base.announce_collection_miss();
     }
 
+    fn get_remaining_work(&self) -> u64 {
+        self.base.get_remaining_work()
+    }
+
     fn charge_work(&self, work_units: u64) -> Result<(), Miss> {
         self.base.charge_work(work_units)
     }

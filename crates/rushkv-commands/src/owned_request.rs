@@ -6,7 +6,9 @@ use rushkv_types::Version;
 
 use crate::command::Command;
 use crate::execute::{Request, RequestBody, RequestOptions, Watch};
+use crate::handlers::blocking::BlockingMode;
 use crate::mutation::{read_bytes, write_bytes};
+use crate::scripting::{ScriptAccess, ScriptEngine};
 use crate::spec::CommandSpec;
 
 /// A [`Request`] that owns its arguments.
@@ -20,7 +22,9 @@ pub struct OwnedRequest {
     batch: Option<Batch>,
     envelope: Option<Envelope>,
     protocol: Protocol,
-    options: RequestOptions,
+    blocking_mode: BlockingMode,
+    /// The scripts that the commands name, and the key prefixes that restrict them.
+    scripts: Option<(ScriptEngine, Vec<String>)>,
 }
 
 impl OwnedRequest {
@@ -43,7 +47,11 @@ impl OwnedRequest {
             batch,
             envelope: request.envelope,
             protocol: request.protocol,
-            options: request.options,
+            blocking_mode: request.options.blocking_mode,
+            scripts: request
+                .options
+                .scripts
+                .map(|access| (access.engine.copy_for_commands(commands), access.key_prefixes.to_vec())),
         }
     }
 
@@ -65,6 +73,9 @@ impl OwnedRequest {
             (None, Some(batch)) => RequestBody::Batch(&commands, batch),
             (None, None) => RequestBody::Command(commands[0]),
         };
-        visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options: self.options })
+        let scripts =
+            self.scripts.as_ref().map(|(engine, key_prefixes)| ScriptAccess { engine, key_prefixes });
+        let options = RequestOptions { blocking_mode: self.blocking_mode, scripts };
+        visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options })
     }
 }

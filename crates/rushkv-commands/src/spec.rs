@@ -86,6 +86,7 @@ pub struct CommandSpec {
     pub(crate) keys: KeyPositions,
     pub(crate) members: MemberPositions,
     pub(crate) timeout: Option<TimeoutPosition>,
+    pub(crate) is_script: bool,
     pub(crate) handler: Option<Handler>,
 }
 

@@ -6,9 +6,9 @@ use crate::handlers::{
     algebra, blocking, expiry, hashes, keyless, keys, lists, ranges, sampling, sets, sorted_sets, strings,
     versions,
 };
-use crate::once;
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
 use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, TimeoutPosition};
+use crate::{once, scripting};
 
 const ONE_KEY: KeyPositions = KeyPositions::Range { first: 1, last: 1, step: 1 };
 const TWO_KEYS: KeyPositions = KeyPositions::Range { first: 1, last: 2, step: 1 };
@@ -159,6 +159,11 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_write("bzpopmax", -3, blocking::execute_bzpopmax).with_timeout_after(KEYS_BEFORE_TIMEOUT),
     define_write("bzmpop", -5, blocking::execute_bzmpop).with_timeout_before_counted_keys(),
     define_read("rkv.await", -3, blocking::execute_await).with_timeout_after(KEYS_BEFORE_TIMEOUT),
+    // Scripts.
+    define_write("eval", -3, scripting::execute_eval).with_script(),
+    define_write("evalsha", -3, scripting::execute_evalsha).with_script(),
+    define_read("eval_ro", -3, scripting::execute_eval_ro).with_script(),
+    define_read("evalsha_ro", -3, scripting::execute_evalsha_ro).with_script(),
     // Versions and exactly-once execution.
     define_read("rkv.version", 2, versions::execute_version),
     define_write("rkv.ifversion", -4, versions::execute_ifversion).with_keys(KeyPositions::Wrapper),
@@ -180,6 +185,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_server("dbsize", 1, Access::Read),
     define_server("flushall", -1, Access::Admin),
     define_server("flushdb", -1, Access::Admin),
+    define_server("script", -2, Access::Connection),
     define_server("hello", -1, Access::Connection),
     define_server("auth", -2, Access::Connection),
     define_server("quit", -1, Access::Connection),
@@ -213,6 +219,7 @@ const fn define_server(name: &'static str, arity: i8, access: Access) -> Command
         keys: KeyPositions::None,
         members: MemberPositions::None,
         timeout: None,
+        is_script: false,
         handler: None,
     }
 }
@@ -240,6 +247,10 @@ impl CommandSpec {
 
     const fn with_timeout_before_counted_keys(self) -> Self {
         Self { keys: KeyPositions::CountedAfterOperand, timeout: Some(TimeoutPosition::First), ..self }
+    }
+
+    const fn with_script(self) -> Self {
+        Self { keys: KeyPositions::CountedAfterOperand, is_script: true, ..self }
     }
 
     const fn with_members(self, members: MemberPositions) -> Self {

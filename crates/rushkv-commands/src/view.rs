@@ -154,6 +154,11 @@ pub trait View {
         true
     }
 
+    /// Returns the work that the request may still do, or `u64::MAX` less its work so far if there is no limit.
+    fn get_remaining_work(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Is called if a header that the request expects to be that of a collection has missed. The view may then
     /// load it together with its elements.
     fn announce_collection_miss(&self) {}

@@ -97,9 +97,19 @@ impl WaitingRequests {
         }
     }
 
+    /// A script may change any key of its slot.
     #[cold]
     fn wake_command_keys(&mut self, clients: &Clients, slot: Slot, command: Command<'_>, now: Instant) {
-        for key in command.get_keys() {
+        let script_keys: Vec<_> = match command.get_script_command().and(self.blocked.by_key.get(&slot)) {
+            Some(slot_keys) => slot_keys.keys().cloned().collect(),
+            None => Vec::new(),
+        };
+        let keys = if script_keys.is_empty() {
+            command.get_keys()
+        } else {
+            script_keys.iter().map(Vec::as_slice).collect()
+        };
+        for key in keys {
             while let Some(&order) = self.blocked.by_key.get(&slot).and_then(|keys| keys.get(key)?.first()) {
                 let connection = self.blocked.requests[&order].request.header.origin.connection;
                 self.wake_blocked_request(order, now);

@@ -18,6 +18,7 @@ use crate::commits::Dependency;
 use crate::connection::Identity;
 use crate::local::CommandResult;
 use crate::request::{Operation, Origin, Request, RequestHeader, merge_slots};
+use crate::scripts::get_script_access;
 use crate::server::create_payload_source;
 use crate::waiting::Wait;
 
@@ -92,6 +93,7 @@ impl Server {
         slot: Option<Slot>,
         mut submission: Submission<'_>,
     ) -> CommandResult {
+        let slot = slot.or_else(|| self.choose_script_slot(submission.commands));
         let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
         let partition = get_partition(slot, self.get_partition_count()?);
         if self.hot_keys.should_sample()
@@ -250,13 +252,12 @@ impl Server {
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
         let partition = header.partition;
-        let options = RequestOptions { blocking_mode: self.get_blocking_mode(header, body) };
-        let request =
-            rushkv_commands::Request { body, envelope: header.envelope, protocol: header.protocol, options };
+        let blocking_mode = self.get_blocking_mode(header, body);
+        let request = rushkv_commands::Request::new(body, header.envelope, header.protocol);
         let mut call = Call {
             ticket: header.ticket,
             // The write that wakes a blocked request is still pending.
-            sees_pending: sees_pending || options.blocking_mode != BlockingMode::Disabled,
+            sees_pending: sees_pending || blocking_mode != BlockingMode::Disabled,
             allows_long_request: header.has_passed_long_queue,
             ..self.create_call(partition)
         };
@@ -268,6 +269,14 @@ impl Server {
                     return Some(Wait::WriteCapacity(partition));
                 }
             }
+            let scripts = get_script_access(
+                &self.scripts,
+                (&self.settings.users, &self.clients),
+                header.origin.connection,
+                body,
+            );
+            let request =
+                rushkv_commands::Request { options: RequestOptions { blocking_mode, scripts }, ..request };
             match self.store.execute_request(call, &request, reply) {
                 Outcome::Read => break None,
                 Outcome::WaitForCommit(version) => break Some(version),

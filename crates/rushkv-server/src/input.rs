@@ -203,7 +203,7 @@ impl Server {
         if caller.is_queuing && !matches!(command.spec.name, "exec" | "discard" | "quit" | "reset") {
             return self.queue_command(host, caller.id, command, frame);
         }
-        if slot.is_none() || !command.spec.is_executable() {
+        if (slot.is_none() && command.get_script_command().is_none()) || !command.spec.is_executable() {
             self.run_local_command(host, caller, command);
             return Ok(());
         }

@@ -36,6 +36,7 @@ mod permissions;
 mod replies;
 mod reply_queue;
 mod request;
+mod scripts;
 mod server;
 mod settings;
 mod slow_log;

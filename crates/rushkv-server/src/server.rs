@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rushkv_commands::ScriptEngine;
 use rushkv_replication::{EntryRange, Notification, Replicator};
 use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
 use rushkv_types::driver::{Event, Host, JobOutput, Node};
@@ -68,6 +69,7 @@ pub struct Server {
     pub(crate) hot_keys: HotKeySampler,
     pub(crate) slow_log: SlowLog,
     pub(crate) monitor: Monitor,
+    pub(crate) scripts: ScriptEngine,
     pub(crate) counters: ServerCounters,
     /// The reply of the request that is executing.
     pub(crate) reply_buffer: Vec<u8>,
@@ -107,6 +109,7 @@ impl Server {
             hot_keys: HotKeySampler::new(random.fork_stream()),
             slow_log: SlowLog::default(),
             monitor: Monitor::default(),
+            scripts: ScriptEngine::default(),
             counters: ServerCounters::default(),
             reply_buffer: Vec::new(),
             now: Instant::ZERO,

@@ -49,8 +49,7 @@ pub struct User {
 impl User {
     /// Returns whether `key_prefixes` permits access to `key`.
     pub fn can_access_key(&self, key: &[u8]) -> bool {
-        self.key_prefixes.is_empty()
-            || self.key_prefixes.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+        rushkv_commands::is_key_permitted(&self.key_prefixes, key)
     }
 }
 

@@ -327,6 +327,7 @@ impl Server {
         }
         let mut parked = ParkedRequest::new(request);
         connection.raise_blocking_barrier(request);
+        request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
         connection.parked_count += 1;
         connection.parked_bytes += parked.get_memory_bytes();
         parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);

@@ -215,6 +215,10 @@ impl View for CacheView<'_> {
         self.has_collection_miss.set(true);
     }
 
+    fn get_remaining_work(&self) -> u64 {
+        self.remaining_work.get()
+    }
+
     fn check_load_limit(&self) -> Result<(), LimitError> {
         self.load_error.copied().map_or(Ok(()), Err)
     }

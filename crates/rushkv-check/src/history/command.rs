@@ -1,6 +1,6 @@
 //! The syntax of the commands that histories contain.
 
-const READ_COMMANDS: [&str; 29] = [
+const READ_COMMANDS: [&str; 32] = [
     "GET",
     "MGET",
     "STRLEN",
@@ -14,6 +14,9 @@ const READ_COMMANDS: [&str; 29] = [
     "SMEMBERS",
     "SISMEMBER",
     "SCARD",
+    "LLEN",
+    "LINDEX",
+    "LRANGE",
     "ZSCORE",
     "ZCARD",
     "ZRANK",
@@ -53,11 +56,26 @@ impl<'a> Command<'a> {
     }
 }
 
+/// Returns an `EVAL` that runs two commands, and replies with an array of their replies. It declares only the first
+/// key, and its source has no space.
+pub(super) fn build_script_command(first: &str, second: &str) -> String {
+    const SOURCE: &str = "return{redis.pcall(unpack(ARGV,2,ARGV[1]+1)),redis.pcall(unpack(ARGV,ARGV[1]+2))}";
+    let words = Command::parse_text(first).words;
+    format!("EVAL {SOURCE} 1 {} {} {first} {second}", words[1], words.len())
+}
+
+/// Returns the two commands in the `words` of a result of [`build_script_command`].
+pub(super) fn split_script_calls<'a, 'w>(words: &'w [&'a str]) -> [&'w [&'a str]; 2] {
+    let first_length = words.get(4).and_then(|count| count.parse().ok()).unwrap_or(0);
+    words.get(5..).and_then(|calls| calls.split_at_checked(first_length)).unwrap_or_default().into()
+}
+
 fn list_keys<'a>(words: &[&'a str]) -> Vec<&'a str> {
     match words {
         ["MGET" | "DEL" | "EXISTS" | "RENAME" | "RENAMENX", keys @ ..] => keys.to_vec(),
         ["MSET" | "MSETNX", pairs @ ..] => pairs.iter().copied().step_by(2).collect(),
-        ["SMOVE", source, destination, _] => vec![source, destination],
+        ["SMOVE" | "LMOVE" | "BLMOVE" | "COPY", source, destination, ..] => vec![source, destination],
+        ["EVAL", ..] => split_script_calls(words).into_iter().flat_map(list_keys).collect(),
         ["RKV.ONCE" | "RKV.IFVERSION", key, _, inner @ ..] => [vec![*key], list_keys(inner)].concat(),
         [_, key, ..] => vec![key],
         _ => Vec::new(),

@@ -69,7 +69,8 @@ impl Request {
 
     /// Returns the first key. All keys of a request have the same hash key.
     pub fn get_first_key(&self) -> &str {
-        self.get_commands().first().and_then(|command| command.split(' ').nth(1)).unwrap_or("")
+        let Some(command) = self.get_commands().first() else { return "" };
+        command.split(' ').nth(if command.starts_with("EVAL ") { 3 } else { 1 }).unwrap_or("")
     }
 
     /// Returns the slot of the request's keys.

@@ -181,7 +181,7 @@ fn detects_repeated_once_command() {
 
 #[test]
 fn unknown_command_and_malformed_reply_fail() {
-    assert_nonlinearizable("0 1 ? k -> 0", "STRLEN", "LLEN");
+    assert_nonlinearizable("0 1 ? k -> 0", "STRLEN", "PFCOUNT");
     let mut history = parse_script("0 1 GET k -> null");
     history.operations[0].outcome = Outcome::from_resp(b"$-1\r\n+OK\r\n", 0);
     assert_eq!(list_violations(&history, &CheckSettings::default()), [ViolationKind::NotLinearizable]);

@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::error::{CommandError, Result, SYNTAX_ERROR, fail_with, quote_argument};
 use crate::table::{COMMAND_COUNT, find_command, get_commands};
 
-pub(super) fn describe_unknown_subcommand(subcommand: &[u8], command_name: &str) -> String {
+pub(crate) fn describe_unknown_subcommand(subcommand: &[u8], command_name: &str) -> String {
     format!("ERR unknown subcommand '{}'. Try {command_name} HELP.", quote_argument(subcommand))
 }
 

@@ -219,10 +219,31 @@ impl Comparison<'_> {
             .try_for_each(|index| check_reply(&commands[index], actual[index], expected[index]))
     }
 
+    /// Runs a command with one key from a script, and compares the replies that the script returns.
+    fn compare_script(&mut self, arguments: &[&[u8]]) -> Result<(), String> {
+        let keys = resolve_command(arguments).map(|command| command.get_keys()).unwrap_or_default();
+        if keys.len() != 1 || arguments[0] == b"SPOP" {
+            return Ok(());
+        }
+        let prefix: [&[u8]; 4] = [b"EVAL", b"return redis.pcall(unpack(ARGV))", b"1", keys[0]];
+        let script = [&prefix, arguments].concat();
+        let (actual, expected) =
+            (self.partition.run_command(&script, None), self.valkey.run_command(&script));
+        // The integer becomes the double 2^63, whose conversion Valkey leaves to the processor.
+        if actual == format!(":{}\r\n", i64::MAX).as_bytes() {
+            Ok(())
+        } else {
+            check_reply(arguments, &actual, &expected)
+        }
+    }
+
     fn compare_random_request(&mut self, random: &mut Random) -> Result<(), String> {
         self.partition.now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         self.partition.seed = random.draw_u64();
         self.partition.is_cold = random.draw_chance(1, 4);
+        if random.draw_chance(1, 10) {
+            return self.compare_script(&generate_command(random));
+        }
         if !random.draw_chance(1, 30) {
             return self.compare_command(&generate_command(random));
         }
@@ -243,6 +264,41 @@ fn check_reply(arguments: &[&[u8]], actual: &[u8], expected: &[u8]) -> Result<()
         format_reply(actual),
         format_reply(expected)
     ))
+}
+
+/// Runs each line of `scripts.lua` in both protocol versions, twice, so that it also meets its own writes.
+#[test]
+fn scripts_match_valkey() {
+    let Some(mut valkey) = Valkey::start_server() else {
+        return eprintln!("skipped: valkey-server is not in PATH, and VALKEY_SERVER is not set");
+    };
+    // Valkey 8 names the script by its SHA-1 at the end of an error, and Valkey 9 does not.
+    let remove_digest = |reply: &[u8]| match format_reply(reply).split_once(" script: ") {
+        Some((message, location)) => format!("{message} on {}", location.rsplit("on ").next().unwrap()),
+        None => reply.escape_ascii().to_string(),
+    };
+    let mut differences = Vec::new();
+    for (protocol, handshake) in [(Protocol::Resp2, "HELLO 2"), (Protocol::Resp3, "HELLO 3")] {
+        valkey.run_command(&split_words(handshake));
+        for line in
+            include_str!("scripts.lua").lines().filter(|line| !line.is_empty() && !line.starts_with("--"))
+        {
+            valkey.run_command(&[b"FLUSHALL"]);
+            let (mut partition, source) = (Partition::default(), line.replace("<newline>", "\n"));
+            (partition.protocol, partition.is_cold) = (protocol, true);
+            let arguments = ["EVAL", &source, "2", "{t}a", "{t}b", "5", "text"].map(str::as_bytes);
+            for _ in 0..2 {
+                let [actual, expected] =
+                    [partition.run_command(&arguments, None), valkey.run_command(&arguments)]
+                        .map(|reply| remove_digest(&reply));
+                if actual != expected {
+                    differences.push(format!("{line}\n  actual: {actual}\n  Valkey: {expected}"));
+                }
+            }
+        }
+    }
+    differences.dedup();
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
 
 #[test]

@@ -8,3 +8,4 @@ mod hot_paths;
 mod limits;
 mod lists;
 mod partition;
+mod scripts;

@@ -3,10 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::rc::Rc;
 
 use rushkv_commands::{
     Change, Command, ElementScan, ElementVisitor, Environment, Header, Key, Keyspace, Miss, MutationBuffer,
-    Request, RequestBody, View, Watch, decode_mutations, execute_request, resolve_command,
+    Request, RequestBody, ScriptAccess, ScriptEngine, View, Watch, decode_mutations, execute_request,
+    resolve_command,
 };
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{Protocol, ReplyWriter};
@@ -31,6 +33,11 @@ pub struct Partition {
     pub version: Version,
     pub seed: u64,
     pub protocol: Protocol,
+    pub scripts: Rc<ScriptEngine>,
+    pub key_prefixes: Vec<String>,
+    /// The work of the first attempt of a request, as on an event loop. Later attempts have no limit, as in a job.
+    pub work_limit: Option<u64>,
+    remaining_work: Cell<Option<u64>>,
     /// If true, each distinct read of a request misses until the next round.
     pub is_cold: bool,
     loaded_reads: BTreeSet<String>,
@@ -90,7 +97,9 @@ impl Partition {
     }
 
     fn run_request(&mut self, body: RequestBody<'_>, envelope: Option<Envelope>) -> Vec<u8> {
-        let request = Request::new(body, envelope, self.protocol);
+        let (engine, key_prefixes) = (self.scripts.clone(), self.key_prefixes.clone());
+        let mut request = Request::new(body, envelope, self.protocol);
+        request.options.scripts = Some(ScriptAccess { engine: &engine, key_prefixes: &key_prefixes });
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             now: self.now,
@@ -102,12 +111,14 @@ impl Partition {
         self.loaded_reads.clear();
         self.read_count.set(0);
         self.round_count = 0;
+        self.remaining_work.set(self.work_limit);
         self.outcome_version = loop {
             if let Ok(outcome) = execute_request(self, &request, &environment, &mut reply, &mut mutations) {
                 break outcome.version;
             }
             assert!(reply == b"earlier reply" && mutations.is_empty(), "a miss left output");
-            assert!(!self.missed_reads.get_mut().is_empty(), "the view reported no miss");
+            let is_exhausted = self.remaining_work.take() == Some(0);
+            assert!(is_exhausted || !self.missed_reads.get_mut().is_empty(), "the view reported no miss");
             self.loaded_reads.append(self.missed_reads.get_mut());
             self.round_count += 1;
         };
@@ -203,6 +214,15 @@ impl View for Partition {
             }
         }
         load_result
+    }
+
+    fn charge_work(&self, work_units: u64) -> Result<(), Miss> {
+        self.remaining_work.update(|remaining| remaining.map(|units| units.saturating_sub(work_units)));
+        if self.remaining_work.get() == Some(0) { Err(Miss) } else { Ok(()) }
+    }
+
+    fn get_remaining_work(&self) -> u64 {
+        self.remaining_work.get().unwrap_or(u64::MAX)
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {

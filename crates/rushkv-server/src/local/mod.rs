@@ -57,6 +57,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "rkv.verify" => cluster::run_verify,
         "rkv.export" => exports::run_export,
         "rkv.partition" => cluster::run_partition_command,
+        "script" => crate::scripts::run_script,
         "config" => information::run_config,
         "info" => information::run_info,
         "slowlog" => information::run_slowlog,
@@ -89,7 +90,15 @@ pub(crate) fn needs_earlier_replies(command: Command<'_>) -> bool {
         && (covers_all_partitions(command)
             || matches!(
                 command.spec.name,
-                "auth" | "hello" | "reset" | "watch" | "wait" | "waitaof" | "rkv.native" | "rkv.partition"
+                "auth"
+                    | "hello"
+                    | "reset"
+                    | "script"
+                    | "watch"
+                    | "wait"
+                    | "waitaof"
+                    | "rkv.native"
+                    | "rkv.partition"
             ))
 }
 

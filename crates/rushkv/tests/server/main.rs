@@ -6,6 +6,7 @@ mod common;
 mod limits;
 mod protocol;
 mod reconfiguration;
+mod scripts;
 mod users;
 
 use self::common::{Cluster, ClusterSettings, PlainClient, TestCluster};

@@ -53,10 +53,15 @@ fn users_get_only_their_role_and_their_keys() {
     connect_user(primary, "reader").assert_replies(&[
         ("GET {u}:secret", "1"),
         ("DEL {u}:secret", "-NOPERM"),
+        (r#"EVAL_RO "return redis.call('GET', KEYS[1])" 1 {u}:secret"#, "1"),
+        (r#"EVAL "redis.call('DEL', KEYS[1])" 1 {u}:secret"#, "-NOPERM"),
+        ("SCRIPT FLUSH", "-NOPERM"),
         ("RKV.ONCE {u}:secret id DEL {u}:secret", "-NOPERM"),
     ]);
     connect_user(primary, "inbox").assert_replies(&[
         ("SET {u}:inbox 1", "OK"),
+        (r#"EVAL "return redis.call('GET', '{u}:secret')" 1 {u}:inbox"#, "-NOPERM"),
+        (r#"EVAL "for _ = 1, 1e6 do end return redis.call('GET', '{u}:secret')" 1 {u}:inbox"#, "-NOPERM"),
         ("MGET {u}:inbox {u}:secret", "-NOPERM"),
         ("RENAME {u}:inbox {u}:secret", "-NOPERM"),
         ("RKV.IFVERSION {u}:inbox 0 GET {u}:secret", "-NOPERM"),

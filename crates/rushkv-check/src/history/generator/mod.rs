@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_types::{Duration, Random, Version, get_hash_key};
 
-use super::command::Command;
+use super::command::{Command, build_script_command};
 use super::record::{History, Operation, Outcome, Reply, Request, Timestamp};
 
-/// The keys of one hash key: two strings, a counter, a hash, a sorted set and a set.
-const KEY_NAMES: [&str; 6] = ["a", "b", "n", "h", "z", "s"];
+/// The keys of one hash key: two strings, a counter, a hash, a sorted set, a set and a list.
+const KEY_NAMES: [&str; 7] = ["a", "b", "n", "h", "z", "s", "l"];
 const ELEMENT_COUNT: u64 = 6;
 /// An `RKV.ONCE` request is repeated only for this long, which is well within the server's retention.
 const MAX_REPEAT_DELAY_NS: u64 = 2_000_000_000;
@@ -35,7 +35,7 @@ pub struct GeneratorSettings {
     pub rotation_period: Duration,
     /// The longest TTL. Zero disables expiry.
     pub max_ttl: Duration,
-    /// Whether to send `RKV.VERSION`, `RKV.IFVERSION` and `RKV.ONCE`, which other servers do not have.
+    /// Whether to send `RKV.VERSION`, `RKV.IFVERSION`, `RKV.ONCE` and `DELIFEQ`, which other servers may lack.
     pub has_extensions: bool,
     /// Whether transactions may watch a key. The clients must then send [`Request::get_watch`].
     pub has_watches: bool,
@@ -135,6 +135,9 @@ impl RequestGenerator {
                 self.repeatable_command = Some((command.clone(), now));
                 Request::Command(command)
             }
+            25..29 => {
+                Request::Command(build_script_command(&self.generate_command(), &self.generate_command()))
+            }
             _ => Request::Command(self.generate_command()),
         }
     }
@@ -177,12 +180,15 @@ impl RequestGenerator {
             Some("h") => format!("HINCRBY {key} count {}", self.draw_increment()),
             Some("z") => format!("ZINCRBY {key} {} {}", self.draw_increment(), self.draw_element()),
             Some("s") => format!("SADD {key} {}", self.draw_element()),
+            Some("l") if self.random.draw_chance(1, 3) => format!("BLPOP {key} {}", self.draw_timeout()),
+            Some("l") => format!("RPUSH {key} {}", self.create_value()),
             _ => format!("APPEND {key} {}", self.create_value()),
         }
     }
 
     fn generate_command(&mut self) -> String {
-        match self.random.draw_below(100) {
+        match self.random.draw_below(114) {
+            100.. => self.generate_list_command(),
             0..28 => self.generate_string_command(),
             28..40 => self.generate_counter_command(),
             40..55 => self.generate_hash_command(),
@@ -273,6 +279,33 @@ impl RequestGenerator {
         }
     }
 
+    fn generate_list_command(&mut self) -> String {
+        let (key, element, value) = (self.draw_key("l"), self.draw_element(), self.create_value());
+        let (start, stop) = (self.random.draw_below(5) as i64 - 2, self.random.draw_below(9) as i64 - 3);
+        let ends = self.draw_word(&["LEFT RIGHT", "RIGHT LEFT", "LEFT LEFT"]);
+        match self.random.draw_below(20) {
+            0..3 => format!("LRANGE {key} 0 -1"),
+            3 => format!("LRANGE {key} {start} {stop}"),
+            4 => format!("LLEN {key}"),
+            5 => format!("LINDEX {key} {start}"),
+            6..8 => format!("{} {key} {value}", self.draw_word(&["LPUSH", "RPUSH"])),
+            8..11 => format!("{} {key} {value} {element}", self.draw_word(&["LPUSH", "RPUSH"])),
+            11 => format!("{} {key}{}", self.draw_word(&["LPOP", "RPOP"]), self.draw_word(&["", " 3"])),
+            12..14 => format!("{} {key} {}", self.draw_word(&["BLPOP", "BRPOP"]), self.draw_timeout()),
+            14 => format!("LMOVE {key} {} {ends}", self.draw_key("l")),
+            15 => format!("BLMOVE {key} {} {ends} {}", self.draw_any_key(), self.draw_timeout()),
+            16 => format!("LSET {key} {start} {value}"),
+            17 => format!("LTRIM {key} {start} {stop}"),
+            18 => format!("LINSERT {key} {} {element} {value}", self.draw_word(&["BEFORE", "AFTER"])),
+            _ => format!("LREM {key} 0 {element}"),
+        }
+    }
+
+    /// Returns the timeout of a blocking command, in seconds.
+    fn draw_timeout(&mut self) -> &'static str {
+        self.draw_word(&["0.001", "0.001", "0.02"])
+    }
+
     fn generate_expiry_command(&mut self) -> String {
         let max_ttl_ms = (self.settings.max_ttl.as_millis() as u64).max(1);
         let ttl_ms = (self.random.draw_between(1, max_ttl_ms) >> self.random.draw_below(6)).max(1);
@@ -286,7 +319,12 @@ impl RequestGenerator {
 
     fn generate_key_command(&mut self) -> String {
         let (key, other_key) = (self.draw_any_key(), self.draw_any_key());
-        match self.random.draw_below(10) {
+        match self.random.draw_below(12) {
+            10 => format!("COPY {key} {other_key}{}", self.draw_word(&["", " REPLACE"])),
+            11 if self.settings.has_extensions => {
+                let value_index = self.value_count.saturating_sub(self.random.draw_below(4));
+                format!("DELIFEQ {} v{}.{value_index}", self.draw_key("a"), self.client)
+            }
             0..4 => format!("DEL {key}"),
             4 => format!("DEL {key} {other_key}"),
             5 => format!("{} {key} {other_key}", self.draw_word(&["RENAME", "RENAMENX"])),
@@ -355,7 +393,7 @@ pub fn build_audit_requests(history: &History) -> Vec<Request> {
         ["GET", "HGETALL", "SMEMBERS", "PTTL"]
             .map(|name| format!("{name} {key}"))
             .into_iter()
-            .chain([range_read])
+            .chain([range_read, format!("LRANGE {key} 0 -1")])
     };
     let build_transaction =
         |keys: BTreeSet<_>| Request::Transaction(keys.into_iter().flat_map(build_reads).collect());

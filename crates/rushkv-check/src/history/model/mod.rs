@@ -4,12 +4,15 @@
 //! because the server read its clock at an unknown moment. A key's version is a lower bound until a reply
 //! reveals it.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod lists;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::rc::Rc;
 
 use rushkv_types::Version;
 
+use super::command::split_script_calls;
 use super::record::{Reply, Timestamp};
 
 const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
@@ -83,6 +86,7 @@ pub(super) enum Value {
     Hash(BTreeMap<String, String>),
     SortedSet(BTreeMap<String, i64>),
     Set(BTreeSet<String>),
+    List(VecDeque<String>),
 }
 
 /// An inclusive range of times.
@@ -152,7 +156,7 @@ impl<'a> Executor<'a, '_> {
     pub fn execute_command(&mut self, words: &[&'a str]) -> Expected {
         let [name, key, arguments @ ..] = words else { return UNSUPPORTED };
         let result = match *name {
-            "MGET" | "MSET" | "MSETNX" | "DEL" | "EXISTS" | "RENAME" | "RENAMENX" => {
+            "MGET" | "MSET" | "MSETNX" | "DEL" | "EXISTS" | "RENAME" | "RENAMENX" | "COPY" => {
                 self.execute_multi_key_command(name, &words[1..])
             }
             "TYPE" | "PEXPIRE" | "PERSIST" | "PTTL" => self.execute_key_command(name, key, arguments),
@@ -160,6 +164,11 @@ impl<'a> Executor<'a, '_> {
                 self.execute_set_command(name, key, arguments)
             }
             "SET" | "SETNX" | "GETSET" => self.execute_assignment(name, key, arguments),
+            "EVAL" => Ok(Expected::Transaction(
+                split_script_calls(words).map(|call| self.execute_command(call)).into(),
+            )),
+            "RPUSH" | "RPOP" => self.execute_list_command(name, key, arguments),
+            _ if name.starts_with(['L', 'B']) => self.execute_list_command(name, key, arguments),
             "SCANNED" => Ok(self.count_scanned_name(key, arguments.first().copied())),
             // Pages are checked through `SCANNED`, so only a type error remains. `HSCAN` and `ZSCAN` end the same way.
             "SSCAN" => self.read_set(key).and(Err(UNSUPPORTED)),
@@ -176,7 +185,7 @@ impl<'a> Executor<'a, '_> {
             (Some(Value::Hash(fields)), Some(field)) => fields.contains_key(field),
             (Some(Value::SortedSet(scores)), Some(member)) => scores.contains_key(member),
             (Some(Value::Set(members)), Some(member)) => members.contains(member),
-            (None | Some(Value::String(_)), Some(_)) => false,
+            (None | Some(Value::String(_) | Value::List(_)), Some(_)) => false,
         })
     }
 
@@ -198,6 +207,12 @@ impl<'a> Executor<'a, '_> {
             }
             ("DEL", keys) => expect_integer(keys.iter().filter_map(|key| self.objects.remove(key)).count()),
             ("EXISTS", keys) => expect_integer(keys.iter().filter_map(|key| self.objects.get(key)).count()),
+            ("COPY", [source, destination, ..]) if source == destination => GENERIC_ERROR,
+            ("COPY", [source, destination, options @ ..]) => {
+                let is_allowed = options == ["REPLACE"] || !self.objects.contains_key(destination);
+                let object = self.objects.get(source).filter(|_| is_allowed).cloned();
+                expect_integer(object.map(|object| self.objects.insert(destination, object)).is_some())
+            }
             ("RENAME" | "RENAMENX", [source, destination]) => {
                 let object = self.objects.get(source).cloned().ok_or(GENERIC_ERROR)?;
                 if name == "RENAMENX" && self.objects.contains_key(destination) {
@@ -225,6 +240,7 @@ impl<'a> Executor<'a, '_> {
                 Value::Hash(_) => "hash",
                 Value::SortedSet(_) => "zset",
                 Value::Set(_) => "set",
+                Value::List(_) => "list",
             })),
             ("PTTL", [], None) => expect_integer(-1),
             ("PTTL", [], Some(deadline)) => Expected::Range(
@@ -274,6 +290,11 @@ impl<'a> Executor<'a, '_> {
             ("GETDEL", []) => {
                 self.objects.remove(key);
                 return Ok(expect_text(current));
+            }
+            ("DELIFEQ", [value]) => {
+                return Ok(expect_integer(
+                    current.as_deref() == Some(value) && self.objects.remove(key).is_some(),
+                ));
             }
             ("APPEND", [suffix]) => {
                 let text = current.unwrap_or_default() + suffix;
@@ -441,6 +462,7 @@ impl<'a> Executor<'a, '_> {
             Value::Hash(fields) => fields.is_empty(),
             Value::SortedSet(scores) => scores.is_empty(),
             Value::Set(members) => members.is_empty(),
+            Value::List(items) => items.is_empty(),
         };
         if is_empty {
             self.objects.remove(key);

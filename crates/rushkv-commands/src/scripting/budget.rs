@@ -1,0 +1,130 @@
+//! The limits of one run of a script, and the garbage collection that makes its allocations measurable.
+//!
+//! All work is counted in Lua instructions. The automatic collector is off, so the growth of the heap between two
+//! ticks of the hook is what the script has allocated. That charges a loop which copies a long string for the
+//! bytes, and makes the times of collections depend only on the scripts.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use mlua::Lua;
+
+/// The most instructions of one script.
+pub const MAX_SCRIPT_INSTRUCTIONS: u64 = 100_000_000;
+/// The most memory of one script, including garbage that has not been collected yet.
+pub const MAX_SCRIPT_MEMORY_BYTES: usize = 64 << 20;
+
+pub(super) const INSTRUCTIONS_PER_TICK: u32 = 256;
+/// The instructions that take as long as one work unit of a view.
+pub(super) const INSTRUCTIONS_PER_WORK_UNIT: u64 = 8;
+/// The bytes that can be allocated and copied in the time of one instruction.
+pub(super) const BYTES_PER_INSTRUCTION: usize = 16;
+/// An instruction can move or compare all data of a script without allocating. While other partitions wait for the
+/// script, each tick therefore costs one more instruction per this many bytes of that data.
+const HEAP_BYTES_PER_INLINE_INSTRUCTION: usize = 128;
+/// The least growth of the heap that starts a collection.
+const MIN_GARBAGE_BYTES: usize = 256 << 10;
+
+/// Why a run has been stopped. A script cannot catch that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stop {
+    Instructions,
+    Memory,
+    /// The session knows the reason.
+    Session,
+}
+
+#[derive(Default)]
+pub(super) struct Usage {
+    pub(super) instruction_count: u64,
+    pub(super) instruction_limit: u64,
+    pub(super) stop: Option<Stop>,
+    /// The view limits the work, because the run occupies the event loop.
+    pub(super) is_inline: bool,
+    /// The size of the heap at the start of the run, at the last tick, and after the last collection.
+    initial_bytes: usize,
+    charged_bytes: usize,
+    live_bytes: usize,
+}
+
+impl Usage {
+    /// Stops the run for `reason`, unless it has been stopped, and returns the error that unwinds the script.
+    pub(super) fn stop_run(&mut self, reason: Stop) -> mlua::Error {
+        self.stop.get_or_insert(reason);
+        mlua::Error::runtime("the script has been stopped")
+    }
+
+    fn charge_instructions(&mut self, count: u64) -> mlua::Result<()> {
+        self.instruction_count = self.instruction_count.saturating_add(count);
+        match self.stop.is_some() || self.instruction_count > self.instruction_limit {
+            true => Err(self.stop_run(Stop::Instructions)),
+            false => Ok(()),
+        }
+    }
+
+    /// Collects the garbage once the heap has doubled, or has used half of what the limit leaves.
+    fn collect_garbage_if_due(&mut self, lua: &Lua) -> mlua::Result<()> {
+        let free_bytes = (self.initial_bytes + MAX_SCRIPT_MEMORY_BYTES).saturating_sub(self.live_bytes);
+        self.charged_bytes = lua.used_memory();
+        if self.charged_bytes > self.live_bytes + self.live_bytes.min(free_bytes / 2).max(MIN_GARBAGE_BYTES) {
+            let result = lua.gc_collect();
+            // A collection restarts the automatic collector.
+            lua.gc_stop();
+            self.live_bytes = lua.used_memory();
+            self.charged_bytes = self.live_bytes;
+            return result;
+        }
+        Ok(())
+    }
+}
+
+/// The usage of the current run, shared by the hook and the native functions of one interpreter.
+#[derive(Clone, Default)]
+pub(super) struct Budget(Arc<Mutex<Usage>>);
+
+impl Budget {
+    pub(super) fn lock_usage(&self) -> MutexGuard<'_, Usage> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    /// Starts a run for which the view allows `work_units`.
+    pub(super) fn begin_run(&self, lua: &Lua, work_units: u64) -> mlua::Result<()> {
+        let mut usage = self.lock_usage();
+        usage.collect_garbage_if_due(lua)?;
+        let instruction_limit =
+            work_units.saturating_mul(INSTRUCTIONS_PER_WORK_UNIT).min(MAX_SCRIPT_INSTRUCTIONS);
+        let (is_inline, initial_bytes) = (instruction_limit < MAX_SCRIPT_INSTRUCTIONS, usage.charged_bytes);
+        *usage =
+            Usage { instruction_count: 0, instruction_limit, stop: None, is_inline, initial_bytes, ..*usage };
+        let max_bytes = MAX_SCRIPT_MEMORY_BYTES.min(instruction_limit as usize * BYTES_PER_INSTRUCTION);
+        lua.set_memory_limit(initial_bytes + max_bytes).map(drop)
+    }
+
+    pub(super) fn charge_instructions(&self, count: u64) -> mlua::Result<()> {
+        self.lock_usage().charge_instructions(count)
+    }
+
+    /// Charges for one node of an encoding whose size has grown from `old_bytes` to `new_bytes`.
+    pub(super) fn charge_encoding(&self, old_bytes: usize, new_bytes: usize) -> mlua::Result<()> {
+        /// Passing a value between Lua and Rust costs about this many instructions.
+        const INSTRUCTIONS_PER_VALUE: usize = 16;
+
+        let mut usage = self.lock_usage();
+        if new_bytes > MAX_SCRIPT_MEMORY_BYTES {
+            return Err(usage.stop_run(Stop::Memory));
+        }
+        usage.charge_instructions(
+            (INSTRUCTIONS_PER_VALUE + (new_bytes - old_bytes) / BYTES_PER_INSTRUCTION) as u64,
+        )
+    }
+
+    /// Charges `instruction_count`, and the allocations since the last tick.
+    pub(super) fn handle_tick(&self, lua: &Lua, instruction_count: u64) -> mlua::Result<()> {
+        let (mut usage, used_bytes) = (self.lock_usage(), lua.used_memory());
+        let mut extra_count = used_bytes.saturating_sub(usage.charged_bytes) / BYTES_PER_INSTRUCTION;
+        if usage.is_inline {
+            extra_count += used_bytes.saturating_sub(usage.initial_bytes) / HEAP_BYTES_PER_INLINE_INSTRUCTION;
+        }
+        usage.charge_instructions(instruction_count + extra_count as u64)?;
+        usage.collect_garbage_if_due(lua)
+    }
+}

@@ -1,0 +1,244 @@
+//! One run of a script, and the commands that it calls.
+
+use std::cell::RefCell;
+
+use mlua::{Function, Lua, LuaString, Value, Variadic};
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
+use rushkv_resp::{Arguments, Protocol, ReplyWriter};
+use rushkv_types::{Random, Slot, compute_slot};
+use smallvec::SmallVec;
+
+use super::budget::{
+    BYTES_PER_INSTRUCTION, Budget, INSTRUCTIONS_PER_WORK_UNIT, MAX_SCRIPT_INSTRUCTIONS,
+    MAX_SCRIPT_MEMORY_BYTES, Stop,
+};
+use super::cache::Script;
+use super::conversion::{ResultWriter, append_argument, convert_reply};
+use super::interpreter::Interpreter;
+use crate::command::{Command, resolve_command};
+use crate::context::Context;
+use crate::error::{CommandError, Failure, Result};
+use crate::execute::{Abort, Execution, RequestOptions};
+use crate::mutation::MutationBuffer;
+use crate::spec::KeyPositions;
+use crate::table::find_command;
+use crate::view::View;
+
+/// The cost of a call, without the work that the view counts, and of each of its arguments.
+const INSTRUCTIONS_PER_CALL: u64 = 128;
+const INSTRUCTIONS_PER_ARGUMENT: u64 = 8;
+/// A call with this many bytes of arguments and reply collects garbage without waiting for the hook.
+const LARGE_CALL_BYTES: usize = 64 << 10;
+/// After a miss, a script continues with `false` as the reply, so that the view learns more of what it needs. It
+/// gets this many instructions, or three times those before the miss, which keeps the repeated runs linear.
+const MIN_SPECULATIVE_INSTRUCTIONS: u64 = 32_768;
+
+/// What the calls of a script may do.
+#[derive(Clone, Copy)]
+pub(super) struct CallPermissions<'a> {
+    /// The slot of the declared keys.
+    pub(super) slot: Option<Slot>,
+    pub(super) key_prefixes: &'a [String],
+    pub(super) may_write: bool,
+}
+
+impl CallPermissions<'_> {
+    fn resolve_call<'c>(&self, arguments: &'c [&'c [u8]]) -> std::result::Result<Command<'c>, CommandError> {
+        let name = arguments.first().ok_or("ERR Please specify at least one argument for this call")?;
+        let command = resolve_command(arguments).map_err(|error| match find_command(name) {
+            None => "ERR Unknown command called from script".into(),
+            Some(spec) if error == CommandError::from_arity(spec.name) => {
+                "ERR Wrong number of args calling command from script".into()
+            }
+            Some(_) => error,
+        })?;
+        if !command.spec.is_executable()
+            || command.spec.is_script
+            || command.spec.keys == KeyPositions::Wrapper
+        {
+            return Err(format!("ERR '{}' is not allowed from script", command.spec.name).into());
+        }
+        if command.is_write() && !self.may_write {
+            return Err("ERR Write commands are not allowed from read-only scripts.".into());
+        }
+        for key in command.get_keys() {
+            if !is_key_permitted(self.key_prefixes, key) {
+                return Err("NOPERM No permissions to access a key".into());
+            }
+            if self.slot != Some(compute_slot(key)) {
+                return Err(
+                    "ERR Script attempted to access a key outside the hash slot of its declared keys".into(),
+                );
+            }
+        }
+        Ok(command)
+    }
+}
+
+/// Returns whether `key` starts with one of `key_prefixes`, or there are none.
+pub fn is_key_permitted(key_prefixes: &[String], key: &[u8]) -> bool {
+    key_prefixes.is_empty() || key_prefixes.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+}
+
+pub(super) struct Session<'a> {
+    view: &'a dyn View,
+    execution: Execution<'a>,
+    permissions: CallPermissions<'a>,
+    budget: &'a Budget,
+    random: Random,
+    argument_bytes: Vec<u8>,
+    /// The part of the instruction count that the view has counted itself.
+    view_instruction_count: u64,
+    /// Why the run has no result.
+    abort: Option<Abort>,
+}
+
+impl Session<'_> {
+    /// Runs `script` with the keys and the other arguments in `inputs`, and adds its reply and mutations to `context`.
+    pub(super) fn run_script(
+        context: &mut Context<'_>,
+        interpreter: &mut Interpreter,
+        script: &Script,
+        permissions: CallPermissions<'_>,
+        inputs: [&[&[u8]]; 2],
+    ) -> Result {
+        let function = interpreter.compile_script(script)?;
+        let (mut reply, mut mutations, options) =
+            (Vec::new(), MutationBuffer::default(), RequestOptions::default());
+        let (view, mut random) = (context.view, Random::new(context.environment.seed));
+        interpreter.random.set_seed(random.draw_u64());
+        let writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
+        let session = RefCell::new(Session {
+            view,
+            execution: Execution::new(view, context.environment, &options, writer, &mut mutations),
+            permissions,
+            budget: &interpreter.budget,
+            random,
+            argument_bytes: Vec::new(),
+            view_instruction_count: 0,
+            abort: None,
+        });
+        let result = interpreter.budget.begin_run(&interpreter.lua, view.get_remaining_work());
+        let result =
+            result.and_then(|()| run_function(interpreter, function, &session, inputs, &mut context.reply));
+        interpreter.lua.set_memory_limit(0).expect("the interpreter has its own allocator");
+        session.into_inner().finish_run(result)?;
+        context.mutations.append_mutations(&mutations);
+        Ok(())
+    }
+
+    /// Returns the failure of a run that has been stopped, or else charges the view for it.
+    fn finish_run(self, result: mlua::Result<()>) -> Result {
+        let usage = self.budget.lock_usage();
+        // Outside the script's own protected call, only an allocation can fail.
+        match (self.abort, usage.stop.or(result.err().map(|_| Stop::Memory))) {
+            (Some(Abort::Oversized(error)), _) => Err(Failure::Oversized(error)),
+            (Some(_), _) => Err(Failure::Miss),
+            (None, None) => {
+                let instruction_count = usage.instruction_count - self.view_instruction_count;
+                Ok(self.view.charge_work(instruction_count / INSTRUCTIONS_PER_WORK_UNIT)?)
+            }
+            (None, Some(_)) if usage.is_inline => {
+                Err(self.view.charge_work(u64::MAX).expect_err("the view limits the work").into())
+            }
+            (None, Some(Stop::Memory)) => Err(format!(
+                "ERR script exceeds the memory limit of {MAX_SCRIPT_MEMORY_BYTES} bytes, and had no effect"
+            )
+            .into()),
+            (None, Some(_)) => Err(format!(
+                "ERR script exceeds the limit of {MAX_SCRIPT_INSTRUCTIONS} instructions, and had no effect"
+            )
+            .into()),
+        }
+    }
+
+    /// Implements `redis.call`.
+    fn call_command(&mut self, lua: &Lua, values: &[Value]) -> mlua::Result<Value> {
+        if let [Value::Boolean(is_resp3)] = *values {
+            self.execution.reply.protocol = if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+            return Ok(Value::Nil);
+        }
+        let mut bytes = std::mem::take(&mut self.argument_bytes);
+        let mut ends = SmallVec::<[usize; 16]>::new();
+        bytes.clear();
+        for value in values {
+            append_argument(&mut bytes, value).map_err(mlua::Error::external)?;
+            self.check_request_size(bytes.len())?;
+            ends.push(bytes.len());
+        }
+        let mut start = 0;
+        let arguments: Arguments<'_> =
+            ends.iter().map(|&end| &bytes[std::mem::replace(&mut start, end)..end]).collect();
+        let command = self.permissions.resolve_call(&arguments).map_err(mlua::Error::external)?;
+        let result = self.execute_call(lua, command, bytes.len());
+        drop(arguments);
+        self.argument_bytes = bytes;
+        result
+    }
+
+    fn check_request_size(&mut self, byte_count: usize) -> mlua::Result<()> {
+        check_limit("request", byte_count, MAX_REQUEST_BYTES)
+            .map_err(|error| self.abort_run(Abort::Oversized(error)))
+    }
+
+    fn abort_run(&mut self, abort: Abort) -> mlua::Error {
+        self.abort.get_or_insert(abort);
+        self.budget.lock_usage().stop_run(Stop::Session)
+    }
+
+    fn execute_call(
+        &mut self,
+        lua: &Lua,
+        command: Command<'_>,
+        argument_bytes: usize,
+    ) -> mlua::Result<Value> {
+        let initial_work = self.view.get_remaining_work();
+        self.execution.reply.buffer.clear();
+        let result = self.execution.run_next_command(command, self.random.draw_u64());
+        let view_count = (initial_work - self.view.get_remaining_work()) * INSTRUCTIONS_PER_WORK_UNIT;
+        self.view_instruction_count += view_count;
+        let value = match result {
+            Ok(()) => None,
+            Err(abort @ Abort::Oversized(_)) => return Err(self.abort_run(abort)),
+            Err(abort) if self.view.get_remaining_work() == 0 => return Err(self.abort_run(abort)),
+            Err(abort) => {
+                if self.abort.replace(abort).is_none() {
+                    let mut usage = self.budget.lock_usage();
+                    let limit = usage.instruction_count
+                        + MIN_SPECULATIVE_INSTRUCTIONS.max(3 * usage.instruction_count);
+                    usage.instruction_limit = usage.instruction_limit.min(limit);
+                }
+                Some(Value::Boolean(false))
+            }
+        };
+        let call_count = INSTRUCTIONS_PER_CALL + INSTRUCTIONS_PER_ARGUMENT * command.arguments.len() as u64;
+        let copied_bytes = argument_bytes + self.execution.reply.buffer.len();
+        self.budget
+            .charge_instructions(call_count + view_count + (copied_bytes / BYTES_PER_INSTRUCTION) as u64)?;
+        if copied_bytes >= LARGE_CALL_BYTES {
+            self.budget.handle_tick(lua, 0)?;
+        }
+        let ReplyWriter { buffer, protocol } = &self.execution.reply;
+        value.map_or_else(|| convert_reply(lua, buffer, *protocol), Ok)
+    }
+}
+
+fn run_function(
+    interpreter: &Interpreter,
+    function: Function,
+    session: &RefCell<Session<'_>>,
+    inputs: [&[&[u8]]; 2],
+    reply: &mut ReplyWriter<'_>,
+) -> mlua::Result<()> {
+    let Interpreter { lua, budget, runner, .. } = interpreter;
+    let [keys, values] = inputs.map(|input| lua.create_sequence_from(input.iter().map(LuaString::wrap)));
+    let (result, error, is_resp3): (Value, Option<LuaString>, bool) = lua.scope(|scope| {
+        let call = |lua: &Lua, values: Variadic<Value>| session.borrow_mut().call_command(lua, &values);
+        runner.call((function, scope.create_function(call)?, keys?, values?))
+    })?;
+    match error {
+        Some(message) => reply.write_error(&*message.as_bytes()),
+        None => ResultWriter { reply, budget, has_booleans: is_resp3 }.write_value(&result, 0)?,
+    }
+    Ok(())
+}

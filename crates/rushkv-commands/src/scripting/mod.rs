@@ -1,0 +1,188 @@
+//! Lua scripts: `EVAL`, `EVALSHA`, their read-only forms, and `SCRIPT`.
+//!
+//! A script is one command. Its calls run like those of a transaction, so its effects are one list of mutations,
+//! and a run that misses data is abandoned and repeated. A script that exceeds the work which the view allows is
+//! abandoned in the same way, and the store then runs it in a job.
+
+mod budget;
+mod cache;
+mod calls;
+mod conversion;
+mod interpreter;
+mod json;
+mod libraries;
+mod msgpack;
+mod patterns;
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use rushkv_resp::ReplyWriter;
+use rushkv_types::compute_slot;
+
+pub use self::budget::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
+use self::cache::{Script, ScriptCache};
+pub use self::calls::is_key_permitted;
+use self::calls::{CallPermissions, Session};
+use self::interpreter::Interpreter;
+use crate::arguments::{Keyword, parse_i64};
+use crate::command::Command;
+use crate::context::Context;
+use crate::error::{CommandError, Result, fail_with};
+use crate::handlers::keyless::describe_unknown_subcommand;
+
+/// The reply to `EVALSHA` of a script that is not cached.
+pub const NO_SCRIPT_ERROR: &str = "NOSCRIPT No matching script.";
+
+/// What a request needs in order to run scripts.
+#[derive(Clone, Copy, Debug)]
+pub struct ScriptAccess<'a> {
+    /// The cached scripts and the interpreter.
+    pub engine: &'a ScriptEngine,
+    /// A script may use only keys that start with one of these, unless there are none.
+    pub key_prefixes: &'a [String],
+}
+
+/// The cached scripts of one process, and the interpreter that runs them.
+#[derive(Default)]
+pub struct ScriptEngine {
+    cache: RefCell<ScriptCache>,
+    /// Created on first use, and replaced when it holds too many compiled scripts.
+    interpreter: RefCell<Option<Interpreter>>,
+}
+
+impl std::fmt::Debug for ScriptEngine {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ScriptEngine")
+    }
+}
+
+impl ScriptEngine {
+    /// Executes `SCRIPT`. `arguments` include the command name.
+    pub fn execute_script_command(
+        &self,
+        arguments: &[&[u8]],
+        reply: &mut ReplyWriter<'_>,
+    ) -> std::result::Result<(), CommandError> {
+        let subcommand = Keyword::new(arguments[1]);
+        match (subcommand.as_bytes(), &arguments[2..]) {
+            (b"load", [source]) => reply.write_bulk(self.load_script(source, true)?.digest),
+            (b"exists", digests @ [_, ..]) => {
+                reply.write_array_header(digests.len());
+                digests
+                    .iter()
+                    .for_each(|digest| reply.write_integer(self.find_source(digest).is_some().into()));
+            }
+            (b"show", [digest]) => reply.write_bulk(self.find_source(digest).ok_or(NO_SCRIPT_ERROR)?),
+            (b"flush", modes) => {
+                if !matches!(modes, [] | [_])
+                    || modes.iter().any(|mode| !matches!(Keyword::new(mode).as_bytes(), b"sync" | b"async"))
+                {
+                    return Err("ERR SCRIPT FLUSH only support SYNC|ASYNC option".into());
+                }
+                self.cache.take();
+                self.interpreter.take();
+                reply.write_ok();
+            }
+            (b"kill", []) => return Err("NOTBUSY No scripts in execution right now.".into()),
+            (name @ (b"load" | b"exists" | b"show" | b"kill"), _) => {
+                return Err(CommandError::from_arity(&format!("script|{}", name.escape_ascii())));
+            }
+            _ => return Err(describe_unknown_subcommand(arguments[1], "SCRIPT").into()),
+        }
+        Ok(())
+    }
+
+    /// Returns the source of the cached script whose SHA-1 is `digest`, in hexadecimal.
+    pub fn find_source(&self, digest: &[u8]) -> Option<Arc<[u8]>> {
+        self.cache.borrow_mut().find_by_digest(digest).map(|script| script.source)
+    }
+
+    /// Caches the script of `command` if it is an `EVAL`, so that a later `EVALSHA` finds it even if `command` has not run.
+    pub fn remember_script(&self, command: Command<'_>) {
+        if let Some(command) =
+            command.get_script_command().filter(|command| !command.spec.name.contains("sha"))
+        {
+            let _ = self.load_script(command.arguments[1], false);
+        }
+    }
+
+    /// Returns an engine for another thread, with the cached scripts that `commands` name.
+    pub(crate) fn copy_for_commands(&self, commands: &[Command<'_>]) -> Self {
+        let mut cache = ScriptCache::default();
+        let commands = commands.iter().filter_map(Command::get_script_command);
+        for script in
+            commands.filter_map(|command| self.cache.borrow_mut().find_by_digest(command.arguments[1]))
+        {
+            cache.insert_script(script, false);
+        }
+        Self { cache: cache.into(), interpreter: RefCell::default() }
+    }
+
+    /// Returns the script `source`, after compiling and caching it if it is new.
+    fn load_script(&self, source: &[u8], is_explicit: bool) -> std::result::Result<Script, CommandError> {
+        let mut cache = self.cache.borrow_mut();
+        if let Some(script) = cache.find_by_source(source, is_explicit) {
+            return Ok(script);
+        }
+        let script = Script::parse_source(source)?;
+        self.use_interpreter(|interpreter| interpreter.compile_script(&script).map(drop))?;
+        cache.insert_script(script.clone(), is_explicit);
+        Ok(script)
+    }
+
+    fn use_interpreter<T>(&self, run: impl FnOnce(&mut Interpreter) -> T) -> T {
+        let mut interpreter = self.interpreter.borrow_mut();
+        interpreter.take_if(|interpreter| interpreter.is_full());
+        run(interpreter.get_or_insert_with(Interpreter::new))
+    }
+}
+
+impl Command<'_> {
+    /// Returns the command, or the one that it wraps, if that runs a script. A script may use any key of its slot.
+    #[inline]
+    pub fn get_script_command(&self) -> Option<Self> {
+        if self.spec.is_script { Some(*self) } else { self.get_inner_command()?.get_script_command() }
+    }
+}
+
+fn run_script(
+    context: &mut Context<'_>,
+    arguments: &[&[u8]],
+    has_digest: bool,
+    is_read_only: bool,
+) -> Result {
+    let ScriptAccess { engine, key_prefixes } =
+        context.options.scripts.ok_or("ERR a script needs at least one key here")?;
+    let key_count =
+        usize::try_from(parse_i64(arguments[2])?).map_err(|_| "ERR Number of keys can't be negative")?;
+    let Some((keys, values)) = arguments[3..].split_at_checked(key_count) else {
+        return fail_with("ERR Number of keys can't be greater than number of args");
+    };
+    let script = match has_digest {
+        true => engine.cache.borrow_mut().find_by_digest(arguments[1]).ok_or(NO_SCRIPT_ERROR)?,
+        false => engine.load_script(arguments[1], false)?,
+    };
+    let slot = keys.first().map(|key| compute_slot(key));
+    let permissions =
+        CallPermissions { slot, key_prefixes, may_write: !is_read_only && !script.has_no_writes_flag };
+    engine.use_interpreter(|interpreter| {
+        Session::run_script(context, interpreter, &script, permissions, [keys, values])
+    })
+}
+
+pub(crate) fn execute_eval(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    run_script(context, arguments, false, false)
+}
+
+pub(crate) fn execute_evalsha(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    run_script(context, arguments, true, false)
+}
+
+pub(crate) fn execute_eval_ro(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    run_script(context, arguments, false, true)
+}
+
+pub(crate) fn execute_evalsha_ro(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    run_script(context, arguments, true, true)
+}

@@ -1,0 +1,219 @@
+-- Builds the environment of scripts. Returns the function that runs one, and that environment.
+--
+-- Scripts share one Lua state, so nothing that they can reach is writable. No result depends on an address or on a
+-- clock. A library function whose time is not proportional to its allocations is charged before it runs.
+
+local native = ...
+local error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, tonumber, tostring, type, xpcall =
+  error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, tonumber, tostring, type, xpcall
+local charge, charge_pattern, describe_error = native.charge, native.charge_pattern, native.describe_error
+
+-- The state of the current run.
+local object_ids, object_count, is_resp3, error_line
+
+local function refuse_write()
+  error("Attempt to modify a readonly table", 2)
+end
+
+-- The result is a userdata, because `rawset` and `table.insert` would bypass the metatable of a table.
+local function protect_table(members)
+  local proxy = newproxy(true)
+  local metatable = getmetatable(proxy)
+  metatable.__index, metatable.__newindex, metatable.__metatable = members, refuse_write, false
+  return proxy
+end
+
+-- Errors ---------------------------------------------------------------------------------------------------------
+
+local function finish_protected_call(is_successful, ...)
+  if is_successful then return true, ... end
+  local value = describe_error((...))
+  if type(value) == "table" and type(rawget(value, "err")) == "string" then value = value.err end
+  return false, value
+end
+
+-- The handler runs after the stack has unwound, because Lua counts no instructions during an error of the hook.
+local function finish_handled_call(handler, is_successful, ...)
+  if is_successful then return true, ... end
+  return false, (select(2, finish_protected_call(pcall(handler, (describe_error((...)))))))
+end
+
+local function record_error_line(value)
+  error_line = native.find_line()
+  return value
+end
+
+local function format_error(value)
+  local message, has_code = describe_error(value)
+  if type(message) == "table" then
+    message = rawget(message, "err")
+    if type(message) ~= "string" then message = "ERR unknown error" end
+  elseif not has_code then
+    local location = type(value) == "userdata" and error_line and "user_script:" .. error_line .. ": " or ""
+    message = "ERR " .. location .. (type(message) == "function" and "function" or tostring(message))
+  end
+  return error_line and message .. " script: on @user_script:" .. error_line .. "." or message
+end
+
+-- Base functions -------------------------------------------------------------------------------------------------
+
+local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
+
+local function check_key(key, ...)
+  if REFERENCE_TYPES[type(key)] then
+    error("cannot iterate over a table with a key of type " .. type(key) .. ": its order depends on addresses", 0)
+  end
+  return key, ...
+end
+
+local function iterate_checked(values, key)
+  return check_key(next(values, key))
+end
+
+local function convert_to_string(...)
+  local value = ...
+  if not REFERENCE_TYPES[type(value)] then return tostring(...) end
+  local metatable = getmetatable(value)
+  if type(metatable) == "table" and rawget(metatable, "__tostring") then return tostring(value) end
+  object_ids = object_ids or {}
+  if not object_ids[value] then
+    object_count = object_count + 1
+    object_ids[value] = object_count
+  end
+  return ("%s: 0x%08x"):format(type(value), object_ids[value])
+end
+
+local raw_unpack = unpack
+local function unpack_range(values, first, last)
+  -- The length of such a range overflows in Lua 5.1.
+  if (first or last) and not (math.abs(first or 1) < 2 ^ 30 and math.abs(last or 1) < 2 ^ 30) then
+    error("too many results to unpack", 2)
+  end
+  return raw_unpack(values, first, last)
+end
+
+-- Standard libraries ---------------------------------------------------------------------------------------------
+
+local find, gmatch, gsub, match, rep, sort = string.find, string.gmatch, string.gsub, string.match, string.rep, table.sort
+
+function string.find(text, pattern, start, is_plain)
+  charge_pattern(text, pattern, start, is_plain and "plain" or "find")
+  return find(text, pattern, start, is_plain)
+end
+
+function string.match(text, pattern, start)
+  charge_pattern(text, pattern, start, "match")
+  return match(text, pattern, start)
+end
+
+function string.gmatch(text, pattern)
+  charge_pattern(text, pattern, 1, "gmatch")
+  return gmatch(text, pattern)
+end
+
+function string.gsub(text, pattern, replacement, limit)
+  charge_pattern(text, pattern, 1, "gsub")
+  return gsub(text, pattern, replacement, limit)
+end
+
+function string.rep(text, count)
+  charge((tonumber(count) or 0) / 4)
+  return rep(text, count)
+end
+
+function table.sort(values, is_less)
+  if type(values) == "table" then charge(#values * 4 * math.log(#values + 1)) end
+  return sort(values, is_less)
+end
+
+string.dump, string.gfind, table.foreach = nil, nil, nil
+math.random, math.randomseed = native.random, native.randomseed
+getmetatable("").__metatable = false
+
+-- The server's API -----------------------------------------------------------------------------------------------
+
+local function do_nothing() end
+
+local redis = {
+  REDIS_VERSION = "7.2.4", REDIS_VERSION_NUM = 0x070204,
+  LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3, log = do_nothing,
+  REPL_NONE = 0, REPL_AOF = 1, REPL_REPLICA = 2, REPL_SLAVE = 2, REPL_ALL = 3,
+  sha1hex = native.sha1hex,
+}
+
+function redis.pcall(...)
+  local is_successful, result = pcall(redis.call, ...)
+  return not is_successful and { err = (describe_error(result)) } or result
+end
+
+function redis.error_reply(message)
+  if type(message) ~= "string" then return { err = "ERR wrong number or type of arguments" } end
+  if message:sub(1, 1) == "-" then message = message:sub(2) end
+  return { err = find(message, " ", 1, true) and message or "ERR " .. message }
+end
+
+function redis.status_reply(message)
+  return type(message) == "string" and { ok = message } or redis.error_reply()
+end
+
+function redis.setresp(version)
+  if version ~= 2 and version ~= 3 then error({ err = "ERR RESP version must be 2 or 3." }) end
+  is_resp3 = version == 3
+  -- A lone boolean is not a command, but selects the protocol of later replies.
+  redis.call(is_resp3)
+end
+
+function redis.replicate_commands()
+  return true
+end
+
+function redis.set_repl(targets)
+  if targets ~= redis.REPL_ALL then error({ err = "ERR all effects of a script are replicated" }) end
+end
+
+-- The environment ------------------------------------------------------------------------------------------------
+
+local globals = {
+  _VERSION = _VERSION, assert = assert, error = error, getmetatable = getmetatable, ipairs = ipairs,
+  rawequal = rawequal, rawget = rawget, rawset = rawset, select = select, setmetatable = setmetatable,
+  tonumber = tonumber, type = type, next = iterate_checked, tostring = convert_to_string, unpack = unpack_range,
+  KEYS = false, ARGV = false,
+}
+
+function globals.pairs(values)
+  if type(values) ~= "table" then error("bad argument #1 to 'pairs' (table expected, got " .. type(values) .. ")", 2) end
+  for key in next, values do
+    if REFERENCE_TYPES[type(key)] then check_key(key) end
+  end
+  return next, values, nil
+end
+
+function globals.pcall(...)
+  return finish_protected_call(pcall(...))
+end
+
+function globals.xpcall(body, handler)
+  return finish_handled_call(handler, pcall(body))
+end
+
+local libraries = {
+  string = string, table = table, math = math, redis = redis, server = redis, _G = globals,
+  bit = native.bit, cjson = native.cjson, cmsgpack = native.cmsgpack,
+}
+for name, members in next, libraries do globals[name] = protect_table(members) end
+
+setmetatable(globals, {
+  __index = function(_, name)
+    error("Script attempted to access nonexistent global variable '" .. convert_to_string(name) .. "'", 2)
+  end,
+})
+
+local function run_script(script, call, keys, arguments)
+  object_ids, object_count, is_resp3, error_line = nil, 0, false, nil
+  redis.call, globals.KEYS, globals.ARGV = call, keys, arguments
+  local is_successful, result = xpcall(script, record_error_line)
+  if is_successful then return result, nil, is_resp3 end
+  return nil, format_error(result), false
+end
+
+return run_script, setmetatable({}, { __index = globals, __newindex = refuse_write })
