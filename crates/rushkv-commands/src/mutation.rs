@@ -160,6 +160,7 @@ impl MutationBuffer {
     /// Appends the mutations of `other`.
     pub(crate) fn append_mutations(&mut self, other: &Self) {
         self.bytes.extend_from_slice(&other.bytes);
+        self.is_version_reported |= other.is_version_reported;
         self.last_name = None;
     }
 
