@@ -42,6 +42,10 @@ struct PartitionRecord {
     reference: ReferenceLog,
     /// The latest recovery with data loss that `reference` reflects.
     recovery_epoch: Epoch,
+    /// The reference as it was before each such recovery, by the recovery epoch that it reflected.
+    abandoned_references: BTreeMap<Epoch, ReferenceLog>,
+    /// The machines whose replicas belong to one of those.
+    abandoned_machines: BTreeMap<Endpoint, Epoch>,
     observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
@@ -96,6 +100,8 @@ impl Oracles {
         let create_record = |_| PartitionRecord {
             reference: ReferenceLog::new(plan.benchmark.is_none()),
             recovery_epoch: 0,
+            abandoned_references: BTreeMap::new(),
+            abandoned_machines: BTreeMap::new(),
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
             withdrawn_epochs: BTreeSet::new(),
@@ -147,7 +153,7 @@ impl Oracles {
             let Some(status) = replicator.inspect_replica(partition) else { continue };
             let record = &mut self.partitions[partition as usize];
             let replica = InspectedReplica { world, cluster, replicator, machine, partition, status };
-            if !record.follow_recovery(status) {
+            if !record.follow_recovery(machine, status) {
                 continue;
             }
             record.check_commits(&replica)?;
@@ -268,11 +274,17 @@ impl PartitionRecord {
     /// Restarts the reference from the log of a primary that the operator has appointed. Returns whether the replica
     /// belongs to the history that the reference describes.
     #[inline]
-    fn follow_recovery(&mut self, status: ReplicaStatus) -> bool {
+    fn follow_recovery(&mut self, machine: Endpoint, status: ReplicaStatus) -> bool {
         if status.recovery_epoch > self.recovery_epoch && status.role == ReplicaRole::Primary {
-            self.recovery_epoch = status.recovery_epoch;
-            self.reference.truncate_after(status.commit_version);
+            let old_epoch = std::mem::replace(&mut self.recovery_epoch, status.recovery_epoch);
+            self.abandoned_references.insert(old_epoch, std::mem::take(&mut self.reference));
+            let source_epoch = self.abandoned_machines.get(&machine).unwrap_or(&old_epoch);
+            self.reference = self.abandoned_references[source_epoch].copy_prefix(status.commit_version);
         }
+        match self.abandoned_references.contains_key(&status.recovery_epoch) {
+            true => self.abandoned_machines.insert(machine, status.recovery_epoch),
+            false => self.abandoned_machines.remove(&machine),
+        };
         status.recovery_epoch == self.recovery_epoch
     }
 

@@ -60,13 +60,16 @@ impl ReferenceLog {
         Self { payloads: is_truncatable.then(Vec::new), ..Self::default() }
     }
 
-    /// Forgets the entries after `version`, which a recovery with data loss has abandoned.
-    pub fn truncate_after(&mut self, version: Version) {
-        let old = std::mem::replace(self, Self::new(true));
-        let payloads = old.payloads.expect("no fleet scenario accepts data loss");
-        for (entry, payload) in old.entries.iter().zip(payloads).take(version as usize) {
-            self.record_commit(entry.id, &payload, entry.commit_time).expect("the entry was recorded before");
+    /// Returns a log without the entries after `version`, which a recovery with data loss has abandoned.
+    pub fn copy_prefix(&self, version: Version) -> Self {
+        let mut prefix = Self::new(true);
+        let payloads = self.payloads.as_ref().expect("no fleet scenario accepts data loss");
+        for (entry, payload) in self.entries.iter().zip(payloads).take(version as usize) {
+            prefix
+                .record_commit(entry.id, payload, entry.commit_time)
+                .expect("the entry was recorded before");
         }
+        prefix
     }
 
     pub fn get_last_entry(&self) -> EntryId {
