@@ -6,17 +6,21 @@ use std::process::Command;
 use crate::common::{BINARY, Cluster, PlainClient};
 use crate::{create_single_partition_settings, parse_redirect};
 
+fn create_credentials(directory: &str) {
+    for arguments in [
+        vec!["create", directory, "--plaintext"],
+        vec!["add-user", directory, "inbox", "--role", "read-write", "--key-prefix", "{u}:inbox"],
+        vec!["add-user", directory, "reader", "--role", "read-only"],
+    ] {
+        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
+    }
+}
+
 #[test]
 fn users_get_only_their_role_and_their_keys() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path().join("credentials").display().to_string();
-    for arguments in [
-        vec!["create", &directory, "--plaintext"],
-        vec!["add-user", &directory, "inbox", "--role", "read-write", "--key-prefix", "{u}:inbox"],
-        vec!["add-user", &directory, "reader", "--role", "read-only"],
-    ] {
-        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
-    }
+    create_credentials(&directory);
     let settings = create_single_partition_settings(&[&format!("--credentials={directory}")]);
     let cluster =
         Cluster::start(BINARY.as_ref(), &temporary_directory.path().join("cluster"), settings).unwrap();
