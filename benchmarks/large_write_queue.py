@@ -32,7 +32,7 @@ def run_client(
     while (start_time := time.monotonic()) < end_time:
         pipeline, expected_reply = build_request()
         reply = connection.send_pipeline(pipeline)
-        if reply != expected_reply and not reply.startswith((b"-TRYAGAIN", b"-UNCERTAIN")):
+        if reply != expected_reply and not reply.startswith((b"-TRYAGAIN", b"-TIMEDOUT", b"-UNCERTAIN")):
             raise RuntimeError(f"the reply is {reply[:100]!r}; expected {expected_reply!r}")
         samples.append((time.monotonic() - start_time, reply == expected_reply))
         time.sleep(pause_s)

@@ -18,7 +18,7 @@ LARGE_MEMBER_COUNT = 17_000  # Above the 16,384 elements that a request may visi
 LARGE_HASH_KEYS = ("collection-0", "collection-1", "collection-renamed", "value-0", "value-1")
 # 64 MiB of constant values, which exceeds the object caches at the minimum --memory.
 CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
-RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "CLUSTERDOWN")
+RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "TIMEDOUT", "CLUSTERDOWN")
 FAILOVER_SECONDS = 0.1
 PIPELINE_SLOT_COUNT = 128  # The number of commands that the proxy runs concurrently for one connection.
 QUEUE_HASH_KEY = LARGE_HASH_KEYS[0]

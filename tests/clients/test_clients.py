@@ -6,6 +6,7 @@ through RKV.ONCE, and prints the new value or `error MESSAGE`.
 """
 
 import contextlib
+import json
 import operator
 import os
 import signal
@@ -134,6 +135,40 @@ class StockClientTest(unittest.TestCase):
                 self.cluster.wait_until_healthy()
                 wait_for_progress()
         self.assertEqual({load.name: load.errors for load in self.loads if load.errors}, {})
+
+
+class LateWriteTest(unittest.TestCase):
+    """A session that ioredis has set and deleted during a freeze of its primary must stay deleted."""
+
+    def check_deleted_session(self, redis_options: dict[str, int], extra_freeze_seconds: float) -> None:
+        cluster = self.enterContext(DevCluster(server_count=4, is_secure=True))
+        cluster.wait_until_healthy()
+        arguments = [cluster.address, str(cluster.secrets / "clients/default"), json.dumps(redis_options)]
+        command = ["node", "node/ioredis-commands.mjs", *arguments]
+        process = self.enterContext(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        )
+
+        def execute_line(line: str) -> str:
+            assert process.stdout is not None
+            print(line, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        self.assertEqual(execute_line("GET session"), "null")
+        partition = key_slot(b"session") * cluster.partition_count // 16384
+        with cluster.freeze_server(cluster.fetch_status()["partitions"][partition]["primary"]):
+            wait_until(lambda: execute_line("SET session token") == "OK", "a successful SET")
+            self.assertEqual(execute_line("DEL session"), "1")
+            time.sleep(extra_freeze_seconds)
+        cluster.wait_until_healthy()
+        time.sleep(0.5)
+        self.assertEqual(execute_line("GET session"), "null")
+
+    def test_documented_settings(self) -> None:
+        self.check_deleted_session({"socketTimeout": 1000}, 2.5)
+
+    def test_command_timeout_on_a_connection_that_stays_open(self) -> None:
+        self.check_deleted_session({"commandTimeout": 1000, "disconnectTimeout": 600_000}, 0)
 
 
 class TlsVersionTest(unittest.TestCase):

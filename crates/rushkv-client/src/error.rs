@@ -42,7 +42,16 @@ pub enum CallError {
 pub fn is_retryable_error(reply: &[u8]) -> bool {
     matches!(
         get_error_code(reply),
-        Some(b"MOVED" | b"ASK" | b"TRYAGAIN" | b"CLUSTERDOWN" | b"LOADING" | b"READONLY" | b"MASTERDOWN")
+        Some(
+            b"MOVED"
+                | b"ASK"
+                | b"TRYAGAIN"
+                | b"TIMEDOUT"
+                | b"CLUSTERDOWN"
+                | b"LOADING"
+                | b"READONLY"
+                | b"MASTERDOWN"
+        )
     )
 }
 

@@ -149,6 +149,7 @@ impl Node for Manager {
             Event::PeerUnreachable(_)
             | Event::ClientData(..)
             | Event::ClientWritable(_)
+            | Event::ClientInputEnded(_)
             | Event::ClientClosed(_) => {}
         }
     }

@@ -1,6 +1,6 @@
 //! Client connections. Ready connections wait in a queue and get one read each, which makes service fair.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
 /// Closing a socket with unread input resets it, which can destroy the last reply. A connection that the
 /// node has closed therefore discards input until the client closes too, for at most this long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limit instead of [`LINGER_TIMEOUT`] while encrypted replies wait for space in the socket.
+const UNSENT_OUTPUT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -36,13 +38,24 @@ struct Client {
     is_queued: bool,
     /// A write was short, so the node expects [`Event::ClientWritable`].
     is_write_blocked: bool,
+    /// A read has returned the end of the input.
+    has_input_ended: bool,
 }
 
 impl Client {
     fn has_work(&self) -> bool {
         self.state == State::Failed
             || (self.is_write_blocked && self.stream.is_writable())
-            || (self.state != State::Paused && self.stream.is_readable())
+            || (self.is_reading() && self.stream.is_readable())
+    }
+
+    fn is_reading(&self) -> bool {
+        self.state != State::Paused && !self.has_input_ended
+    }
+
+    /// Returns whether closing the socket loses no output.
+    fn is_finished(&self) -> bool {
+        self.state == State::Lingering && self.has_input_ended && !self.stream.has_unsent_bytes()
     }
 
     fn enqueue_if_ready(&mut self, id: ConnectionId, ready_queue: &mut VecDeque<ConnectionId>) {
@@ -60,7 +73,7 @@ pub(crate) struct Clients {
     max_clients: usize,
     clients: HashMap<ConnectionId, Client>,
     ready_queue: VecDeque<ConnectionId>,
-    linger_deadlines: VecDeque<(Instant, ConnectionId)>,
+    linger_deadlines: BTreeSet<(Instant, ConnectionId)>,
     next_id: ConnectionId,
 }
 
@@ -78,7 +91,7 @@ impl Clients {
             max_clients,
             clients: HashMap::default(),
             ready_queue: VecDeque::new(),
-            linger_deadlines: VecDeque::new(),
+            linger_deadlines: BTreeSet::new(),
             next_id: 1,
         }
     }
@@ -96,7 +109,7 @@ impl Clients {
             return Instant::ZERO;
         }
         let accept_deadline = self.listener.as_ref().map_or(Instant::NEVER, |listener| listener.ready_at);
-        self.linger_deadlines.front().map_or(Instant::NEVER, |&(deadline, _)| deadline).min(accept_deadline)
+        self.linger_deadlines.first().map_or(Instant::NEVER, |&(deadline, _)| deadline).min(accept_deadline)
     }
 
     /// Accepts one connection. Returns `None` if none is waiting or it was refused.
@@ -116,8 +129,16 @@ impl Clients {
         let stream = register_stream()
             .inspect_err(|error| tracing::warn!(%address, %error, "cannot set up a client"))
             .ok()?;
-        self.clients
-            .insert(id, Client { stream, state: State::Open, is_queued: false, is_write_blocked: false });
+        self.clients.insert(
+            id,
+            Client {
+                stream,
+                state: State::Open,
+                is_queued: false,
+                is_write_blocked: false,
+                has_input_ended: false,
+            },
+        );
         Some((id, address.to_string()))
     }
 
@@ -125,8 +146,12 @@ impl Clients {
         let Some(client) = self.clients.get_mut(&id) else { return };
         client.stream.record_event(event);
         if client.state == State::Lingering {
-            client.stream.finish_output().ok();
-        } else if client.stream.flush_tls().is_err() || (event.is_error() && client.state == State::Paused) {
+            let has_failed = client.stream.finish_output().is_err() && client.has_input_ended;
+            if has_failed || client.is_finished() {
+                self.clients.remove(&id);
+                return;
+            }
+        } else if client.stream.flush_tls().is_err() || (event.is_error() && !client.is_reading()) {
             client.state = State::Failed;
         }
         client.enqueue_if_ready(id, &mut self.ready_queue);
@@ -160,6 +185,13 @@ impl Clients {
             Ok(event) => {
                 client.enqueue_if_ready(id, &mut self.ready_queue);
                 event
+            }
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof && !client.stream.has_failed() => {
+                client.has_input_ended = true;
+                if client.is_finished() {
+                    self.clients.remove(&id);
+                }
+                Some(Event::ClientInputEnded(id))
             }
             Err(error) => {
                 if error.kind() == io::ErrorKind::InvalidData {
@@ -203,18 +235,20 @@ impl Clients {
         let Some(client) = self.clients.get_mut(&id).filter(|client| client.state != State::Lingering) else {
             return;
         };
-        if client.state == State::Failed || client.stream.finish_output().is_err() {
+        let has_failed = client.state == State::Failed || client.stream.finish_output().is_err();
+        client.state = State::Lingering;
+        if has_failed || client.is_finished() {
             self.clients.remove(&id);
             return;
         }
-        client.state = State::Lingering;
         client.is_write_blocked = false;
         client.enqueue_if_ready(id, &mut self.ready_queue);
-        self.linger_deadlines.push_back((read_clock() + LINGER_TIMEOUT, id));
+        let timeout = if client.stream.has_unsent_bytes() { UNSENT_OUTPUT_TIMEOUT } else { LINGER_TIMEOUT };
+        self.linger_deadlines.insert((read_clock() + timeout, id));
     }
 
     pub fn run_timers(&mut self, now: Instant) {
-        while let Some((_, id)) = self.linger_deadlines.pop_front_if(|(deadline, _)| *deadline <= now) {
+        for (_, id) in self.linger_deadlines.extract_if(..=(now, ConnectionId::MAX), |_| true) {
             self.clients.remove(&id);
         }
     }

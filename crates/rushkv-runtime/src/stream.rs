@@ -36,6 +36,7 @@ pub struct Stream {
     is_writable: bool,
     /// The end of the input or an error has been signalled, and no further event will repeat that.
     is_read_closed: bool,
+    has_failed: bool,
 }
 
 impl Stream {
@@ -54,7 +55,14 @@ impl Stream {
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut tls = tls.map(Box::new);
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES)));
-        Ok(Self { socket, tls, is_readable: false, is_writable: true, is_read_closed: false })
+        Ok(Self {
+            socket,
+            tls,
+            is_readable: false,
+            is_writable: true,
+            is_read_closed: false,
+            has_failed: false,
+        })
     }
 
     /// Returns the socket.
@@ -65,6 +73,7 @@ impl Stream {
     /// Updates the readiness from a poll event for this stream.
     pub fn record_event(&mut self, event: &Event) {
         self.is_read_closed |= event.is_read_closed() || event.is_error();
+        self.has_failed |= event.is_error();
         self.is_readable |= event.is_readable() || self.is_read_closed;
         self.is_writable |= event.is_writable() || event.is_write_closed();
     }
@@ -72,6 +81,11 @@ impl Stream {
     /// Returns true if a read may return bytes or an error.
     pub fn is_readable(&self) -> bool {
         self.is_readable
+    }
+
+    /// Returns true after a reset or another error. A read may still return the end of the input instead of that error.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     /// Returns false from a short write until the next event.

@@ -113,7 +113,7 @@ impl WaitingRequests {
             while let Some(&order) = self.blocked.by_key.get(&slot).and_then(|keys| keys.get(key)?.first()) {
                 let connection = self.blocked.requests[&order].request.header.origin.connection;
                 self.wake_blocked_request(order, now);
-                if clients.get_connection(connection).is_some() {
+                if !clients.has_input_ended(connection) {
                     break;
                 }
             }

@@ -105,6 +105,11 @@ impl Clients {
         self.connections.get(&id).map(|connection| &**connection)
     }
 
+    /// Returns whether the connection `id` is closed, or its client may have closed it.
+    pub(crate) fn has_input_ended(&self, id: ConnectionId) -> bool {
+        self.get_connection(id).is_none_or(|connection| connection.has_input_ended)
+    }
+
     /// Returns the connection for modification, and includes it in this turn's flush.
     #[inline]
     pub(crate) fn modify_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
@@ -322,7 +327,9 @@ impl Clients {
         let is_over_limit = connection.identity == Identity::Unauthenticated
             && unsent_bytes > 0
             && connection.get_memory_bytes() > 4 * MAX_UNAUTHENTICATED_BYTES;
-        if is_over_limit || (is_drained && connection.barrier == Barrier::Closing) {
+        let is_finished =
+            connection.barrier == Barrier::Closing || (connection.has_input_ended && !connection.has_backlog);
+        if is_over_limit || (is_drained && is_finished) {
             self.close_connection(host, id);
             return false;
         }

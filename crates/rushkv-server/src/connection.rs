@@ -99,7 +99,13 @@ pub(crate) struct Connection {
     pub has_output_waiters: bool,
     /// Whether the driver refused bytes and has not yet reported the connection as writable.
     pub is_write_blocked: bool,
+    /// The time at which the driver last reported the connection as writable.
+    pub unblocked_at: Option<Instant>,
     pub is_paused: bool,
+    /// Whether the client will send nothing more. The connection closes after its last reply.
+    pub has_input_ended: bool,
+    /// The arrival of the input that has waited for [`Barrier::FirstMap`], until it has been executed.
+    pub held_input_arrived_at: Option<Instant>,
     /// Whether the connection is in the list of connections to flush.
     pub is_dirty: bool,
     /// Whether the connection is in the queue of connections with executable input.

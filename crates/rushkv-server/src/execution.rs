@@ -1,5 +1,7 @@
 //! The execution of a request in its partition: the route, the store, the lease and the log.
 
+use std::ops::ControlFlow::Break;
+
 use rushkv_commands::{
     BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, Watch, execute_keyless_command,
     is_transaction_delimiter,
@@ -19,7 +21,7 @@ use crate::connection::Identity;
 use crate::local::CommandResult;
 use crate::request::{Operation, Origin, Request, RequestHeader, merge_slots};
 use crate::scripts::get_script_access;
-use crate::server::create_payload_source;
+use crate::server::{NO_MAP_REASON, create_payload_source};
 use crate::waiting::Wait;
 
 /// The capacity above which the shared reply buffer is freed after use.
@@ -95,7 +97,13 @@ impl Server {
     ) -> CommandResult {
         let slot = slot.or_else(|| self.choose_script_slot(submission.commands));
         let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
-        let partition = get_partition(slot, self.get_partition_count()?);
+        let Ok(partition_count) = self.get_partition_count() else {
+            let origin = Origin { late_at: self.compute_late_time(&submission), ..submission.origin };
+            return Err(
+                format!("{} {NO_MAP_REASON}", self.choose_error_code(host, origin, "CLUSTERDOWN")).into()
+            );
+        };
+        let partition = get_partition(slot, partition_count);
         if self.hot_keys.should_sample()
             && let Some(key) = submission.commands.iter().flat_map(Command::get_keys).next()
         {
@@ -125,7 +133,8 @@ impl Server {
         slot: Slot,
         submission: Submission<'_>,
     ) {
-        let Submission { origin, operation, protocol, envelope, watches, frames, commands } = submission;
+        let origin = Origin { late_at: self.compute_late_time(&submission), ..submission.origin };
+        let Submission { operation, protocol, envelope, watches, frames, commands, .. } = submission;
         let header = RequestHeader {
             origin,
             operation,
@@ -176,6 +185,11 @@ impl Server {
         sees_pending: bool,
     ) -> Option<Wait> {
         let header @ RequestHeader { partition, .. } = &request.header;
+        if self.now >= header.origin.late_at
+            && let Break(wait) = self.check_late_write(host, header)
+        {
+            return wait;
+        }
         match self.replicator.get_route(*partition, self.now) {
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),

@@ -41,11 +41,13 @@ impl Server {
             return host.close_client(id);
         }
         self.counters.accepted_connections += 1;
+        self.arrival_clock.record_input(self.now);
         self.clients.add_connection(id, address, self.get_initial_identity(), self.now);
     }
 
     pub(crate) fn handle_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {
         self.counters.input_bytes += bytes.len() as u64;
+        self.arrival_clock.record_input(self.now);
         let is_first_in_line = !self.clients.has_scheduled();
         let Some(connection) = self.clients.modify_connection(id) else { return };
         connection.description.last_input_at =
@@ -88,6 +90,7 @@ impl Server {
         let (consumed_bytes, stop) = self.execute_input(host, id, &input[start..]);
         let Some(connection) = self.clients.modify_connection(id) else { return };
         connection.has_backlog = stop == Stop::Blocked;
+        connection.held_input_arrived_at.take_if(|_| stop == Stop::NeedsInput);
         connection.input_offset += consumed_bytes;
         // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.
         if connection.input_offset * 2 >= input.len() {
@@ -115,6 +118,8 @@ impl Server {
             };
             connection.barrier = Barrier::None;
             self.monitor.input_arrived_at = connection.description.last_input_at;
+            let arrived_at = self.arrival_clock.record_input(self.now);
+            self.input_arrived_at = connection.held_input_arrived_at.unwrap_or(arrived_at).min(arrived_at);
             let caller = Caller::new(id, connection);
             let step = match connection.is_native {
                 true => self.execute_frame(host, caller, &input[offset..]),
@@ -186,7 +191,11 @@ impl Server {
         } else {
             return false;
         };
-        self.clients.modify_connection(caller.id).expect("the caller is connected").barrier = barrier;
+        let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
+        connection.barrier = barrier;
+        if barrier == Barrier::FirstMap {
+            connection.held_input_arrived_at = Some(self.input_arrived_at);
+        }
         true
     }
 
@@ -230,7 +239,7 @@ impl Server {
             ClientFrame::Call(call) => {
                 self.counters.commands += 1;
                 let origin =
-                    Origin { connection: caller.id, destination: Destination::Tag(call.tag), timing: None };
+                    Origin { destination: Destination::Tag(call.tag), ..Origin::new_ordered(caller.id) };
                 let execute = |commands: &[Command<'_>]| {
                     self.execute_call(host, caller.identity, origin, &call, commands)
                 };

@@ -15,7 +15,7 @@
 //!
 //! # Invariants
 //!
-//! - `MOVED` and `TRYAGAIN` answer only requests that have had no effect and never will.
+//! - `MOVED`, `TRYAGAIN` and `TIMEDOUT` answer only requests that have had no effect and never will.
 //! - The requests of one RESP connection take effect in order within a partition, and are answered in order.
 //! - A turn executes a bounded number of requests, so client load cannot starve beacons and acknowledgements.
 
@@ -28,6 +28,7 @@ mod execution;
 mod exports;
 mod hot_keys;
 mod input;
+mod late_writes;
 mod local;
 mod long_requests;
 mod lookahead;

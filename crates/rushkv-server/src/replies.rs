@@ -79,10 +79,11 @@ impl Server {
         reason: &str,
     ) {
         self.counters.refusals += 1;
+        let code = self.choose_error_code(host, origin, "TRYAGAIN");
         self.send_error(
             host,
             origin,
-            format!("TRYAGAIN partition {partition} {reason}; the request was not applied"),
+            format!("{code} partition {partition} {reason}; the request was not applied"),
         );
     }
 
@@ -98,7 +99,9 @@ impl Server {
         let own_address = &self.settings.replication.info.client_address;
         let route = native::Route::from_map(self.replicator.get_map(), partition);
         // Addresses are compared, because the map may name an earlier store of this address as the primary.
-        let Some(route) = route.filter(|route| route.address != own_address) else {
+        let Some(route) =
+            route.filter(|route| route.address != own_address && host.read_clock() < origin.late_at)
+        else {
             return self.refuse_request(host, origin, partition, "changed its primary");
         };
         self.counters.redirects += 1;

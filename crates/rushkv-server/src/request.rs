@@ -30,12 +30,14 @@ pub(crate) struct Origin {
     pub destination: Destination,
     /// Present for a command or a transaction with keys. Its reply ends the measurement.
     pub timing: Option<RequestTiming>,
+    /// The time from which the request is a late write. See [`crate::late_writes`].
+    pub late_at: Instant,
 }
 
 impl Origin {
     /// Returns the origin of the RESP request that is being executed.
     pub(crate) fn new_ordered(connection: ConnectionId) -> Self {
-        Self { connection, destination: Destination::Next, timing: None }
+        Self { connection, destination: Destination::Next, timing: None, late_at: Instant::NEVER }
     }
 
     /// Returns whether the request must take effect after the earlier ones of its connection and partition.

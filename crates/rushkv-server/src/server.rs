@@ -14,6 +14,7 @@ use crate::commits::UncommittedReplies;
 use crate::departures::Departures;
 use crate::exports::{ExportCompletion, Exports};
 use crate::hot_keys::HotKeySampler;
+use crate::late_writes::ArrivalClock;
 use crate::local::CommandResult;
 use crate::monitoring::Monitor;
 use crate::request::Origin;
@@ -24,6 +25,8 @@ use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_ha
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const NO_MAP_REASON: &str =
+    "the cluster is not initialized, or this server has not reached a manager";
 
 /// The phase of the server's life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +78,9 @@ pub struct Server {
     pub(crate) reply_buffer: Vec<u8>,
     /// The latest clock reading.
     pub(crate) now: Instant,
+    pub(crate) arrival_clock: ArrivalClock,
+    /// The estimated arrival of the request that is being parsed.
+    pub(crate) input_arrived_at: Instant,
     pub(crate) started_at: Option<Instant>,
     pub(crate) phase: Phase,
     turn: TurnUsage,
@@ -113,6 +119,8 @@ impl Server {
             counters: ServerCounters::default(),
             reply_buffer: Vec::new(),
             now: Instant::ZERO,
+            arrival_clock: ArrivalClock::default(),
+            input_arrived_at: Instant::ZERO,
             started_at: None,
             phase: Phase::AwaitingMap,
             turn: TurnUsage::default(),
@@ -157,10 +165,7 @@ impl Server {
     #[inline]
     pub(crate) fn get_partition_count(&self) -> CommandResult<u32> {
         match self.replicator.get_map().partitions.len() {
-            0 => {
-                Err("CLUSTERDOWN the cluster is not initialized, or this server has not reached a manager"
-                    .into())
-            }
+            0 => Err(format!("CLUSTERDOWN {NO_MAP_REASON}").into()),
             partition_count => Ok(partition_count as u32),
         }
     }
@@ -344,7 +349,7 @@ impl Server {
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
-        self.cancel_abandoned_admin_requests();
+        self.cancel_abandoned_admin_requests(host);
         while let Some((connected_at, id)) = self.clients.get_oldest_unauthenticated()
             && self.now - connected_at >= self.settings.authentication_timeout
         {
@@ -378,6 +383,7 @@ impl Node for Server {
         self.now = host.read_clock();
         self.turn.started_at.get_or_insert(self.now);
         self.monitor.begin_turn(self.now);
+        self.arrival_clock.record_reading(self.now);
         match event {
             Event::ClientData(id, bytes) => {
                 // Notifications wait until a request could observe them, so that commits form larger batches.
@@ -392,9 +398,10 @@ impl Node for Server {
             Event::ClientConnected(id, address) => self.accept_connection(host, id, address),
             Event::ClientWritable(id) => {
                 if let Some(connection) = self.clients.modify_connection(id) {
-                    connection.is_write_blocked = false;
+                    (connection.is_write_blocked, connection.unblocked_at) = (false, Some(self.now));
                 }
             }
+            Event::ClientInputEnded(id) => self.handle_input_end(host, id),
             Event::ClientClosed(id) => self.clients.remove_connection(id),
             Event::ShutdownRequested => self.begin_shutdown(),
         }
@@ -404,6 +411,7 @@ impl Node for Server {
         self.now = host.read_clock();
         let started_at = self.turn.started_at.unwrap_or(self.now);
         self.monitor.begin_turn(self.now);
+        self.arrival_clock.record_reading(self.now);
         self.replicator.run_timers(host);
         self.process_notifications(host);
         let has_due_fragments = self.append_fragments();
@@ -448,6 +456,7 @@ impl Node for Server {
             .min(export_deadline)
             .min(client_deadline);
         let deadline = if has_more_work { self.now } else { deadline };
+        let deadline = self.arrival_clock.finish_turn(started_at + turn_duration, deadline);
         self.record_turn(started_at + turn_duration, deadline);
         deadline
     }

@@ -37,6 +37,8 @@ pub struct ServerSettings {
     pub max_turn_duration: Duration,
     /// How long a request may wait before it is refused with `TRYAGAIN`.
     pub hold_timeout: Duration,
+    /// The age from which a write of a stock client is late. It must be below the clients' timeouts.
+    pub late_write_timeout: Duration,
     /// How long a logged write may wait for its outcome before it is answered with `UNCERTAIN`.
     pub write_timeout: Duration,
     /// How long a connection may stay unauthenticated.
@@ -65,6 +67,9 @@ impl ServerSettings {
             max_turn_duration: Duration::from_micros(500),
             // redis-py and go-redis re-send a request after 5 s without a reply.
             hold_timeout: Duration::from_secs(4),
+            // The documented timeouts of stock clients are 1 s. The rest covers transit, and the part of a freeze that
+            // precedes the next timer.
+            late_write_timeout: Duration::from_millis(700),
             write_timeout: Duration::from_secs(10),
             authentication_timeout: Duration::from_secs(30),
             handover_timeout: Duration::from_secs(3),

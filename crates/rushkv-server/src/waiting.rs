@@ -16,6 +16,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, PartitionId};
 
 use crate::blocking::BlockedRequests;
+use crate::connection::Barrier;
 use crate::long_requests::NATIVE_QUEUE_TIMEOUT;
 use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
@@ -381,6 +382,12 @@ impl Server {
         let Some(connection) = self.clients.modify_connection(origin.connection) else {
             return self.release_request(&request);
         };
+        // An element that is popped for a closed socket is lost.
+        if connection.has_input_ended && request.blocking_order.is_some() {
+            connection.barrier = Barrier::Closing;
+            self.send_error(host, origin, "TIMEDOUT the input ended while the command was blocked");
+            return self.release_request(&request);
+        }
         // The request with the first reservation delays all other output, so only sendable bytes count for it.
         let reply_bytes = match origin.destination {
             Destination::Reserved(index) if !connection.output.is_first_reservation(index) => {

@@ -45,7 +45,8 @@ pub struct Simulation {
     pub open_loop: Option<OpenLoopLoad>,
     /// The operator is running a recovery that accepts data loss.
     pub(crate) is_data_loss_permitted: bool,
-    operator: Operator,
+    /// The administrator's client.
+    pub operator: Operator,
     pub(crate) oracles: Oracles,
     turn_pool: TurnPool,
     random: Random,

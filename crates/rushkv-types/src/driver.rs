@@ -84,7 +84,9 @@ pub enum Event<'a> {
     ClientData(ConnectionId, &'a [u8]),
     /// A connection that refused bytes in [`Host::write_client`] accepts more.
     ClientWritable(ConnectionId),
-    /// A client disconnected.
+    /// A client has shut down its sending side, or closed its socket. The connection stays open for output.
+    ClientInputEnded(ConnectionId),
+    /// A connection was reset or has failed. No further event names it.
     ClientClosed(ConnectionId),
     /// The operator asked the node to stop. The node calls [`Host::stop_node`] when it is ready.
     ShutdownRequested,

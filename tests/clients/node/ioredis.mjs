@@ -3,7 +3,7 @@ import { Cluster } from 'ioredis';
 import { ca, password, seeds, serveRequests, username } from './common.mjs';
 
 const client = new Cluster(seeds, {
-  redisOptions: { username, password, tls: { ca }, commandTimeout: 1000, connectTimeout: 1000 },
+  redisOptions: { username, password, tls: { ca }, socketTimeout: 1000, connectTimeout: 1000 },
   slotsRefreshInterval: 1000,
   slotsRefreshTimeout: 500,
 });

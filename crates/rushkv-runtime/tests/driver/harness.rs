@@ -26,6 +26,7 @@ pub enum Observation {
     Frame(Vec<u8>),
     Unreachable(String),
     Job(u32),
+    ClientInputEnded,
     ClientClosed,
 }
 
@@ -52,6 +53,10 @@ impl Node for TestNode {
             Event::PeerUnreachable(address) => Observation::Unreachable(address.to_owned()),
             Event::JobFinished(output) => Observation::Job(*output.downcast().unwrap()),
             Event::ClientClosed(_) => Observation::ClientClosed,
+            Event::ClientInputEnded(id) => {
+                host.write_client(id, b" and the end");
+                Observation::ClientInputEnded
+            }
             Event::ClientConnected(..) => return,
             Event::ClientData(id, [b'q', ..]) => {
                 host.write_client(id, b"closing");

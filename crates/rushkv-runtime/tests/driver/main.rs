@@ -141,7 +141,11 @@ fn client_that_does_not_read_is_paused_and_delays_no_other_client() {
     });
     // The last bytes and the end of the input may arrive in one event.
     other_client.write_all(b"last").and_then(|()| other_client.shutdown(std::net::Shutdown::Write)).unwrap();
-    assert_eq!(std::io::read_to_string(other_client).unwrap(), "last");
+    assert_eq!(std::io::read_to_string(other_client.take(16)).unwrap(), "last and the end");
+    assert_eq!(node.receive_observation(), Observation::ClientInputEnded);
+    // A closed socket answers output with a reset.
+    drop((slow_client, writer));
+    assert_eq!(node.receive_observation(), Observation::ClientInputEnded);
     assert_eq!(node.receive_observation(), Observation::ClientClosed);
 }
 

@@ -109,13 +109,13 @@ impl Server {
         }
     }
 
-    /// Stops forwarding the RKV.ADMIN commands of closed connections. An interrupted `drain` would otherwise take effect
+    /// Stops forwarding the RKV.ADMIN commands of connections whose input has ended. An interrupted `drain` would otherwise take effect
     /// once a manager leads, possibly after its cancellation.
-    pub(crate) fn cancel_abandoned_admin_requests(&mut self) {
-        let is_abandoned =
-            |_: &u64, origin: &mut Origin| self.clients.get_connection(origin.connection).is_none();
-        for (request_id, _) in self.admin_requests.extract_if(is_abandoned) {
+    pub(crate) fn cancel_abandoned_admin_requests(&mut self, host: &mut dyn Host) {
+        let is_abandoned = |_: &u64, origin: &mut Origin| self.clients.has_input_ended(origin.connection);
+        for (request_id, origin) in self.admin_requests.extract_if(is_abandoned).collect::<Vec<_>>() {
             self.replicator.cancel_admin_request(request_id);
+            self.send_error(host, origin, "UNCERTAIN the input ended before a manager answered");
         }
     }
 

@@ -20,12 +20,21 @@ pub struct Operator {
     /// The operator's endpoint.
     pub endpoint: Endpoint,
     requests: BTreeMap<ConnectionId, RequestState>,
+    /// The unread bytes of the connections that [`Operator::open_session`] has opened, and whether each has closed.
+    pub sessions: BTreeMap<ConnectionId, (Vec<u8>, bool)>,
 }
 
 impl Operator {
     /// Creates an operator at `endpoint`.
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, requests: BTreeMap::new() }
+        Self { endpoint, requests: BTreeMap::new(), sessions: BTreeMap::new() }
+    }
+
+    /// Opens a connection to `server` on which the caller writes and parses everything.
+    pub fn open_session(&mut self, world: &mut World, server: Endpoint) -> ConnectionId {
+        let connection = world.open_connection(self.endpoint, server);
+        self.sessions.insert(connection, Default::default());
+        connection
     }
 
     /// Sends `request` through `server`, and returns the ticket for [`Operator::take_result`].
@@ -68,6 +77,11 @@ impl Operator {
         connection: ConnectionId,
         event: StreamEvent,
     ) -> Result<(), Violation> {
+        match (self.sessions.get_mut(&connection), &event) {
+            (Some((input, _)), StreamEvent::Data(bytes)) => input.extend_from_slice(bytes),
+            (Some((_, is_closed)), StreamEvent::Closed) => *is_closed = true,
+            _ => {}
+        }
         let Some(RequestState::Receiving(input)) = self.requests.get_mut(&connection) else { return Ok(()) };
         let create_violation = |cause: String| {
             Violation::new(ViolationKind::ClientProtocol, None, format!("RKV.ADMIN reply: {cause}"))

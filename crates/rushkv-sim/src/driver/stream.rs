@@ -52,6 +52,8 @@ pub(super) struct Connection {
     pipes: [Pipe; 2],
     /// The client has seen the end of the connection, or has closed it.
     is_client_closed: bool,
+    /// The next [`StreamEvent::Closed`] that reaches the server is a reset, and not only the end of its input.
+    is_reset: bool,
     /// A running process has accepted the connection and has not closed it.
     pub is_server_open: bool,
 }
@@ -66,6 +68,10 @@ pub(super) struct Socket {
     pub received: VecDeque<Vec<u8>>,
     /// The end of the stream follows `received`.
     pub has_received_end: bool,
+    /// The node has been told of that end.
+    pub has_reported_end: bool,
+    /// The client accepts no more output.
+    pub is_reset: bool,
     pub is_paused: bool,
     unacknowledged_bytes: usize,
     is_write_blocked: bool,
@@ -121,12 +127,18 @@ impl World {
         }
     }
 
+    /// Ends the client's output, and keeps its end open for replies.
+    pub fn shut_down_client_output(&mut self, id: ConnectionId) {
+        self.send_segment(id, Direction::ToServer, self.now, StreamEvent::Closed);
+    }
+
     /// Resets all connections of `endpoint`, losing the bytes in flight.
     pub fn reset_connections(&mut self, endpoint: Endpoint) {
         for id in self.find_connections(endpoint) {
             for direction in [Direction::ToServer, Direction::ToClient] {
                 let connection = self.connections.get_mut(&id).expect("the connection was just listed");
                 connection.pipes[direction as usize].segments.clear();
+                connection.is_reset = true;
                 self.send_segment(id, direction, self.now, StreamEvent::Closed);
             }
         }
@@ -256,7 +268,7 @@ impl World {
 
     fn receive_at_server(&mut self, id: ConnectionId, event: StreamEvent) -> Option<Step> {
         let connection = self.connections.get_mut(&id)?;
-        let server = connection.server;
+        let (server, is_reset) = (connection.server, connection.is_reset);
         if let (StreamEvent::Opened, Some(process)) = (&event, &mut self.machines[server].process) {
             let client = connection.client;
             connection.is_server_open = true;
@@ -278,13 +290,21 @@ impl World {
                     return None;
                 }
             }
-            StreamEvent::Opened | StreamEvent::Closed => socket.has_received_end = true,
+            StreamEvent::Opened | StreamEvent::Closed => {
+                (socket.has_received_end, socket.is_reset) = (true, is_reset)
+            }
         }
         self.push_input(server, Input::ClientReadable(id))
     }
 
     fn receive_at_client(&mut self, id: ConnectionId, event: StreamEvent) -> Option<Step> {
-        let connection = self.connections.get_mut(&id).filter(|connection| !connection.is_client_closed)?;
+        let connection = self.connections.get_mut(&id)?;
+        if connection.is_client_closed {
+            if matches!(event, StreamEvent::Data(_)) && !std::mem::replace(&mut connection.is_reset, true) {
+                self.send_segment(id, Direction::ToServer, self.now, StreamEvent::Closed);
+            }
+            return None;
+        }
         let (client, server) = (connection.client, connection.server);
         match &event {
             StreamEvent::Opened => {}

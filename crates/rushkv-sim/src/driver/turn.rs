@@ -322,10 +322,14 @@ impl Turn {
                 if has_more {
                     return self.inbox.push_back(Input::ClientReadable(id));
                 }
-            } else if socket.has_received_end {
+            } else if socket.is_reset {
                 self.close_client(id);
                 self.record_event("disconnect", id, &[]);
                 node.handle_event(self, Event::ClientClosed(id));
+            } else if socket.has_received_end && !socket.is_paused && !socket.has_reported_end {
+                socket.has_reported_end = true;
+                self.record_event("end", id, &[]);
+                node.handle_event(self, Event::ClientInputEnded(id));
             } else {
                 return;
             }

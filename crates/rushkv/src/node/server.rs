@@ -56,6 +56,10 @@ struct TuningOptions {
     /// The largest number of client connections.
     #[arg(long, value_name = "COUNT")]
     max_clients: Option<usize>,
+    /// The age from which a write of a Redis client gets TIMEDOUT instead of an error that clients retry. Keep it
+    /// below their timeouts [default: 700].
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    late_write_timeout: Option<u32>,
     /// The lower bound of the adaptive timeout after which a late backup is evicted.
     #[arg(long, value_name = "MILLISECONDS")]
     min_eviction_timeout: Option<u32>,
@@ -89,6 +93,7 @@ impl TuningOptions {
         settings.max_connections = self.max_clients.unwrap_or(settings.max_connections);
         let replication = &mut settings.replication;
         for (option, setting) in [
+            (self.late_write_timeout, &mut settings.late_write_timeout),
             (self.min_eviction_timeout, &mut replication.min_eviction_timeout),
             (self.max_eviction_timeout, &mut replication.max_eviction_timeout),
         ] {

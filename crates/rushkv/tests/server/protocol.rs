@@ -1,6 +1,8 @@
 //! Pipelining, transactions, topology and the commands that the server implements itself.
 
 use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::Shutdown;
 
 use crate::common::{PlainClient, TestCluster};
 use crate::{find_primary, parse_redirect, start_single_partition_cluster};
@@ -25,6 +27,22 @@ fn pipelined_commands_take_effect_and_are_answered_in_order() {
     expected.extend(["500", "OK", "nil", "2", "OK"].map(str::to_owned));
     for (index, reply) in client.execute_pipeline(&commands).iter().enumerate() {
         assert_eq!(*reply, expected[index], "command {index}: {}", commands[index]);
+    }
+    assert_eq!(client.read_reply(), None);
+}
+
+#[test]
+fn half_closed_connection_gets_all_its_replies() {
+    let cluster = start_single_partition_cluster(&[]);
+    let mut client = PlainClient::connect(&find_primary(&cluster));
+    let value = "v".repeat(20_000);
+    let pipeline = format!("SET value {value}\r\n") + &"INCR count\r\nGET value\r\n".repeat(1000);
+    client.stream.write_all(pipeline.as_bytes()).unwrap();
+    client.stream.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(client.read_reply().as_deref(), Some("OK"));
+    for count in 1..=1000 {
+        assert_eq!(client.read_reply(), Some(count.to_string()));
+        assert_eq!(client.read_reply().as_ref(), Some(&value));
     }
     assert_eq!(client.read_reply(), None);
 }

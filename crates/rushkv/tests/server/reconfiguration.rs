@@ -14,7 +14,7 @@ pub fn execute_with_retries(address: &str, command: &str) -> String {
         if let Some(primary) = parse_redirect(&reply) {
             reply = PlainClient::connect(primary).execute_command(command);
         }
-        ensure!(!reply.starts_with("-MOVED") && !reply.starts_with("-TRYAGAIN"), "{reply}");
+        ensure!(!rushkv_client::is_retryable_error(reply.as_bytes()), "{reply}");
         Ok(reply)
     })
     .unwrap()
@@ -42,7 +42,7 @@ pub fn wait_for_parked_requests(client: &mut PlainClient, expected_count: u64) {
 
 #[test]
 fn isolated_primary_holds_requests_and_redirects_them_afterwards() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_single_partition_cluster(&["--server-option=late-write-timeout=90000"]);
     let primary = find_primary(&cluster);
     let (mut client, mut observer) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
     client.assert_replies(&[("SET key old", "OK")]);
@@ -83,13 +83,37 @@ fn refused_and_abandoned_writes_are_never_applied() {
         Ok(())
     })
     .unwrap();
-    client.assert_replies(&[("INCR key", "-TRYAGAIN"), ("INCR key", "-TRYAGAIN"), ("DBSIZE", "-TRYAGAIN")]);
+    client.assert_replies(&[("INCR key", "-TIMEDOUT"), ("INCR key", "-TIMEDOUT"), ("DBSIZE", "-TRYAGAIN")]);
     client.stream.write_all(b"INCR key\r\nINCR key\r\n").unwrap();
     wait_for_parked_requests(&mut observer, 2);
     drop(client);
     wait_for_parked_requests(&mut observer, 0);
     backups.iter().for_each(|name| cluster.resume_node(name).unwrap());
     assert_eq!(execute_with_retries(&primary, "GET key"), "nil");
+}
+
+#[test]
+fn write_that_waited_out_a_freeze_gets_no_retryable_error() {
+    let cluster = start_single_partition_cluster(&[]);
+    let primary = find_primary(&cluster);
+    let primary_name = cluster.find_node(&primary).unwrap();
+    let mut client = PlainClient::connect(&primary);
+    client.assert_replies(&[("SET key old", "OK")]);
+    cluster.freeze_node(&primary_name).unwrap();
+    wait_until(TIMEOUT, || {
+        ensure!(cluster.fetch_status()?.partitions[0].primary != primary, "the primary is not replaced");
+        Ok(())
+    })
+    .unwrap();
+    // The kernel accepts the second connection for the frozen process.
+    let mut clients = [client, PlainClient::connect(&primary)];
+    clients.iter_mut().for_each(|client| client.stream.write_all(b"SET key late\r\n").unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.resume_node(&primary_name).unwrap();
+    for reply in clients.map(|mut client| client.read_reply().unwrap()) {
+        assert!(reply.starts_with("-TIMEDOUT"), "{reply}");
+    }
+    assert_eq!(execute_with_retries(&primary, "GET key"), "old");
 }
 
 #[test]
@@ -115,7 +139,7 @@ fn logged_write_without_an_outcome_is_uncertain() {
 
 #[test]
 fn stopping_primary_answers_every_write_with_its_result_or_a_redirect() {
-    let mut cluster = start_single_partition_cluster(&[]);
+    let mut cluster = start_single_partition_cluster(&["--server-option=late-write-timeout=90000"]);
     let primary = find_primary(&cluster);
     let mut client = PlainClient::connect(&primary);
     client.assert_replies(&[("INCR key", "1")]);

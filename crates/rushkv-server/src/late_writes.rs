@@ -1,0 +1,157 @@
+//! Writes of stock clients that have waited so long that the client may have given up on them.
+//!
+//! The application has then usually repeated the write, and gone on. If the first attempt still took effect, it would undo
+//! those later writes. ioredis sends a command again after `MOVED` or `TRYAGAIN` even if it has reported a timeout for it. So a
+//! write is *late* from `late_write_timeout` after its arrival, and then:
+//!
+//! - It is refused with `TIMEDOUT` instead of an error that clients retry by themselves.
+//! - It does not start if its client has ended its input. TCP does not show whether that client still reads.
+//!
+//! Native calls carry their own deadline, and are never late. See `journal/late-writes.md`.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, Instant};
+
+use crate::Server;
+use crate::execution::Submission;
+use crate::request::{Destination, Operation, Origin, RequestHeader};
+use crate::waiting::Wait;
+
+/// A shorter gap between two clock readings is not counted as a freeze.
+const MIN_FREEZE_DURATION: Duration = Duration::from_millis(200);
+/// A server that has input in every turn has read the backlog of a freeze after this time and this many turns.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(250);
+const MAX_BACKLOG_TURN_COUNT: u32 = 8;
+
+/// A freeze whose input may still be in the sockets.
+#[derive(Clone, Copy)]
+struct Freeze {
+    started_at: Instant,
+    ended_at: Instant,
+    /// The number of turns that have ended since.
+    turn_count: u32,
+}
+
+/// Estimates when input arrived. Input that is read after a freeze of the process counts from the start of that freeze.
+pub(crate) struct ArrivalClock {
+    /// The latest clock reading, or between two turns the time at which the next one is due.
+    due_at: Instant,
+    freeze: Option<Freeze>,
+    has_input_in_turn: bool,
+}
+
+impl Default for ArrivalClock {
+    fn default() -> Self {
+        Self { due_at: Instant::NEVER, freeze: None, has_input_in_turn: false }
+    }
+}
+
+impl ArrivalClock {
+    #[inline]
+    pub(crate) fn record_reading(&mut self, now: Instant) {
+        let started_at = std::mem::replace(&mut self.due_at, now);
+        if now - started_at >= MIN_FREEZE_DURATION
+            && self.freeze.is_none_or(|freeze| now - started_at > freeze.ended_at - freeze.started_at)
+        {
+            self.freeze = Some(Freeze { started_at, ended_at: now, turn_count: 0 });
+        }
+    }
+
+    /// Records that a connection or its input is being processed, and returns the estimated time of its arrival.
+    #[inline]
+    pub(crate) fn record_input(&mut self, now: Instant) -> Instant {
+        self.record_reading(now);
+        self.has_input_in_turn = true;
+        self.freeze.map_or(now, |freeze| freeze.started_at)
+    }
+
+    /// Ends a turn at `now`, and returns the deadline of the next one, which is at most `deadline`.
+    pub(crate) fn finish_turn(&mut self, now: Instant, deadline: Instant) -> Instant {
+        self.record_reading(now);
+        let has_input = std::mem::take(&mut self.has_input_in_turn);
+        self.freeze.take_if(|freeze| {
+            freeze.turn_count += 1;
+            // The first turn may have polled its sockets before the freeze.
+            let is_drained = freeze.turn_count > 1 && !has_input;
+            is_drained
+                || freeze.turn_count > MAX_BACKLOG_TURN_COUNT && now - freeze.ended_at >= MAX_BACKLOG_DURATION
+        });
+        let deadline = if self.freeze.is_some() { now } else { deadline };
+        self.due_at = deadline.max(now);
+        deadline
+    }
+}
+
+impl Server {
+    /// Returns the value of [`Origin::late_at`] for the request that is being parsed.
+    #[inline]
+    pub(crate) fn compute_late_time(&self, submission: &Submission<'_>) -> Instant {
+        let is_write = match (submission.operation, submission.commands) {
+            (Operation::Clear, _) => true,
+            // The client of a blocking command expects a long wait.
+            (Operation::Command, [command]) => {
+                command.is_write() && command.get_blocking_condition().is_none()
+            }
+            (_, commands) => commands.iter().any(|command| command.is_write()),
+        };
+        match is_write && !matches!(submission.origin.destination, Destination::Tag(_)) {
+            true => self.input_arrived_at + self.settings.late_write_timeout,
+            false => Instant::NEVER,
+        }
+    }
+
+    /// Decides whether a late write may start. If not, returns the reason to wait, or `None` after a refusal.
+    #[cold]
+    pub(crate) fn check_late_write(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+    ) -> ControlFlow<Option<Wait>> {
+        let connection =
+            self.clients.get_connection(header.origin.connection).expect("a request has a connection");
+        // A closed socket answers output with a reset, so a client that applies backpressure is still reading.
+        let is_reading = connection.is_write_blocked
+            || connection.unblocked_at.is_some_and(|time| self.now - time < self.settings.late_write_timeout);
+        if header.has_passed_long_queue || is_reading {
+            Continue(())
+        } else if connection.has_input_ended {
+            host.count_event("server_abandoned_write_refused");
+            self.refuse_request(
+                host,
+                header.origin,
+                header.partition,
+                "was not ready before the input ended",
+            );
+            Break(None)
+        } else if self.arrival_clock.freeze.is_some() {
+            // The end of the input may still be in the socket.
+            Break(Some(Wait::Route(header.partition)))
+        } else {
+            Continue(())
+        }
+    }
+
+    /// Returns the error code for a request of `origin` that has had no effect, in place of `retryable_code`.
+    pub(crate) fn choose_error_code(
+        &self,
+        host: &mut dyn Host,
+        origin: Origin,
+        retryable_code: &'static str,
+    ) -> &'static str {
+        if host.read_clock() < origin.late_at {
+            return retryable_code;
+        }
+        host.count_event("server_late_write_refused");
+        "TIMEDOUT"
+    }
+
+    /// Lets the requests that the connection `id` has sent finish, and closes it after their replies.
+    pub(crate) fn handle_input_end(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        match self.clients.modify_connection(id) {
+            Some(connection) if !connection.is_native => connection.has_input_ended = true,
+            _ => self.clients.close_connection(host, id),
+        }
+    }
+}

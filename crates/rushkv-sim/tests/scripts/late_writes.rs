@@ -1,0 +1,107 @@
+//! Writes that outlast the timeout of a stock client, and connections whose input has ended.
+
+use rushkv_sim::plan::{FaultKind, Plan};
+
+use crate::harness::{CRASH, MANAGERS, run_adjusted_script, run_script};
+
+#[test]
+fn write_that_waited_out_a_freeze_gets_no_retryable_error() {
+    for (freeze_ms, expected) in [(600, "MOVED"), (1_000, "TIMEDOUT"), (3_000, "TIMEDOUT")] {
+        run_script(|script| {
+            let primary = script.get_primary();
+            script.execute_command("SET {s}:a 1");
+            let session = script.open_session(primary);
+            script.inject_fault(&[primary], FaultKind::Freeze, freeze_ms);
+            script.send_lines(session, "SET {late} 1\nMULTI\nINCR {late}\nEXEC\nGET {late}");
+            script.execute_command("SET {s}:a 2");
+            let replies = [(); 5].map(|()| script.read_session_text(session));
+            assert_eq!(replies, [expected, "OK", "QUEUED", expected, "MOVED"], "{freeze_ms} ms");
+            script.run_for(5);
+            assert_eq!(script.execute_in_session(session, "SET {late} 1"), "MOVED");
+        });
+    }
+}
+
+#[test]
+fn held_write_gets_no_retryable_error() {
+    // The shorter cut ends in a redirect, and the longer one in the hold timeout.
+    for (cut_ms, expected_for_read) in [(2_500, "MOVED"), (6_000, "TRYAGAIN")] {
+        run_script(|script| {
+            let [primary, first, second] = script.get_members();
+            let (writer, reader) = (script.open_session(primary), script.open_session(primary));
+            script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), cut_ms);
+            script.execute_command("SET {s}:a 1");
+            script.send_lines(writer, "SET {late} 1");
+            script.send_lines(reader, "GET {late}");
+            let reply = script.read_session_text(writer);
+            // A write that was logged before the cut was noticed has no known outcome.
+            assert!(reply == "TIMEDOUT" || reply == "UNCERTAIN", "{reply}");
+            assert_eq!(script.read_session_text(reader), expected_for_read);
+        });
+    }
+}
+
+#[test]
+fn write_that_waited_for_the_first_map_gets_no_retryable_error() {
+    for cut_ms in [2_000, 6_000] {
+        run_script(|script| {
+            let [primary, first, second] = script.get_members();
+            script.cut_link(&[second], &[&MANAGERS[..], &[primary, first]].concat(), cut_ms);
+            script.inject_fault(&[second], CRASH, 10);
+            script.run_for(300);
+            let session = script.open_session(second);
+            assert_eq!(script.execute_in_session(session, "SET {late} 1"), "TIMEDOUT");
+        });
+    }
+}
+
+#[test]
+fn write_that_waited_out_a_freeze_is_applied_only_if_its_connection_is_open() {
+    run_script(|script| {
+        let members = script.get_members();
+        let [closed, open] = [(); 2].map(|()| script.open_session(members[0]));
+        // With every node frozen, the primary keeps its role.
+        script.inject_fault(&[MANAGERS, members].concat(), FaultKind::Freeze, 2_000);
+        script.run_for(1);
+        script.send_lines(closed, "SET {late}:closed 1");
+        script.send_lines(open, "SET {late}:open 1");
+        script.run_for(1_000);
+        script.simulation.world.close_client_end(closed);
+        assert_eq!(script.read_session_text(open), "OK");
+        script.run_for(500);
+        assert_eq!(script.execute_in_session(open, "EXISTS {late}:closed"), "0");
+    });
+}
+
+#[test]
+fn half_closed_connection_gets_all_its_replies() {
+    let limit_buffers = |plan: &mut Plan| {
+        (plan.tuning.max_waiting_requests, plan.tuning.connection_output_bytes) = (16, 256);
+        (plan.hardware.socket_buffer_bytes, plan.hardware.fragmentation_percent) = (512, 50);
+    };
+    run_adjusted_script(limit_buffers, |script| {
+        let session = script.open_session(script.get_primary());
+        script.send_lines(session, &"INCR {half}\nGET {half}\n".repeat(1_000));
+        script.simulation.world.write_to_server(session, b"*2\r\n$4\r\nINCR");
+        script.simulation.world.shut_down_client_output(session);
+        for index in 2..2_002 {
+            assert_eq!(script.read_session_text(session), (index / 2).to_string());
+        }
+        script.wait_for_session_end(session);
+    });
+}
+
+#[test]
+fn blocked_command_of_a_closed_connection_takes_no_element() {
+    run_script(|script| {
+        let [closed, open, producer] = [(); 3].map(|()| script.open_session(script.get_primary()));
+        script.send_lines(closed, "BLPOP {half} 0\nSET {half}:next 1");
+        script.run_for(20);
+        script.send_lines(open, "BLPOP {half} 0");
+        script.simulation.world.close_client_end(closed);
+        script.run_for(20);
+        assert_eq!(script.execute_in_session(producer, "RPUSH {half} element"), "1");
+        assert!(script.read_session_text(open).contains("element"));
+        assert_eq!(script.execute_in_session(producer, "EXISTS {half}:next"), "0");
+    });
+}
