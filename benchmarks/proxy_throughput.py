@@ -122,6 +122,8 @@ def time_pipeline(name: str, routes: list[str], timeout_s: float) -> float:
 
 def measure_pipelines(arguments: argparse.Namespace, cluster: Cluster, proxy: Cluster) -> None:
     routes = [partition["primary"] for partition in fetch_status(arguments, cluster)["partitions"]]
+    # The first requests wait for the proxy's connections to the servers.
+    time_pipeline(next(iter(PIPELINES)), [proxy.address], arguments.timeout)
     for name in arguments.pipelines:
         trials = [
             [time_pipeline(name, each, arguments.timeout) for each in (routes, [proxy.address])]
