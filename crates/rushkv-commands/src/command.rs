@@ -117,7 +117,7 @@ impl<'a> Command<'a> {
 
     /// Returns the command that `RKV.IFVERSION` or `RKV.ONCE` wraps.
     #[inline]
-    pub(crate) fn get_inner_command(&self) -> Option<Self> {
+    pub fn get_inner_command(&self) -> Option<Self> {
         if self.spec.keys != KeyPositions::Wrapper {
             return None;
         }

@@ -23,6 +23,7 @@ mod mutation;
 mod once;
 mod overlay;
 mod owned_request;
+mod random_key;
 mod scan;
 mod scripting;
 mod spec;
@@ -44,6 +45,7 @@ pub use mutation::{
 };
 pub use once::{ONCE_RETENTION_MS, build_session_name};
 pub use owned_request::OwnedRequest;
+pub use random_key::{RANDOM_KEY_PAGE_SIZE, RandomKeySearch};
 pub use scan::ScanOptions;
 pub use scripting::{
     MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES, NO_SCRIPT_ERROR, ScriptAccess, ScriptEngine,

@@ -182,6 +182,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_server("watch", -2, Access::Read).with_keys(ALL_KEYS),
     define_server("scan", -2, Access::Read),
     define_server("keys", 2, Access::Read),
+    define_server("randomkey", 1, Access::Read),
     define_server("dbsize", 1, Access::Read),
     define_server("flushall", -1, Access::Admin),
     define_server("flushdb", -1, Access::Admin),

@@ -7,7 +7,12 @@
 //! A SCAN cursor is a slot and a position within it, so it stays valid when primaries change. As in Redis
 //! Cluster, a scan of all servers misses a partition that moves to a server whose scan has passed it.
 
-use rushkv_commands::{Command, MAX_REPLY_BYTES, SYNTAX_ERROR, ScanOptions, resolve_command};
+use std::ops::ControlFlow;
+
+use rushkv_commands::{
+    Command, MAX_REPLY_BYTES, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, SYNTAX_ERROR, ScanOptions,
+    resolve_command,
+};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request, parse_integer, parse_reply};
 use rushkv_store::KeyPage;
@@ -45,7 +50,7 @@ pub(crate) enum TaskKind {
     Scan(Scan),
 }
 
-/// SCAN or KEYS: one page after another.
+/// SCAN, KEYS or RANDOMKEY: one page after another.
 pub(crate) struct Scan {
     /// The SCAN command that carries the options.
     frame: Vec<u8>,
@@ -55,6 +60,8 @@ pub(crate) struct Scan {
     page_count: usize,
     key_count: usize,
     encoded_keys: Vec<u8>,
+    /// For RANDOMKEY, the search that receives the pages.
+    random_key_search: Option<RandomKeySearch>,
 }
 
 impl Task {
@@ -99,11 +106,16 @@ fn broadcast_operation(
 
 pub(crate) fn run_scan(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     let options = ScanOptions::parse_key_scan(call.arguments)?;
-    begin_scan(server, call, call.arguments, options.cursor, Some(options.count))
+    begin_scan(server, call, call.arguments, options.cursor, Some(options.count), None)
 }
 
 pub(crate) fn run_keys(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    begin_scan(server, call, &[b"SCAN", b"0", b"COUNT", b"1000", b"MATCH", call.arguments[1]], 0, None)
+    begin_scan(server, call, &[b"SCAN", b"0", b"COUNT", b"1000", b"MATCH", call.arguments[1]], 0, None, None)
+}
+
+pub(crate) fn run_randomkey(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let (search, cursor) = RandomKeySearch::start(server.now.0);
+    begin_scan(server, call, &[b"SCAN", b"0", b"COUNT", RANDOM_KEY_PAGE_SIZE], cursor, None, Some(search))
 }
 
 fn begin_scan(
@@ -112,6 +124,7 @@ fn begin_scan(
     arguments: &[&[u8]],
     cursor: u64,
     sufficient_key_count: Option<usize>,
+    random_key_search: Option<RandomKeySearch>,
 ) -> CommandResult {
     server.get_partition_count()?;
     let mut frame = Vec::new();
@@ -123,6 +136,7 @@ fn begin_scan(
         page_count: 0,
         key_count: 0,
         encoded_keys: Vec::new(),
+        random_key_search,
     };
     let origin = server.defer_reply(Origin::new_ordered(call.connection));
     server.continue_scan(call.host, origin, scan, cursor);
@@ -214,6 +228,10 @@ impl Server {
         let page_cursor = cursor.as_bytes().and_then(parse_integer).expect("a page has a cursor") as u64;
         let slots = get_slot_range(scan.partition, self.replicator.get_map().partitions.len() as u32);
         let cursor = if page_cursor == 0 { u64::from(slots.end) << CURSOR_SLOT_SHIFT } else { page_cursor };
+        if scan.random_key_search.is_some() {
+            let keys: Vec<_> = keys.iter().filter_map(Reply::as_bytes).collect();
+            return self.continue_random_key_search(host, origin, scan, &keys, cursor);
+        }
         let is_sufficient = scan.sufficient_key_count.is_some_and(|key_count| {
             page_cursor != 0 || scan.key_count >= key_count || scan.page_count >= MAX_PARTITIONS_PER_SCAN
         });
@@ -235,7 +253,10 @@ impl Server {
 
     fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan, cursor: u64) {
         let Some(partition) = self.find_scan_partition(cursor) else {
-            return self.finish_scan(host, origin, &scan, 0);
+            return match scan.random_key_search {
+                Some(_) => self.continue_random_key_search(host, origin, scan, &[], 0),
+                None => self.finish_scan(host, origin, &scan, 0),
+            };
         };
         scan.partition = partition;
         let frame = scan.frame.clone();
@@ -248,6 +269,26 @@ impl Server {
             );
         };
         visit_commands(&frame, submit).expect("the SCAN command has been validated");
+    }
+
+    fn continue_random_key_search(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        mut scan: Scan,
+        keys: &[&[u8]],
+        cursor: u64,
+    ) {
+        match scan.random_key_search.as_mut().expect("the command is RANDOMKEY").add_page(keys, cursor) {
+            ControlFlow::Continue(cursor) => self.continue_scan(host, origin, scan, cursor),
+            ControlFlow::Break(key) => {
+                let connection =
+                    self.clients.get_connection(origin.connection).expect("the task has a connection");
+                let mut reply = Vec::new();
+                ReplyWriter::new(&mut reply, connection.protocol).write_optional_bulk(key.as_deref());
+                self.send_reply(host, origin, 0, &reply);
+            }
+        }
     }
 
     fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: &Scan, cursor: u64) {

@@ -1,7 +1,7 @@
 //! The cloneable handle of the native client.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use rushkv_resp::native::Envelope;
@@ -40,6 +40,7 @@ impl RawResponse {
 pub struct Client {
     driver: Arc<Driver>,
     turn_task: Arc<TaskGuard>,
+    waiting_client: Arc<OnceLock<Client>>,
 }
 
 impl Client {
@@ -47,7 +48,13 @@ impl Client {
     pub fn new(config: ClientConfig) -> Self {
         let driver = Arc::new(Driver::new(config));
         let turn_task = Arc::new(TaskGuard::spawn_task(driver.clone().run_turns()));
-        Self { driver, turn_task }
+        Self { driver, turn_task, waiting_client: Arc::default() }
+    }
+
+    /// Returns a client with its own connections, for blocking commands. On this one they would look like the late
+    /// replies of an overloaded server, and use up the calls that a server holds during a failover.
+    pub fn get_waiting_client(&self) -> &Client {
+        self.waiting_client.get_or_init(|| Self::new(self.driver.config.clone()))
     }
 
     /// Starts a call that is already encoded. Dropping the future does not cancel the call.

@@ -44,7 +44,7 @@ impl Drop for TaskGuard {
 
 /// The state that callers and tasks share.
 pub(super) struct Driver {
-    config: ClientConfig,
+    pub(super) config: ClientConfig,
     core: Mutex<ClientCore<Responder>>,
     origin: tokio::time::Instant,
     turn_request: Notify,

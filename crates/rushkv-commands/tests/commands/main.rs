@@ -8,4 +8,5 @@ mod hot_paths;
 mod limits;
 mod lists;
 mod partition;
+mod random_key;
 mod scripts;

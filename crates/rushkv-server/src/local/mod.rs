@@ -66,6 +66,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "dbsize" => tasks::run_dbsize,
         "flushall" | "flushdb" => tasks::run_flush,
         "keys" => tasks::run_keys,
+        "randomkey" => tasks::run_randomkey,
         "scan" => tasks::run_scan,
         _ => return None,
     })
@@ -73,7 +74,7 @@ fn find_handler(name: &str) -> Option<Handler> {
 
 /// Returns whether `command` covers every partition of which this server is the primary.
 fn covers_all_partitions(command: Command<'_>) -> bool {
-    matches!(command.spec.name, "dbsize" | "flushall" | "flushdb" | "keys" | "scan")
+    matches!(command.spec.name, "dbsize" | "flushall" | "flushdb" | "keys" | "randomkey" | "scan")
 }
 
 /// Returns whether the reply of `command` depends on the cluster map.

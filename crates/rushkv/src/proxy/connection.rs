@@ -1,5 +1,6 @@
 //! The loop of one client connection: framing, backpressure and its share of the memory.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
@@ -172,13 +173,17 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     /// Executes a request that runs alone, and sends the earlier replies meanwhile.
     async fn execute_exclusive_request(&mut self, frame: &[u8]) -> io::Result<()> {
         self.update_charge(frame.len());
-        let mut execution = pin!(self.session.execute_exclusive_request(frame));
-        let reply = poll_fn(|context| match execution.as_mut().poll(context) {
-            Poll::Ready(reply) => Poll::Ready(io::Result::Ok(reply)),
-            Poll::Pending => {
-                _ = self.socket.poll_output(context)?;
-                Poll::Pending
-            }
+        let is_input_closed = Cell::new(false);
+        let mut execution = pin!(self.session.execute_exclusive_request(frame, &is_input_closed));
+        let reply = poll_fn(|context| {
+            _ = self.socket.poll_output(context)?;
+            // Only a read reveals that a blocked client has left.
+            while !self.socket.input.is_closed
+                && self.socket.input.get_bytes().len() < CHUNK_BYTES
+                && self.socket.poll_input(context)?.is_ready()
+            {}
+            is_input_closed.set(self.socket.input.is_closed);
+            execution.as_mut().poll(context).map(io::Result::Ok)
         })
         .await?;
         self.socket.output.adopt_reply(reply);

@@ -1,13 +1,15 @@
-//! `SCAN`, `KEYS`, `DBSIZE` and `FLUSHALL` over the whole cluster.
+//! `SCAN`, `KEYS`, `RANDOMKEY`, `DBSIZE` and `FLUSHALL` over the whole cluster.
 //!
 //! They address partitions rather than servers, so a failover or a role swap in the middle neither skips
 //! nor repeats a partition. None of them is a snapshot: each partition is visited at its own moment.
 
+use std::ops::ControlFlow;
+
 use rushkv_client::{Client, Request};
-use rushkv_commands::{Command, SYNTAX_ERROR, ScanOptions};
+use rushkv_commands::{Command, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, SYNTAX_ERROR, ScanOptions};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
-use rushkv_types::{PartitionId, Slot, Version, get_partition, get_slot_range};
+use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 
@@ -43,6 +45,7 @@ impl<'a> Keyspace<'a> {
                 write_keys(&keys, writer);
             }
             ("keys", arguments) => write_keys(&self.list_keys(arguments[1]).await?, writer),
+            ("randomkey", _) => writer.write_optional_bulk(self.draw_key().await?.as_deref()),
             ("dbsize", _) => writer.write_integer(self.count_keys().await?),
             (_, [_, mode]) if !mode.eq_ignore_ascii_case(b"sync") && !mode.eq_ignore_ascii_case(b"async") => {
                 return Err(SYNTAX_ERROR.into());
@@ -132,6 +135,29 @@ impl<'a> Keyspace<'a> {
         }
         let is_finished = partition >= u64::from(self.partition_count);
         Ok((if is_finished { 0 } else { partition << PARTITION_CURSOR_BITS | position }, keys))
+    }
+
+    async fn draw_key(&self) -> CommandResult<Option<Vec<u8>>> {
+        let (mut search, mut cursor) =
+            RandomKeySearch::start(u64::from_le_bytes(rushkv_runtime::generate_random_bytes()));
+        loop {
+            let (partition, position) =
+                (get_partition((cursor >> 32) as Slot, self.partition_count), cursor.to_string());
+            let reply = self
+                .call_partition(partition, &[b"SCAN", position.as_bytes(), b"COUNT", RANDOM_KEY_PAGE_SIZE])
+                .await?;
+            let mut keys = Vec::new();
+            let next_cursor = match parse_scan_reply(&reply, &mut keys).ok_or(UNEXPECTED_REPLY)? {
+                0 => {
+                    u64::from(get_slot_range(partition, self.partition_count).end % SLOT_COUNT as Slot) << 32
+                }
+                next_cursor => next_cursor,
+            };
+            match search.add_page(&keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), next_cursor) {
+                ControlFlow::Continue(next_cursor) => cursor = next_cursor,
+                ControlFlow::Break(key) => return Ok(key),
+            }
+        }
     }
 
     async fn list_keys(&self, pattern: &[u8]) -> CommandResult<Vec<Vec<u8>>> {

@@ -6,6 +6,7 @@ use rushkv_resp::limits::{MAX_CLIENT_NAME_BYTES, check_limit};
 use rushkv_server::{DEFAULT_USER_NAME, REDIS_VERSION, write_hello_reply};
 
 use super::CommandResult;
+use super::scripts::execute_script_command;
 use super::session::Session;
 
 impl Session {
@@ -64,6 +65,7 @@ impl Session {
                 self.set_name(name)?;
                 self.create_writer().write_ok();
             }
+            ("script", _, arguments) => execute_script_command(arguments, &mut writer)?,
             ("config", b"get", [_, _, _, ..]) => writer.write_map_header(0),
             ("info", _, _) => writer.write_verbatim(format!(
                 "# Server\r\nredis_version:{REDIS_VERSION}\r\nserver_name:rushkv\r\nredis_mode:standalone\r\n\r\n\

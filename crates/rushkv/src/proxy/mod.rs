@@ -5,6 +5,7 @@
 //! enforce the limits. Each thread runs its own native clients, so a request never crosses threads.
 
 mod backends;
+mod blocking;
 mod budget;
 mod connection;
 mod keyspace;
@@ -12,6 +13,7 @@ mod local;
 mod metrics;
 mod multi_key;
 mod requests;
+mod scripts;
 mod session;
 mod socket;
 

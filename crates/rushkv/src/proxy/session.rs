@@ -3,6 +3,7 @@
 //! Most requests join the pipeline of [`Requests`]. An *exclusive* one changes the state of the connection, spans
 //! the cluster or blocks. It starts after all earlier ones have their replies, and later ones wait for it.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use rushkv_client::{Client, ReplyAllowance, Request};
@@ -11,10 +12,12 @@ use rushkv_resp::{Protocol, ReplyWriter, encode_request, split_arguments};
 use rushkv_types::{Version, WallTime};
 
 use super::backends::Backends;
+use super::blocking::BlockedCommand;
 use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::requests::Requests;
+use super::scripts::expand_script;
 use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, fetch_reply};
 
 /// What [`Session::dispatch_request`] has done.
@@ -84,7 +87,10 @@ impl Session {
         let arguments = split_arguments(frame);
         let result = match resolve_command(&arguments) {
             Ok(command) if self.is_exclusive(command) => return Dispatch::Exclusive,
-            Ok(command) => self.start_command(command, frame),
+            Ok(command) => match self.expand_script(command) {
+                Some(frame) => return self.dispatch_request(&frame),
+                None => self.start_command(command, frame),
+            },
             Err(error) => Err(error),
         };
         match result {
@@ -108,9 +114,15 @@ impl Session {
         std::mem::take(&mut self.reply)
     }
 
+    fn expand_script(&self, command: Command<'_>) -> Option<Vec<u8>> {
+        self.is_authenticated().then(|| expand_script(command))?
+    }
+
     fn is_exclusive(&self, command: Command<'_>) -> bool {
         if command.spec.is_executable() {
-            return command.get_blocking_condition().is_some()
+            // A script without keys belongs to no partition, so it cannot be part of a batch.
+            let is_keyless_script = command.get_script_command().is_some() && command.get_keys().is_empty();
+            return (is_keyless_script || command.get_blocking_condition().is_some())
                 && !self.is_queueing
                 && self.is_authenticated();
         }
@@ -118,7 +130,7 @@ impl Session {
             "reset" => true,
             "exec" => self.is_queueing && !self.is_aborted && self.transaction.has_watches(),
             "auth" | "hello" => !self.is_queueing,
-            "watch" | "scan" | "keys" | "dbsize" | "flushall" | "flushdb" => {
+            "watch" | "scan" | "keys" | "randomkey" | "dbsize" | "flushall" | "flushdb" => {
                 !self.is_queueing && self.is_authenticated()
             }
             _ => false,
@@ -185,15 +197,15 @@ impl Session {
     }
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
-    /// reply.
-    pub async fn execute_exclusive_request(&mut self, frame: &[u8]) -> Vec<u8> {
+    /// reply. A blocked command ends when `is_input_closed` is set.
+    pub async fn execute_exclusive_request(&mut self, frame: &[u8], is_input_closed: &Cell<bool>) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
         let metrics = self.requests.metrics.clone();
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let result = self.execute_exclusive_command(command, frame).await;
+        let result = self.execute_exclusive_command(command, frame, is_input_closed).await;
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
         match result {
             Ok(()) => std::mem::take(&mut self.reply),
@@ -201,7 +213,12 @@ impl Session {
         }
     }
 
-    async fn execute_exclusive_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
+    async fn execute_exclusive_command(
+        &mut self,
+        command: Command<'_>,
+        frame: &[u8],
+        is_input_closed: &Cell<bool>,
+    ) -> CommandResult {
         match (command.spec.name, self.client.clone()) {
             ("reset", _) => {
                 *self = Self::new(
@@ -221,12 +238,15 @@ impl Session {
                 self.reply =
                     std::mem::take(&mut self.transaction).execute_watched(&client, self.protocol).await;
             }
-            // A command in a batch does not block.
+            (_, Some(client)) if command.get_blocking_condition().is_some() => {
+                let blocked = BlockedCommand { client: &client, protocol: self.protocol, is_input_closed };
+                self.reply = blocked.execute_command(command, frame).await?;
+            }
             (_, Some(client)) if command.spec.is_executable() => {
-                let slot = command.compute_slot()?.ok_or("ERR the command names no key")?;
-                let is_resp3 = self.protocol == Protocol::Resp3;
-                let request =
-                    Request { slot, is_write: true, is_resp3, commands: frame, ..Request::default() };
+                let expanded_frame = expand_script(command);
+                let (commands, is_resp3) =
+                    (expanded_frame.as_deref().unwrap_or(frame), self.protocol == Protocol::Resp3);
+                let request = Request { is_resp3, commands, ..Request::default() };
                 self.reply = client.submit_request(request).await.map_err(convert_call_error)?.bytes;
             }
             (_, Some(client)) => {

@@ -1,5 +1,6 @@
 //! End-to-end tests of `rushkv proxy` in front of a real cluster.
 
+mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
 mod pipelines;
@@ -21,7 +22,9 @@ fn commands_behave_as_on_a_standalone_server() {
     let proxy = Proxy::start(&cluster, &[]);
     let mut client = proxy.connect();
     client.assert_replies(&[
+        ("RANDOMKEY", "nil"),
         ("SET a 1", "OK"),
+        ("RANDOMKEY", "a"),
         ("SET b 2", "OK"),
         ("HSET h f v", "1"),
         ("PING", "PONG"),

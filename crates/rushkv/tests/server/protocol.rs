@@ -173,3 +173,12 @@ fn connection_and_diagnostic_commands_reply_as_clients_expect() {
     assert!(client.execute_command("RKV.HOT KEYS 1").starts_with("[[key:0 "));
     assert!(client.execute_command("RKV.HOT PARTITIONS").starts_with("[[0 "));
 }
+
+#[test]
+fn randomkey_returns_any_key_of_the_server() {
+    let cluster = start_single_partition_cluster(&[]);
+    let mut client = PlainClient::connect(&find_primary(&cluster));
+    client.assert_replies(&[("RANDOMKEY", "nil"), ("SET {t}a 1", "OK"), ("RPUSH {t}b 1", "1")]);
+    let keys = std::collections::BTreeSet::from_iter(client.execute_pipeline(&["RANDOMKEY"; 100]));
+    assert_eq!(Vec::from_iter(keys), ["{t}a", "{t}b"]);
+}

@@ -1,0 +1,45 @@
+//! The script cache of the proxy.
+//!
+//! `EVALSHA` of a cached script is sent as `EVAL`, so it needs no particular server to have the script, and keeps
+//! its position in a pipeline after a failover.
+
+use std::sync::{LazyLock, Mutex, MutexGuard};
+
+use rushkv_commands::{Command, ScriptEngine};
+use rushkv_resp::{ReplyWriter, encode_request};
+
+use super::CommandResult;
+
+/// A client may load a script on one connection and run it on another, which another thread serves.
+static SCRIPTS: LazyLock<Mutex<ScriptEngine>> = LazyLock::new(Mutex::default);
+
+fn lock_scripts() -> MutexGuard<'static, ScriptEngine> {
+    SCRIPTS.lock().expect("a panic ends the process")
+}
+
+/// Executes `SCRIPT`. The proxy does not know the roles of its users, so it shows them no source.
+pub fn execute_script_command(arguments: &[&[u8]], writer: &mut ReplyWriter<'_>) -> CommandResult {
+    if arguments[1].eq_ignore_ascii_case(b"show") {
+        return Err("ERR the proxy does not support 'script|show'; send it to a server".into());
+    }
+    lock_scripts().execute_script_command(arguments, writer)
+}
+
+/// Caches the script of an `EVAL`. For an `EVALSHA` of a cached script, returns the equivalent request with `EVAL`.
+#[inline]
+pub fn expand_script(command: Command<'_>) -> Option<Vec<u8>> {
+    let script_command = command.get_script_command()?;
+    let name: &[u8] = match script_command.spec.name {
+        "evalsha" => b"EVAL",
+        "evalsha_ro" => b"EVAL_RO",
+        _ => {
+            lock_scripts().remember_script(command);
+            return None;
+        }
+    };
+    let source = lock_scripts().find_source(script_command.arguments[1])?;
+    let wrapper = &command.arguments[..command.arguments.len() - script_command.arguments.len()];
+    let mut frame = Vec::new();
+    encode_request(&mut frame, &[wrapper, &[name, &source], &script_command.arguments[2..]].concat());
+    Some(frame)
+}

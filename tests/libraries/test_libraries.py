@@ -1,0 +1,167 @@
+"""Runs libraries that need scripts or lists: before a failover, after it, and after the loss of all scripts.
+
+All keys have the hash key `app`, so one primary has them. Each round continues the state of the previous one.
+"""
+
+# mypy: allow-untyped-calls, allow-untyped-decorators, allow-subclassing-any
+
+import subprocess
+import threading
+import unittest
+from collections.abc import Callable
+from typing import Any
+
+import limits
+from dev_cluster import DevCluster, run_subcommand, wait_until
+from huey import Huey  # type: ignore[import-untyped]
+from huey.storage import RedisStorage  # type: ignore[import-untyped]
+from redis import Redis
+from redis.backoff import ConstantBackoff
+from redis.cluster import ClusterNode, RedisCluster
+from redis.crc import key_slot
+from redis.retry import Retry
+
+TTL_SECONDS = 600
+JOBS_PER_ROUND = 50
+WORKER_COUNT = 3
+
+
+def connect_server(address: str) -> Any:
+    host, port = address.split(":")
+    return Redis(host, int(port))
+
+
+class LibraryTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(DevCluster(server_count=4))
+
+    def start_lock(self, client: Any) -> Callable[[int], None]:
+        lock = client.lock("{app}:lock", timeout=TTL_SECONDS)
+        self.assertTrue(lock.acquire(blocking=False))
+
+        def run_round(_: int) -> None:
+            self.assertFalse(client.lock("{app}:lock").acquire(blocking=False))
+            self.assertTrue(lock.extend(TTL_SECONDS) and lock.reacquire())
+            lock.release()
+            self.assertTrue(lock.acquire(blocking=False))
+
+        return run_round
+
+    def start_limits(self, url: str, **options: Any) -> Callable[[int], None]:
+        storage: Any = limits.storage.storage_from_string(url, key_prefix="{app}", **options)
+        limiters = [strategy(storage) for strategy in limits.strategies.STRATEGIES.values()]
+        limit = limits.RateLimitItemPerYear(2)
+
+        def run_round(round_count: int) -> None:
+            for limiter in limiters:
+                name = type(limiter).__name__
+                self.assertEqual(limiter.hit(limit, name), round_count <= 2, name)
+                self.assertEqual(
+                    limiter.get_window_stats(limit, name).remaining, max(2 - round_count, 0), name
+                )
+
+        return run_round
+
+    def start_job_queue(self, client: Any) -> Callable[[int], None]:
+        """Starts huey workers, which stay blocked in BRPOP between the rounds."""
+
+        class Storage(RedisStorage):
+            redis_client = staticmethod(lambda connection_pool: client)
+
+        queue = Huey("{app}", storage_class=Storage, clean_name=False, read_timeout=0)
+        executed_jobs = []
+
+        @queue.task()
+        def square_number(number: int) -> int:
+            executed_jobs.append(number)
+            return number * number
+
+        def run_worker() -> None:
+            while task := queue.dequeue():
+                queue.execute(task)
+                if task.args == (-1,):
+                    return
+
+        workers = [threading.Thread(target=run_worker, daemon=True) for _ in range(WORKER_COUNT)]
+        for worker in workers:
+            worker.start()
+            self.addCleanup(worker.join, 10)
+        for _ in workers:
+            self.addCleanup(square_number, -1)
+
+        def run_round(round_count: int) -> None:
+            numbers = range((round_count - 1) * JOBS_PER_ROUND, round_count * JOBS_PER_ROUND)
+            results = [square_number(number) for number in numbers]
+            self.assertEqual(
+                [result.get(blocking=True, timeout=90) for result in results], [n * n for n in numbers]
+            )
+            self.assertEqual(sorted(executed_jobs), list(range(numbers.stop)))
+            self.assertTrue(all(worker.is_alive() for worker in workers))
+
+        return run_round
+
+    def start_node_libraries(self, mode: str, addresses: str) -> Callable[[int], None]:
+        command = ["node", "libraries.mjs", mode, addresses]
+        process = self.enterContext(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        )
+        self.addCleanup(process.kill)
+
+        def run_round(_: int) -> None:
+            assert process.stdin is not None and process.stdout is not None
+            print(file=process.stdin, flush=True)
+            self.assertEqual(process.stdout.readline(), "done\n")
+
+        return run_round
+
+    def find_primary(self) -> Any:
+        partition = key_slot(b"app") * self.cluster.partition_count // 16384
+        return self.cluster.fetch_status()["partitions"][partition]["primary"]
+
+    def check_rounds(self, rounds: list[Callable[[int], None]], script_caches: list[str]) -> None:
+        def run_rounds(round_count: int) -> None:
+            for run_round in rounds:
+                run_round(round_count)
+
+        run_rounds(1)
+        primary = self.find_primary()
+        with self.cluster.kill_server(primary):
+            wait_until(lambda: self.find_primary() != primary, "a failover")
+            run_rounds(2)
+        self.cluster.wait_until_healthy()
+        for address in script_caches:
+            with connect_server(address) as connection:
+                connection.script_flush()
+        run_rounds(3)
+
+    def test_cluster_clients(self) -> None:
+        seeds = [address.split(":") for address in self.cluster.servers]
+        retry = Retry(ConstantBackoff(0.1), 100)
+        client = RedisCluster(
+            startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds], retry=retry
+        )
+        rounds = [
+            self.start_lock(client),
+            self.start_limits(f"redis+cluster://{self.cluster.address}", retry=retry),
+            self.start_job_queue(client),
+            self.start_node_libraries("cluster", self.cluster.address),
+        ]
+        self.check_rounds(rounds, list(self.cluster.servers))
+
+    def test_standalone_clients_through_the_proxy(self) -> None:
+        line = self.enterContext(
+            run_subcommand("proxy", "--listen=127.0.0.1:0", f"--address={self.cluster.address}")
+        )
+        address = line.split()[-1]
+        client = connect_server(address)
+        rounds = [
+            self.start_lock(client),
+            self.start_limits(f"redis://{address}"),
+            self.start_job_queue(client),
+            self.start_node_libraries("standalone", address),
+        ]
+        self.check_rounds(rounds, [*self.cluster.servers, address])
+
+
+if __name__ == "__main__":
+    unittest.main()
