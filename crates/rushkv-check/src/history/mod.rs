@@ -15,8 +15,8 @@
 //! | Commit despite a changed watch | A change of a key removes its watches from the model |
 //! | Scan that misses or repeats a name | Each finished scan becomes one read per name |
 //!
-//! Not checked: needless aborts after `WATCH`, the values and scores in the pages of a scan, the order between different hash
-//! keys (except through versions), and the text of an error after its code.
+//! Not checked: needless aborts after `WATCH`, the order between different hash keys (except through versions), and
+//! the text of an error after its code.
 
 mod checker;
 mod command;

@@ -2,7 +2,8 @@
 //!
 //! A scan returns a name exactly once if it exists throughout, and never if it is absent throughout. For each name that
 //! a finished scan could have returned, this module derives the *observation* `SCANNED key [element]`. It lasts from the
-//! first page to the last, and its reply is the number of times that the scan returned the name.
+//! first page to the last, and its reply is the number of times that the scan returned the name. Each value
+//! or score in a page also becomes a read, which lasts as long as that page.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
@@ -20,8 +21,8 @@ enum Scope<'a> {
     /// The keys with a prefix in the partitions that a server leads. They can change between pages, so a page
     /// covers only the partitions of its keys, between its two cursors.
     Server(&'a str),
-    /// The elements of a key, each of which takes this many items of a page.
-    Collection(&'a str, usize),
+    /// The elements of a key, and the command that reads the item which follows each element in a page, if any.
+    Collection(&'a str, Option<&'static str>),
 }
 
 /// The request for one page.
@@ -41,8 +42,9 @@ impl<'a> ScanCommand<'a> {
             }
             ["SCAN", cursor, "MATCH", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), cursor),
             ["KEYS", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), "0"),
-            ["SSCAN", key, cursor, ..] => (Scope::Collection(key, 1), cursor),
-            ["HSCAN" | "ZSCAN", key, cursor, ..] => (Scope::Collection(key, 2), cursor),
+            ["SSCAN", key, cursor, ..] => (Scope::Collection(key, None), cursor),
+            ["HSCAN", key, cursor, ..] => (Scope::Collection(key, Some("HGET")), cursor),
+            ["ZSCAN", key, cursor, ..] => (Scope::Collection(key, Some("ZSCORE")), cursor),
             _ => return None,
         };
         Some(Self { text, scope, cursor })
@@ -112,7 +114,18 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
             }
             Scope::Collection(key, _) => written_words.get(key).cloned().unwrap_or_default(),
         };
-        let items_per_name = if let Scope::Collection(_, item_count) = scope { item_count } else { 1 };
+        let mut items_per_name = 1;
+        if let Scope::Collection(key, Some(read_command)) = scope {
+            items_per_name = 2;
+            observations.extend(items.chunks(2).map(|pair| Operation {
+                request: Request::Command(format!("{read_command} {key} {}", pair[0])),
+                outcome: Outcome::from_reply(
+                    pair.get(1).map_or(Reply::Null, |&item| Reply::Text(item.into())),
+                    0,
+                ),
+                ..*operation
+            }));
+        }
         let returned_names = items.into_iter().step_by(items_per_name).zip(repeat(1));
         for (name, count) in returned_names.chain(covered_names.into_iter().zip(repeat(0))) {
             *counts.entry(name).or_default() += count;

@@ -165,6 +165,20 @@ fn detects_scan_that_misses_repeats_or_invents_a_name() {
 }
 
 #[test]
+fn detects_stale_value_or_score_in_a_page() {
+    for script in [
+        r#"0 1 HSET k e 1 -> 1
+        2 3 HSET k e 2 -> 0
+        4 5 HSCAN k 0 -> ["7",["e",?]]"#,
+        r#"0 1 ZADD k 1 e -> 1
+        2 3 ZADD k 2 e -> 0
+        4 5 ZSCAN k 0 -> ["7",["e",?]]"#,
+    ] {
+        assert_nonlinearizable(script, r#""2""#, r#""1""#);
+    }
+}
+
+#[test]
 fn detects_reordered_pipeline() {
     let mut history = parse_script("0 1 INCR k -> 1 \n 0 1 GET k -> null");
     assert_eq!(list_violations(&history, &CheckSettings::default()), []);

@@ -145,7 +145,13 @@ impl Session for StockClient {
                 preceding_reply_count = 1;
                 encode_request(&mut link.output, &["UNWATCH"]);
             }
-            encode_request(&mut link.output, &["WATCH", key]);
+            // A second key of the same slot, which nothing writes, must not change the outcome.
+            let other_key = &format!("{key}.unused");
+            match self.random.draw_below(4) {
+                0 => encode_request(&mut link.output, &["WATCH", other_key, key]),
+                1 => encode_request(&mut link.output, &["WATCH", key, other_key]),
+                _ => encode_request(&mut link.output, &["WATCH", key]),
+            }
         } else {
             request.encode_commands(&mut link.output);
         }

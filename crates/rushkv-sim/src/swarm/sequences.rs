@@ -102,6 +102,9 @@ impl FaultGenerator<'_> {
                 SequenceKind::DivergentOldDisk => self.draw_divergent_old_disk(at_ms, &roles),
                 SequenceKind::UninformedMembers => self.draw_uninformed_members(at_ms, &roles),
                 SequenceKind::IsolatedPrimary => self.draw_isolated_primary(at_ms, &roles),
+                SequenceKind::DelayedCompletions if self.random.draw_chance(2, 3) => {
+                    self.draw_overtaken_promotions(at_ms)
+                }
                 SequenceKind::DelayedCompletions => self.draw_delayed_completions(at_ms),
                 SequenceKind::DelayedConnections => self.draw_delayed_connections(at_ms, &roles),
             };
@@ -252,19 +255,27 @@ impl FaultGenerator<'_> {
         faults
     }
 
-    /// Delays the completions of a few jobs on every server, several times. In one case of three, the primary changes
-    /// repeatedly in the meantime, so that a result can arrive after its server has lost the role and regained it.
+    /// Delays the completions of a few jobs on every server, several times.
     fn draw_delayed_completions(&mut self, mut at_ms: u64) -> Vec<Fault> {
-        let (mut faults, start_ms) = (Vec::new(), at_ms);
-        for _ in 0..6 {
+        let draw_fault = |_| {
             let duration_ms = draw_magnitude(&mut self.random, 200, 2_000);
-            faults.push(create_fault(at_ms, Target::Servers, self.draw_completion_delay(), duration_ms));
             at_ms += duration_ms;
-        }
-        if self.random.draw_chance(1, 3) {
-            for cause_ms in (start_ms..at_ms).step_by(2 * self.get_failover_timeout_ms() as usize) {
-                faults.push(self.draw_proposal_cause(cause_ms, Target::Primary(self.partition)).0);
-            }
+            create_fault(at_ms - duration_ms, Target::Servers, self.draw_completion_delay(), duration_ms)
+        };
+        (0..3).map(draw_fault).collect()
+    }
+
+    /// Changes the primary repeatedly, and delays the first reads of each new one, so that their results can arrive
+    /// after it has lost the role and regained it.
+    fn draw_overtaken_promotions(&mut self, start_ms: u64) -> Vec<Fault> {
+        let (mut faults, end_ms) = (Vec::new(), start_ms + 4_000);
+        let primary = Target::Primary(self.partition);
+        for at_ms in (start_ms..end_ms).step_by(2 * self.get_failover_timeout_ms() as usize) {
+            let kind = FaultKind::DelayCompletions { class: JobClass::Read, job_count: 1 };
+            let delay =
+                create_fault(at_ms, primary.clone(), kind, self.random.draw_between(1, end_ms - at_ms));
+            faults.push(add_trigger(delay, probes::PRIMARY_CHANGED, 0));
+            faults.push(self.draw_proposal_cause(at_ms, primary.clone()).0);
         }
         faults
     }
