@@ -110,19 +110,21 @@ impl Consensus {
     /// Fails if a majority of the configured managers belongs to another cluster than this manager's disk.
     pub fn check_cluster(&self, now: Instant) -> Result<(), String> {
         let Some(GroupId { cluster, .. }) = self.get_state().group else { return Ok(()) };
-        let peers = self
-            .peers
-            .iter_announcements(now)
-            .filter(|(address, _)| self.settings.managers.contains(address));
-        let mut foreign_groups =
-            peers.filter_map(|(_, peer)| peer.group).filter(|group| group.cluster != cluster);
-        match foreign_groups.nth(self.settings.managers.len() / 2) {
-            Some(group) => Err(format!(
-                "the data directory belongs to cluster {cluster}, but most of --managers serve cluster {}",
-                group.cluster
+        let mut counts = self.peers.count_clusters(&self.settings.managers, now).into_iter();
+        match counts.find(|&(other, count)| other != cluster && count > self.settings.managers.len() / 2) {
+            Some((other, _)) => Err(format!(
+                "the data directory belongs to cluster {cluster}, but most of --managers serve cluster {other}"
             )),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether an empty manager may take the state of `cluster`: no other cluster has as many of the configured
+    /// managers.
+    pub(super) fn may_join_cluster(&self, cluster: ClusterId, now: Instant) -> bool {
+        let mut counts = self.peers.count_clusters(&self.settings.managers, now);
+        let own_count = counts.remove(&cluster).unwrap_or(0);
+        counts.into_values().all(|count| count < own_count)
     }
 
     /// Describes each member of the group.

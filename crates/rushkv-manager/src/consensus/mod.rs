@@ -152,10 +152,15 @@ impl Consensus {
             return Ok(None);
         }
         let own_group = self.get_state().group;
-        let is_same_group = envelope.group == own_group || envelope.group.is_none() || own_group.is_none();
+        let is_same_group = match (own_group, envelope.group) {
+            (None, Some(group)) => self.may_join_cluster(group.cluster, now),
+            (_, group) => group.is_none() || group == own_group,
+        };
         match envelope.body {
             Body::Hello(ref hello) => {
-                self.peers.record_hello(&envelope, hello, now);
+                let is_foreign =
+                    own_group.zip(envelope.group).is_some_and(|(own, other)| own.cluster != other.cluster);
+                self.peers.record_hello(&envelope, hello, is_foreign, now);
                 self.handle_hello(host, envelope.group, hello, now);
             }
             Body::HelloRequest => self.next_hello_at = now,

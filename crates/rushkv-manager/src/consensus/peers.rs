@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame};
-use rushkv_types::{Address, Duration, Instant};
+use rushkv_types::{Address, ClusterId, Duration, Instant};
 
 use super::wire::{Body, Envelope, Hello, Stamp};
 use crate::state::{GroupId, ManagerId};
@@ -32,6 +32,8 @@ pub struct Announcement {
     /// The round trip, plus up to one interval between hellos. It rises slowly, so a pause hardly changes it.
     pub round_trip: Duration,
     stamp: Stamp,
+    /// The sender belongs to another cluster than this manager.
+    is_foreign: bool,
 }
 
 #[derive(Default)]
@@ -78,7 +80,7 @@ impl Peers {
     }
 
     /// Keeps the hello of a fresh `envelope`, unless a later one has arrived.
-    pub fn record_hello(&mut self, envelope: &Envelope, hello: &Hello, now: Instant) {
+    pub fn record_hello(&mut self, envelope: &Envelope, hello: &Hello, is_foreign: bool, now: Instant) {
         let Some(peer) = self.peers.get_mut(&envelope.sender) else { return };
         let stamp = envelope.stamp;
         if peer
@@ -93,11 +95,26 @@ impl Peers {
         let round_trip =
             (now - not_before).min(previous_round_trip + self.lifetime / ROUND_TRIP_RISE_DIVISOR);
         peer.announcement =
-            Some(Announcement { id, group, hello: hello.clone(), not_before, round_trip, stamp });
+            Some(Announcement { id, group, hello: hello.clone(), not_before, round_trip, stamp, is_foreign });
     }
 
-    /// Iterates over the announcements that are younger than the message lifetime.
+    /// Iterates over the announcements that are younger than the message lifetime. A manager of another cluster counts
+    /// as silent.
     pub fn iter_announcements(&self, now: Instant) -> impl Iterator<Item = (&Address, &Announcement)> {
+        self.iter_all_announcements(now).filter(|(_, announcement)| !announcement.is_foreign)
+    }
+
+    /// Returns how many of the managers at `addresses` belong to each cluster.
+    pub fn count_clusters(&self, addresses: &[Address], now: Instant) -> BTreeMap<ClusterId, usize> {
+        let mut counts = BTreeMap::new();
+        let peers = self.iter_all_announcements(now).filter(|(address, _)| addresses.contains(address));
+        peers
+            .filter_map(|(_, peer)| peer.group)
+            .for_each(|group| *counts.entry(group.cluster).or_default() += 1);
+        counts
+    }
+
+    fn iter_all_announcements(&self, now: Instant) -> impl Iterator<Item = (&Address, &Announcement)> {
         self.peers.iter().filter_map(move |(address, peer)| {
             let announcement = peer.announcement.as_ref()?;
             (now - announcement.not_before < self.lifetime).then_some((address, announcement))

@@ -1,6 +1,7 @@
 //! Tests of whole manager groups.
 
 mod disk;
+mod foreign_manager;
 mod group;
 mod harness;
 mod measurements;

@@ -44,6 +44,9 @@ fn measure_election_time() {
 fn measure_leader_cost() {
     for (server_count, partition_count) in [(300, 2048), (1000, 16_384)] {
         let mut cluster = Cluster::create(1, 5, server_count, partition_count);
+        cluster.wait_until(60_000, "all servers have the map", |cluster| {
+            cluster.servers.iter().all(|server| !server.map.partitions.is_empty())
+        });
         cluster.run_for(3_000);
         let leader = cluster.find_leader().unwrap();
         print_durations(&format!("{server_count} servers, creation"), &mut cluster.managers[leader]);
