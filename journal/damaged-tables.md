@@ -13,8 +13,8 @@ that loop.
 | Keep running with a damage mark until the store is dispensable | Rejected. The damage may prevent opening the engine or replaying the log, so a second path would be needed anyway |
 | Run a quarantine node instead of the server until the manager releases the store | Chosen |
 
-The quarantine node opens neither the engine nor the log, so it works for any damage. It does not know its store id, and
-names its peer address instead.
+The quarantine node opens neither the engine nor the log, so it works for any damage. At first it did not know its store
+id, and named its peer address instead. It now reads the id from the name of an empty file, which has no content to be torn or flipped.
 
 ## Safety
 
@@ -24,10 +24,10 @@ names its peer address instead.
   recent heartbeats. Every member holds all committed entries, so two other disks hold them. The first rule checked only the
   partitions that target the store. The audit showed that it could delete a last copy, because the planner replaces a target
   before the new copy exists.
-- A delayed admission can still name the old incarnation after the release. The primary is then the only intact member, as
-  after any replaced disk, and the rules for empty disks apply.
+- The leader used to answer from its own map, so one that had lost its quorum could still permit the deletion. The release is now a
+  Raft command that repeats the check when it is applied. It also marks the store as gone, so a delayed admission is rejected.
 - The answer carries a random request id, so a delayed answer to an earlier quarantine releases nothing.
-- An unknown address is never released. `--managers` might name another cluster.
+- An unknown store is never released. `--managers` might name another cluster.
 - Only RocksDB's own `Corruption` status is `StorageError::DamagedTable`. An unknown format version is `Corrupt`, which only
   stops the server, so starting the wrong binary empties nothing.
 
@@ -37,7 +37,7 @@ A whole store is copied for one bad block, and the repair takes two restarts by 
 `exec` was rejected, because it would inherit the affinity of a pinned event loop.
 
 A partition with two members stops if one is quarantined and the other restarts, since one log is no proof against an old disk.
-The operator then removes the damaged server. A damaged *log* has no such case, because its server still reports a position.
+The operator then accepts that log; see `recovery-evidence.md`.
 
 ## Tests
 

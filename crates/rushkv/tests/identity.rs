@@ -12,7 +12,7 @@ use std::process::{Child, Command, Output};
 use anyhow::{Context, ensure};
 use rushkv_chaos::NodeDescription;
 
-use self::common::{BINARY, PlainClient, TIMEOUT, TestCluster, wait_until};
+use self::common::{BINARY, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
 use self::support::Proxy;
 
 const KEY_COUNT: usize = 200;
@@ -155,4 +155,34 @@ fn copy_of_a_running_servers_directory_stops_and_may_take_over_later() {
     .unwrap();
     assert_values(&proxy, "new");
     cluster.run_admin(&["verify"]).unwrap();
+}
+
+#[test]
+fn old_directory_beside_empty_ones_waits_for_the_operator() {
+    let mut cluster = TestCluster::start(3);
+    let (proxy, servers) = (Proxy::start(&cluster, &[]), cluster.list_nodes(Role::Server));
+    write_keys(&proxy, "old");
+    cluster.stop_node("server-0").unwrap();
+    cluster.save_disk("server-0").unwrap();
+    cluster.restart_nodes(&["server-0"]).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    write_keys(&proxy, "new");
+    cluster.kill_nodes(&servers).unwrap();
+    cluster.restore_disk("server-0").unwrap();
+    servers[1..].iter().for_each(|name| cluster.wipe_node(name).unwrap());
+    cluster.restart_nodes(&servers).unwrap();
+
+    wait_until(TIMEOUT, || {
+        let partitions = cluster.fetch_status()?.partitions;
+        let is_blocked = |problem: &String| problem.contains("gone; restore a member's disk, or run");
+        ensure!(
+            partitions.iter().all(|partition| partition.problem.as_ref().is_some_and(is_blocked)),
+            "{partitions:?}"
+        );
+        Ok(())
+    })
+    .unwrap();
+    wait_until(TIMEOUT, || cluster.run_admin(&["recover", "--accept-data-loss"])).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    assert_values(&proxy, "old");
 }

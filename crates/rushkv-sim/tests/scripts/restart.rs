@@ -1,9 +1,13 @@
 //! Servers that return with an intact, an old or an empty disk.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_sim::Simulation;
 use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
+use rushkv_types::control::{FromManager, ManagerReply};
+use rushkv_types::frame::{FrameKind, encode_frame};
+use rushkv_types::{ClusterId, MapDelta};
 
-use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script, run_script};
+use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 
 #[test]
 fn empty_disk_is_no_member_until_it_has_caught_up() {
@@ -15,6 +19,22 @@ fn empty_disk_is_no_member_until_it_has_caught_up() {
         script.assert_throughout(4_900, |script| !script.is_verified_member(primary) && !script.is_serving());
         assert_eq!(script.count_probe("manager_store_replaced"), 1);
         assert_eq!(script.execute_command("GET {s}:a"), "acknowledged");
+    });
+}
+
+#[test]
+fn empty_server_does_not_join_a_cluster_that_sends_to_its_address() {
+    run_script(|script| {
+        let [_, _, emptied] = script.get_members();
+        script.cut_link(&[emptied], &MANAGERS, 500);
+        script.inject_fault(&[emptied], FaultKind::LoseData(DataLoss::EmptyDisk), 10);
+        script.run_for(100);
+        let reply = ManagerReply::Map(MapDelta { revision: 1_000, ..MapDelta::default() });
+        let message = FromManager { cluster: Some(ClusterId(1)), sender: "foreign:7300".to_owned(), reply };
+        let Simulation { world, cluster, .. } = &mut script.simulation;
+        let frame = encode_frame(FrameKind::FromManager, &message);
+        assert_eq!(world.run_turn_with_frame(emptied, cluster.get_node(emptied).unwrap(), &frame), None);
+        script.wait_until(|script| script.is_verified_member(emptied));
     });
 }
 
