@@ -19,6 +19,8 @@ const SERVICE_DEADLINE: Time = 10 * SECOND;
 pub(crate) const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
 /// The size of a `WRONGTYPE` error, which is the reply to most commands of the final reads.
 const AUDIT_REPLY_BYTES: u64 = 68;
+/// The number of final reads that share a deadline. With the lowest work limit, a partition runs only 30 per second.
+const AUDIT_BATCH_SIZE: usize = 128;
 const ADMIN_RETRY_INTERVAL: Time = 100 * MILLISECOND;
 
 /// The progress of one partition's availability check: a write, and then a read.
@@ -215,7 +217,7 @@ impl Simulation {
         }
     }
 
-    /// Reads every key that was ever written, so that the history check notices a lost write. All reads together must
+    /// Reads every key that was ever written, so that the history check notices a lost write. Each batch of reads must
     /// complete within [`SERVICE_DEADLINE`].
     pub fn read_all_keys(&mut self) -> Result<(), Violation> {
         let requests = build_audit_requests(&self.clients.history);
@@ -225,9 +227,12 @@ impl Simulation {
         let round_trip = 2 * hardware.network_latency_us * MICROSECOND;
         let min_buffer_bytes = command_count as u64 * AUDIT_REPLY_BYTES * round_trip / (SERVICE_DEADLINE / 2);
         hardware.socket_buffer_bytes = hardware.socket_buffer_bytes.max(min_buffer_bytes as usize);
-        let requests = requests.into_iter();
-        let operations: Vec<_> =
-            requests.map(|request| self.clients.submit_audit_request(&mut self.world, request)).collect();
+        requests.chunks(AUDIT_BATCH_SIZE).try_for_each(|batch| self.run_audit_batch(batch))
+    }
+
+    fn run_audit_batch(&mut self, requests: &[Request]) -> Result<(), Violation> {
+        let submit = |request: &Request| self.clients.submit_audit_request(&mut self.world, request.clone());
+        let operations: Vec<_> = requests.iter().map(submit).collect();
         self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
             simulation.clients.count_pending() == 0
         })?;
