@@ -21,7 +21,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from dev_cluster import DevCluster, wait_until
+from dev_cluster import DevCluster, run_subcommand, wait_until
+from redis import Redis
 from redis.crc import key_slot
 
 PROGRAMS = {
@@ -169,6 +170,35 @@ class LateWriteTest(unittest.TestCase):
 
     def test_command_timeout_on_a_connection_that_stays_open(self) -> None:
         self.check_deleted_session({"commandTimeout": 1000, "disconnectTimeout": 600_000}, 0)
+
+
+class ProxyClientTest(unittest.TestCase):
+    def test_default_settings_through_a_frozen_primary(self) -> None:
+        cluster = self.enterContext(DevCluster(server_count=4))
+        line = self.enterContext(
+            run_subcommand("proxy", "--listen=127.0.0.1:0", f"--address={cluster.address}")
+        )
+        port, increment_count = line.strip().rsplit(":", 1)[1], 20_000
+        client = self.enterContext(Redis(host="127.0.0.1", port=int(port)))
+        pipeline = client.pipeline(transaction=False)
+        for _ in range(increment_count):
+            pipeline.incr("{user}:redis-py")
+        commands = "INCR {user}:valkey-cli\r\n" * increment_count
+        programs = [
+            ["node", "node/standalone.mjs", port, str(increment_count)],
+            ["valkey-cli", "-p", port, "--pipe"],
+        ]
+        partition = key_slot(b"user") * cluster.partition_count // 16384
+        primary = cluster.fetch_status()["partitions"][partition]["primary"]
+        with ThreadPoolExecutor() as executor, cluster.freeze_server(primary):
+            runs = [
+                executor.submit(subprocess.check_output, each, input=commands, text=True) for each in programs
+            ]
+            self.assertEqual(pipeline.execute(), list(range(1, increment_count + 1)))
+            for run in runs:
+                run.result()
+        keys = [f"{{user}}:{name}" for name in ["redis-py", "ioredis", "node-redis", "valkey-cli"]]
+        self.assertEqual(client.mget(keys), [b"%d" % increment_count] * len(keys))
 
 
 class TlsVersionTest(unittest.TestCase):

@@ -1,5 +1,6 @@
 //! Tests of command execution over an in-memory partition.
 
+mod batches;
 mod costs;
 mod differential;
 mod generator;

@@ -96,7 +96,7 @@ impl Partition {
         self.run_request(RequestBody::Transaction { commands: &commands, watches }, None)
     }
 
-    fn run_request(&mut self, body: RequestBody<'_>, envelope: Option<Envelope>) -> Vec<u8> {
+    pub fn run_request(&mut self, body: RequestBody<'_>, envelope: Option<Envelope>) -> Vec<u8> {
         let (engine, key_prefixes) = (self.scripts.clone(), self.key_prefixes.clone());
         let mut request = Request::new(body, envelope, self.protocol);
         request.options.scripts = Some(ScriptAccess { engine: &engine, key_prefixes: &key_prefixes });

@@ -1,0 +1,62 @@
+//! Batches: which prefix runs, and that the rest has no effect.
+
+use rushkv_commands::{RequestBody, resolve_command};
+use rushkv_resp::native::{Batch, Envelope, Predecessor};
+
+use crate::partition::{Partition, format_reply, split_words};
+
+/// Runs the commands in `text`, which semicolons separate, with `sequence` as the session slot too.
+fn run_batch(partition: &mut Partition, sequence: u32, batch: Batch, text: &str) -> String {
+    let arguments: Vec<_> = text.split("; ").map(split_words).collect();
+    let commands: Vec<_> = arguments.iter().map(|arguments| resolve_command(arguments).unwrap()).collect();
+    let envelope =
+        Envelope { client_id: 7, session_slot: sequence, sequence: sequence.into(), expires_at: 100 };
+    format_reply(&partition.run_request(RequestBody::Batch(&commands, batch), Some(envelope)))
+}
+
+fn limit_replies(max_reply_bytes: u32) -> Batch {
+    Batch { max_reply_bytes, predecessor: None }
+}
+
+#[test]
+fn step_whose_reply_does_not_fit_has_no_effect_also_on_a_retry() {
+    for is_cold in [false, true] {
+        let mut partition = Partition::default();
+        partition.run_line("SET k 0123456789");
+        partition.is_cold = is_cold;
+        let text = "INCR n; MULTI; INCR n; GETDEL k; EXEC; INCR n";
+        assert_eq!(run_batch(&mut partition, 1, limit_replies(3), text), ":4");
+        assert_eq!(run_batch(&mut partition, 2, limit_replies(28), text), "*1 :1");
+        assert_eq!(run_batch(&mut partition, 2, limit_replies(1000), text), "*1 :1");
+        partition.check_script(&[("GET n", "$1 1"), ("EXISTS k", ":1")]);
+        assert_eq!(run_batch(&mut partition, 3, limit_replies(29), text), "*2 :2 *2 :3 $10 0123456789");
+    }
+}
+
+#[test]
+fn batch_runs_only_after_all_of_its_predecessor() {
+    let follow_batch = |sequence: u32| Batch {
+        predecessor: Some(Predecessor { session_slot: sequence, sequence: sequence.into(), step_count: 2 }),
+        ..limit_replies(8)
+    };
+    let (mut partition, text) = (Partition::default(), "INCR n; INCR n");
+    assert_eq!(run_batch(&mut partition, 2, follow_batch(1), text), "*0");
+    assert_eq!(run_batch(&mut partition, 1, limit_replies(8), text), "*2 :1 :2");
+    // The refusal is final, because the client may already have sent the commands again.
+    assert_eq!(run_batch(&mut partition, 2, follow_batch(1), text), "*0");
+    assert_eq!(run_batch(&mut partition, 3, follow_batch(2), text), "*0");
+    assert_eq!(run_batch(&mut partition, 4, follow_batch(1), "INCR n; GET n"), "*1 :3");
+    assert_eq!(run_batch(&mut partition, 5, follow_batch(4), text), "*0");
+}
+
+#[test]
+fn batch_ends_when_it_reveals_its_own_version() {
+    for (command, expected) in [
+        ("RKV.VERSION n", "*2 :1 :1"),
+        ("RKV.IFVERSION n 0 GET n", "*2 :1 -CONFLICT key is at version 1, expected 0"),
+        ("RKV.VERSION other", "*3 :1 :0 :2"),
+    ] {
+        let text = format!("INCR n; {command}; INCR n");
+        assert_eq!(run_batch(&mut Partition::default(), 1, limit_replies(1000), &text), expected);
+    }
+}
