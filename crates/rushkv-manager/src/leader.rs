@@ -10,7 +10,7 @@ use rushkv_types::{
 };
 
 use crate::ManagerSettings;
-use crate::admin::PendingRequests;
+use crate::admin::{ClusterStatus, PendingRequests, ServiceTimes, build_status};
 use crate::commit_reports::CommitReports;
 use crate::consensus::Consensus;
 use crate::liveness::Liveness;
@@ -55,6 +55,7 @@ pub struct Leader {
     pub liveness: Liveness,
     pub requests: PendingRequests,
     commit_reports: CommitReports,
+    service_times: ServiceTimes,
     publisher: Publisher,
     supervisor: Supervisor,
     /// The proposal in the Raft log for each partition: its precondition, and the index of the entry.
@@ -94,6 +95,7 @@ impl Leader {
             liveness: Liveness::new(settings, now),
             requests: PendingRequests::default(),
             commit_reports: CommitReports::default(),
+            service_times: ServiceTimes::default(),
             publisher: Publisher::default(),
             supervisor: Supervisor::default(),
             proposed_epochs: BTreeMap::new(),
@@ -261,6 +263,13 @@ impl Leader {
         );
     }
 
+    /// Returns a function that describes the cluster as of the latest turn.
+    pub fn prepare_status(&mut self, consensus: &Consensus) -> impl FnOnce() -> ClusterStatus + use<> {
+        let (address, managers) = (self.address.clone(), consensus.describe_managers(self.last_turn_at));
+        let view = self.build_view(consensus, self.last_turn_at);
+        move || build_status(&view, address, managers)
+    }
+
     fn build_view(&mut self, consensus: &Consensus, now: Instant) -> ClusterView {
         if self.supervisor.is_repair_suspended {
             self.liveness.postpone_replacements(now);
@@ -270,6 +279,9 @@ impl Leader {
             stores: self.liveness.build_views(&state.map, now),
             loads: self.liveness.loads.publish_loads(now),
             stalled_partitions: self.liveness.stalls.list_stalled_partitions(),
+            overdue_reports: self
+                .service_times
+                .list_overdue_reports(self.liveness.get_listening_duration(now), now),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
         }
@@ -333,6 +345,7 @@ impl Leader {
         if let Some(report) = &heartbeat.report {
             self.commit_reports.add_reports(state, sender, &report.primaries);
         }
+        self.service_times.record_heartbeat(&state.map, sender, &heartbeat, now);
         if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {
             self.supervisor.request_run();
         }

@@ -65,6 +65,8 @@ pub struct StoreView {
     pub is_up: bool,
     /// How long the store has not been both up and fit.
     pub absence: Duration,
+    /// How much longer the store must work until it is [`Availability::Stable`].
+    pub stable_in: Duration,
     /// See [`Heartbeat::positions_revision`]. It is 0 for a process that has not registered, and absent if none runs.
     pub positions_revision: Option<u64>,
     /// See [`Heartbeat::unsynced_partitions`]. It is empty unless the store is up.
@@ -309,6 +311,7 @@ impl Liveness {
                     availability,
                     is_up,
                     absence,
+                    stable_in: activity.stable_at - now,
                     positions_revision: is_running.then_some(if is_up {
                         activity.positions_revision
                     } else {

@@ -59,6 +59,11 @@ impl Manager {
         self.consensus.is_voting()
     }
 
+    /// On the leader, returns a function that builds the status. It scans every partition, so run it off the event loop.
+    pub fn prepare_status(&mut self) -> Option<impl FnOnce() -> crate::admin::ClusterStatus + use<>> {
+        Some(self.leader.as_mut()?.prepare_status(&self.consensus))
+    }
+
     fn handle_frame(&mut self, host: &mut dyn Host, frame: &[u8]) -> Result<(), FrameError> {
         match split_frame(frame)? {
             (FrameKind::ToManager, body) => {

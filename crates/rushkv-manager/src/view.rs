@@ -14,12 +14,15 @@ use crate::liveness::StoreView;
 use crate::state::ClusterState;
 
 /// The cluster at one moment.
+#[derive(Clone)]
 pub struct ClusterView {
     pub state: Arc<ClusterState>,
     /// One element for every store in the map.
     pub stores: BTreeMap<StoreId, StoreView>,
     pub loads: Vec<PartitionLoad>,
     pub stalled_partitions: BTreeMap<PartitionId, usize>,
+    /// For each partition, whether it has not been reported as serving for some seconds.
+    pub overdue_reports: Vec<bool>,
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
 }

@@ -94,6 +94,11 @@ pub struct Interval {
 }
 
 impl Interval {
+    /// Returns the number of requests that exceeded [`crate::LATENCY_TARGET`].
+    pub fn count_slow_requests(&self) -> u64 {
+        self.slow_counts.into_iter().fold(0, u64::saturating_add)
+    }
+
     /// Adds the requests of `other`.
     pub fn add_interval(&mut self, other: &Self) {
         self.latencies.iter_mut().zip(&other.latencies).for_each(|(counts, other)| counts.add_counts(other));
@@ -114,6 +119,15 @@ pub struct Incident {
     pub duration_us: u64,
     /// The number of occurrences.
     pub count: u32,
+}
+
+impl Incident {
+    /// Returns whether the incident, or a repetition that it includes, may fall between `start_ms` and `end_ms`.
+    pub fn overlaps(&self, start_ms: WallTime, end_ms: WallTime) -> bool {
+        let repetition_ms = if self.count > 1 { MERGE_WINDOW_MS } else { 0 };
+        self.time_ms < end_ms
+            && self.time_ms.saturating_add(self.duration_us / 1000 + repetition_ms) >= start_ms
+    }
 }
 
 /// The part of a server's history that falls in one period.
@@ -197,10 +211,8 @@ impl HistoryRecorder {
         for interval in source.iter().filter(|interval| (start_ms..end_ms).contains(&interval.start_ms)) {
             merge_interval(&mut intervals, interval, step_ms);
         }
-        let is_overlapping = |incident: &&Incident| {
-            incident.time_ms < end_ms && incident.time_ms + incident.duration_us / 1000 >= start_ms
-        };
-        let mut incidents: Vec<_> = self.incidents.iter().filter(is_overlapping).collect();
+        let mut incidents: Vec<_> =
+            self.incidents.iter().filter(|each| each.overlaps(start_ms, end_ms)).collect();
         incidents.sort_by_key(|incident| std::cmp::Reverse(incident.duration_us));
         History {
             version: HISTORY_VERSION,

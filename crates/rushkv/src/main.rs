@@ -6,6 +6,7 @@ mod chaos;
 mod credentials;
 mod dev;
 mod frontend;
+mod latency;
 mod node;
 mod proxy;
 mod sim;

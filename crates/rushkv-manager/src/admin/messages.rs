@@ -102,6 +102,9 @@ pub struct ClusterStatus {
     pub healthy: bool,
     /// Copies and role swaps that are in progress or planned.
     pub pending_moves: u64,
+    /// Further moves that wait until the servers with `stable_in_seconds` are stable.
+    #[serde(default)]
+    pub postponed_moves: u64,
     /// The balancer is paused.
     pub is_balance_paused: bool,
     /// The address of the manager leader.
@@ -165,6 +168,9 @@ pub struct ServerStatus {
     pub operation_rate: u64,
     /// The approximate size of its replicas.
     pub size_bytes: u64,
+    /// How much longer a server that started or failed recently must work before the balancer uses it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stable_in_seconds: Option<u64>,
 }
 
 /// One partition. Servers are named by client address.
@@ -180,6 +186,12 @@ pub struct PartitionStatus {
     pub backups: Vec<Address>,
     /// The primary reports that it serves, and it has a working backup.
     pub is_serving: bool,
+    /// It does not serve, and not merely because its primary or the manager leader has just changed.
+    #[serde(default)]
+    pub is_unavailable: bool,
+    /// The working members that hold all its data.
+    #[serde(default)]
+    pub full_copy_count: usize,
     /// Reads and writes per second.
     pub operation_rate: u64,
     /// The approximate size of one replica.

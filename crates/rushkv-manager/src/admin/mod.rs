@@ -1,5 +1,6 @@
 //! Administrative requests: their JSON types, and how managers answer them.
 
+mod health;
 mod leaderless;
 mod managers;
 mod messages;
@@ -9,6 +10,8 @@ mod status;
 use rushkv_types::SLOT_COUNT;
 use rushkv_types::control::ManagerReply;
 
+pub(crate) use health::ServiceTimes;
+pub use health::{CopyTotals, PartitionHealth};
 pub(crate) use leaderless::LeaderlessHandler;
 pub(crate) use managers::ManagerProbe;
 pub use messages::{
@@ -16,6 +19,7 @@ pub use messages::{
     PartitionRecovery, PartitionStatus, PlannedMove, ServerStatus,
 };
 pub(crate) use requests::PendingRequests;
+pub(crate) use status::build_status;
 
 use crate::leader::encode_server_frame;
 use crate::state::ClusterState;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_placement::{Move, Plan};
 use rushkv_types::{Address, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
+use super::health::add_health;
 use super::managers::is_group_complete;
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
@@ -45,7 +46,7 @@ pub fn build_status(
             "manager {address} is down; start it, or start a replacement and `rushkv admin remove {address}`"
         ));
     }
-    ClusterStatus {
+    let status = ClusterStatus {
         cluster: state.group.map(|group| group.cluster.to_string()).unwrap_or_default(),
         revision: state.map.revision,
         healthy: !partitions.is_empty()
@@ -60,7 +61,9 @@ pub fn build_status(
         servers: describe_servers(view, &partitions),
         partitions,
         events: state.events.iter_events().cloned().collect(),
-    }
+        ..ClusterStatus::default()
+    };
+    add_health(view, &plan, status)
 }
 
 /// Describes the moves that the planner would make, even while the balancer is paused.
@@ -155,6 +158,7 @@ fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -
         size_bytes: view.loads.get(partition as usize).map_or(0, |load| load.size_bytes),
         copies: report.iter().flat_map(|report| &report.copies).map(describe_copy).collect(),
         problem: diagnose_partition(view, plan, partition, is_serving),
+        ..PartitionStatus::default()
     }
 }
 

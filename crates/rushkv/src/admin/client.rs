@@ -1,9 +1,16 @@
 //! Sends administrative requests to the managers through any server.
 
+use std::io::{Error, ErrorKind};
+use std::time::Duration;
+
 use anyhow::{Context, bail};
 use rushkv_client::{ClientConfig, Connection, ConnectionPool};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_resp::Reply;
+use tokio::time::timeout;
+
+/// It covers several elections, and the time after which managers without a leader say so.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A client of `RKV.ADMIN`.
 #[derive(Clone)]
@@ -36,11 +43,7 @@ impl AdminClient {
     /// Returns the managers' reply to `request`, which may be a refusal.
     pub async fn send_request(&self, request: &AdminRequest) -> anyhow::Result<AdminReply> {
         let arguments = [&b"RKV.ADMIN"[..], &serde_json::to_vec(request)?];
-        match self.pool.execute_on_any(&arguments).await? {
-            Reply::Bulk(json) => serde_json::from_slice(&json).context("the managers' reply is invalid"),
-            Reply::Error(message) => bail!("{}", String::from_utf8_lossy(&message)),
-            reply => bail!("unexpected reply to RKV.ADMIN: {reply:?}"),
-        }
+        decode_reply(self.pool.execute_on_any(&arguments).await?)
     }
 
     /// Like [`Self::send_request`], but a refusal is an error.
@@ -53,7 +56,25 @@ impl AdminClient {
 
     /// Returns the state of the cluster.
     pub async fn fetch_status(&self) -> anyhow::Result<ClusterStatus> {
-        match self.execute_request(&AdminRequest::Status).await? {
+        self.fetch_status_within(STATUS_TIMEOUT).await
+    }
+
+    /// Returns the state of the cluster. `duration` limits the wait for a server, and then for the managers.
+    pub async fn fetch_status_within(&self, duration: Duration) -> anyhow::Result<ClusterStatus> {
+        let create_timeout =
+            |name: &str| Error::new(ErrorKind::TimedOut, format!("{name}: no reply within {duration:?}"));
+        let connection = timeout(duration, Connection::open_any(&self.config)).await;
+        let mut connection = connection.map_err(|_| create_timeout("every server"))??;
+        let address = connection.get_address().to_owned();
+        let arguments = [&b"RKV.ADMIN"[..], &serde_json::to_vec(&AdminRequest::Status)?];
+        let Ok(reply) = timeout(duration, connection.execute_command(&arguments)).await else {
+            Connection::open(&address, &self.config).await?;
+            bail!(
+                "no manager has answered within {duration:?}, although server {address} works; start the managers, or \
+                 check their network. Partitions keep serving without managers, but cannot fail over"
+            );
+        };
+        match decode_reply(reply?)? {
             AdminReply::Status(status) => {
                 // The server that forwarded the request may not have joined the cluster yet.
                 self.config
@@ -63,7 +84,16 @@ impl AdminClient {
                     .map_err(anyhow::Error::msg)?;
                 Ok(*status)
             }
+            AdminReply::Error { message } => bail!(message),
             reply => bail!("unexpected reply to a status request: {reply:?}"),
         }
+    }
+}
+
+fn decode_reply(reply: Reply<'_>) -> anyhow::Result<AdminReply> {
+    match reply {
+        Reply::Bulk(json) => serde_json::from_slice(&json).context("the managers' reply is invalid"),
+        Reply::Error(message) => bail!("{}", String::from_utf8_lossy(&message)),
+        reply => bail!("unexpected reply to RKV.ADMIN: {reply:?}"),
     }
 }

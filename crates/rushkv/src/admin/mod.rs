@@ -2,6 +2,7 @@
 
 mod backup;
 mod client;
+mod explain;
 mod operations;
 mod status;
 mod verify;
@@ -12,6 +13,7 @@ use rushkv_manager::admin::AdminRequest;
 use rushkv_types::PartitionId;
 
 pub use client::AdminClient;
+pub use operations::describe_postponement;
 pub use status::{format_bytes, format_partitions, group_problems};
 
 /// The arguments of `rushkv admin`.
@@ -49,6 +51,8 @@ enum AdminCommand {
         #[arg(long)]
         all: bool,
     },
+    /// Shows read and write p99 at a time, what slow requests waited for, and what happened then.
+    Explain(explain::ExplainOptions),
     /// Compares the members' digests at equal versions, and fails on a difference.
     Verify {
         /// The partitions to verify. The default is all.
@@ -108,7 +112,7 @@ enum BalanceAction {
     Pause,
     /// Starts balancing again.
     Resume,
-    /// Shows progress until no move is pending.
+    /// Shows progress until no move is pending, or postponed for a server that failed recently.
     Wait,
 }
 
@@ -128,6 +132,7 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             return operations::initialize_cluster(client, partitions, servers, timeout, is_json).await;
         }
         AdminCommand::Status { all } => return status::print_status(client, all, is_json).await,
+        AdminCommand::Explain(options) => return explain::explain_latency(client, &options, is_json).await,
         AdminCommand::Verify { partitions } => {
             return verify::verify_partitions(client, partitions, is_json).await;
         }

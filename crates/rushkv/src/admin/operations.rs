@@ -4,7 +4,9 @@ use std::fmt::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus, PartitionRecovery, PlannedMove};
+use rushkv_manager::admin::{
+    AdminReply, AdminRequest, ClusterStatus, CopyTotals, PartitionRecovery, PlannedMove,
+};
 
 use super::status::format_bytes;
 use super::{AdminClient, write_output};
@@ -99,18 +101,40 @@ pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -
     )
 }
 
-/// Waits until no move has been pending for a few seconds.
+/// Waits until no move has been pending or postponed for a few seconds.
 pub async fn wait_for_balance(client: &AdminClient, is_json: bool) -> anyhow::Result<()> {
-    let mut busy_at = Instant::now();
+    let (mut busy_at, mut limitation) = (Instant::now(), String::new());
     wait_for_status(client, |status| {
-        if status.pending_moves > 0 {
+        if status.pending_moves > 0 || status.postponed_moves > 0 {
             busy_at = Instant::now();
         }
-        let line = format!("{} moves pending{}", status.pending_moves, describe_copies(status));
+        limitation =
+            match status.servers.iter().filter(|server| matches!(&*server.state, "down" | "unfit")).count() {
+                _ if status.is_balance_paused => "; the balancer is paused".to_owned(),
+                0 => String::new(),
+                count => format!("; {count} of {} servers are down or unfit", status.servers.len()),
+            };
+        let postponement = describe_postponement(status).map(|text| format!("; {text}")).unwrap_or_default();
+        let line = format!("{} moves pending{}{postponement}", status.pending_moves, describe_copies(status));
         Ok((busy_at.elapsed() < SETTLING_PERIOD).then_some(line))
     })
     .await?;
-    print_reply(&AdminReply::Done { message: "no move is pending".to_owned() }, is_json)
+    print_reply(&AdminReply::Done { message: format!("no move is pending{limitation}") }, is_json)
+}
+
+/// Says what the postponed moves wait for, if there are any.
+pub fn describe_postponement(status: &ClusterStatus) -> Option<String> {
+    let servers =
+        status.servers.iter().filter_map(|server| Some((server.stable_in_seconds?, &server.address)));
+    let (seconds, address) = servers.clone().max().filter(|_| status.postponed_moves > 0)?;
+    let others = match servers.count() - 1 {
+        0 => String::new(),
+        count => format!(" (and {count} more, sooner)"),
+    };
+    Some(format!(
+        "{} moves wait until {address}, which started or failed recently, has worked for another {seconds} s{others}",
+        status.postponed_moves
+    ))
 }
 
 /// Prints a reply other than a status.
@@ -155,13 +179,10 @@ async fn wait_for_status(
 
 /// Returns a clause about the snapshots in progress, or nothing if there are none.
 pub fn describe_copies(status: &ClusterStatus) -> String {
-    let copies = status.partitions.iter().flat_map(|partition| {
-        partition.copies.iter().map(|copy| (copy.sent_bytes, partition.size_bytes.max(copy.sent_bytes)))
-    });
-    match copies.fold((0, 0, 0), |totals, (sent, size)| (totals.0 + 1, totals.1 + sent, totals.2 + size)) {
-        (0, ..) => String::new(),
-        (count, sent, size) => {
-            format!("; {count} copies at {} of about {}", format_bytes(sent), format_bytes(size))
+    match status.sum_copies() {
+        CopyTotals { count: 0, .. } => String::new(),
+        CopyTotals { count, sent_bytes, size_bytes } => {
+            format!("; {count} copies at {} of about {}", format_bytes(sent_bytes), format_bytes(size_bytes))
         }
     }
 }

@@ -3,12 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use rushkv_manager::admin::{ClusterStatus, ServerStatus};
+use rushkv_manager::admin::{ClusterStatus, PartitionHealth, ServerStatus};
 use rushkv_types::{PartitionId, WallTime};
 
-use super::operations::describe_copies;
+use super::operations::{describe_copies, describe_postponement};
 use super::{AdminClient, write_output};
 
 /// The rows shown in each section without `--all`.
@@ -23,8 +22,7 @@ pub async fn print_status(client: &AdminClient, is_complete: bool, is_json: bool
     if is_json {
         return write_output(&serde_json::to_string(&status)?);
     }
-    let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as WallTime;
-    write_output(&format_status(&status, is_complete, now)?)
+    write_output(&format_status(&status, is_complete, crate::latency::read_wall_clock())?)
 }
 
 /// Formats a size with a binary unit.
@@ -54,11 +52,13 @@ fn format_status(status: &ClusterStatus, is_complete: bool, now: WallTime) -> Re
 
 fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
     let partitions = &status.partitions;
-    let down_count = partitions.iter().filter(|partition| !partition.is_serving).count();
-    let degraded_count =
-        partitions.iter().filter(|partition| partition.is_serving && partition.problem.is_some()).count();
+    let [changing_count, degraded_count, down_count] =
+        [PartitionHealth::Changing, PartitionHealth::Degraded, PartitionHealth::Unavailable]
+            .map(|health| status.count_partitions(health));
     let health = match (status.healthy, down_count) {
-        (true, _) => "healthy",
+        (true, _) if status.warnings.is_empty() => "healthy",
+        (true, _) => "healthy, with warnings",
+        (false, 0) if changing_count > 0 && degraded_count == 0 => "reconfiguring",
         (false, 0) if !partitions.is_empty() => "DEGRADED",
         (false, _) => "UNAVAILABLE in part or whole",
     };
@@ -76,6 +76,9 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
     writeln!(text, "Load        {rate} ops/s, {size} per copy")?;
     let balancer = if status.is_balance_paused { "; the balancer is paused" } else { "" };
     writeln!(text, "Moves       {} pending{}{balancer}", status.pending_moves, describe_copies(status))?;
+    describe_postponement(status)
+        .iter()
+        .try_for_each(|postponement| writeln!(text, "            {postponement}"))?;
     let counters = status.counters;
     writeln!(
         text,
@@ -89,8 +92,10 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
 pub fn group_problems(status: &ClusterStatus) -> BTreeMap<(bool, &str), Vec<PartitionId>> {
     let mut groups: BTreeMap<(bool, &str), Vec<PartitionId>> = BTreeMap::new();
     for partition in &status.partitions {
-        if let Some(problem) = &partition.problem {
-            groups.entry((partition.is_serving, problem)).or_default().push(partition.id);
+        if let Some(problem) = &partition.problem
+            && partition.get_health() != PartitionHealth::Changing
+        {
+            groups.entry((!partition.is_unavailable, problem)).or_default().push(partition.id);
         }
     }
     groups

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use rushkv_manager::{Manager, ManagerSettings};
-use rushkv_metrics::Report;
 use rushkv_runtime::AbsentEngine;
 
+use super::cluster_metrics::describe_manager;
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 
 /// The options of `rushkv manager`.
@@ -45,9 +45,4 @@ pub fn run_manager(options: &ManagerOptions) -> anyhow::Result<()> {
         |storage, seed| Manager::open(settings, storage, seed),
         describe_manager,
     )
-}
-
-fn describe_manager(manager: &mut Manager, report: &mut Report) {
-    report.is_ready = manager.is_voting();
-    report.add_gauge("manager_is_leader", "1 on the Raft leader.", u8::from(manager.is_leader()));
 }

@@ -1,5 +1,6 @@
 //! The `server` and `manager` subcommands: options, start-up and exit of one node process.
 
+mod cluster_metrics;
 pub mod config_file;
 mod damaged_store;
 mod heap_reserve;

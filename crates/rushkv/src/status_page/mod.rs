@@ -1,136 +1,115 @@
-//! `rushkv status-page`: serves `admin status` as one read-only HTML page.
+//! `rushkv status-page`: serves the status and the latency of a cluster as read-only HTML pages.
 //!
 //! The process has no permissions of its own: it passes the password of HTTP Basic authentication to a server,
-//! which requires an admin. Each connection carries one request. The page has no script.
+//! which requires an admin. The pages have no script.
 
-mod html;
+mod document;
+mod latency;
+mod overview;
+mod partitions;
+mod plot;
+mod sessions;
 
-use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use rushkv_client::Credentials;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use rushkv_runtime::http::{Method, Request, Response, StatusCode, build_response, header, serve_http};
+use serde::{Deserialize, Serialize};
 
-use crate::admin::AdminClient;
-use crate::frontend::{Frontend, FrontendOptions};
+use self::sessions::{Sessions, Snapshot};
+use crate::frontend::FrontendOptions;
+use crate::latency::{ClusterLatency, Period, parse_time, read_wall_clock};
 
-const MAX_CONNECTION_COUNT: usize = 256;
-const MAX_REQUEST_BYTES: usize = 16 << 10;
-const MAX_HEADER_COUNT: usize = 64;
-/// The limit on each of the TLS handshake, the request and the response.
-const IO_TIMEOUT: Duration = Duration::from_secs(10);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A frozen server delays a page by this much.
+const HISTORY_TIMEOUT: Duration = Duration::from_millis(1500);
+const DEFAULT_OVERVIEW_SECONDS: u32 = 900;
+const DEFAULT_EXPLANATION_SECONDS: u32 = 60;
 
-const BAD_REQUEST: &str = "400 Bad Request";
-const UNAUTHORIZED: &str = "401 Unauthorized";
-const COMMON_HEADERS: &str = "Content-Type: text/html; charset=utf-8\r\n\
-    Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'\r\n\
-    X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\nAllow: GET\r\nConnection: close\r\n";
+const HEADERS: [(header::HeaderName, &str); 5] = [
+    (header::CONTENT_TYPE, "text/html; charset=utf-8"),
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'",
+    ),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::CACHE_CONTROL, "no-store"),
+    (header::ALLOW, "GET, HEAD"),
+];
 
-/// An HTTP status line and a message for the user.
-type Refusal = (&'static str, String);
+/// An HTTP status and a message for the user.
+type Refusal = (StatusCode, String);
 
-/// Serves the page until the process is stopped.
+/// The parameters of all pages. Unknown ones are ignored.
+#[derive(Clone, Default, Deserialize, Serialize)]
+#[serde(default)]
+struct Query {
+    /// The start of the period that `/explain` covers.
+    time: Option<String>,
+    /// The length of the period.
+    seconds: Option<u32>,
+    /// Lists every server in the overview.
+    all: Option<bool>,
+    /// Selects the partitions in a state, of a server, or with the problem of one partition.
+    state: Option<String>,
+    server: Option<String>,
+    like: Option<u32>,
+}
+
+impl Query {
+    fn format_url(&self, path: &str) -> String {
+        format!("{path}?{}", serde_urlencoded::to_string(self).expect("a query has only scalar fields"))
+    }
+}
+
+/// Serves the pages until the process is stopped.
 pub fn run_status_page(options: &FrontendOptions) -> anyhow::Result<()> {
-    let frontend = Arc::new(options.load_frontend()?);
+    let frontend = options.load_frontend()?;
+    rushkv_runtime::raise_file_limit();
     let listener = rushkv_runtime::bind_listener(frontend.address)?;
     let scheme = if frontend.tls.is_some() { "https" } else { "http" };
     println!("status page at {scheme}://{}/", listener.local_addr()?);
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (listener, permits) =
-            (TcpListener::from_std(listener)?, Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)));
-        loop {
-            let (permit, frontend) = (permits.clone().acquire_owned().await?, frontend.clone());
-            let Ok((stream, _)) = listener.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            };
-            // An error concerns only this connection, and ends it.
-            tokio::spawn(async move {
-                let _permit = permit;
-                serve_connection(stream, &frontend).await
-            });
-        }
-    })
-}
-
-async fn serve_connection(stream: TcpStream, frontend: &Frontend) -> std::io::Result<()> {
-    match &frontend.tls {
-        Some(tls) => serve_request(timeout(IO_TIMEOUT, tls.accept(stream)).await??, frontend).await,
-        None => serve_request(stream, frontend).await,
+    let (sessions, requires_authentication) =
+        (Arc::new(Sessions::new(frontend.cluster)), frontend.requires_authentication);
+    if !requires_authentication {
+        sessions.start_discovery()?;
     }
+    let handle_request = move |request: Request| {
+        let sessions = sessions.clone();
+        async move { convert_page(render_page(&sessions, &request, requires_authentication).await) }
+    };
+    Ok(serve_http(listener, frontend.tls, handle_request)?)
 }
 
-async fn serve_request(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
-    frontend: &Frontend,
-) -> std::io::Result<()> {
-    let read_request = async {
-        let mut input = Vec::with_capacity(MAX_REQUEST_BYTES);
-        loop {
-            if stream.read_buf(&mut input).await? == 0 {
-                return std::io::Result::Err(ErrorKind::UnexpectedEof.into());
-            }
-            if let Some(result) = parse_request(&input, frontend.requires_authentication).transpose() {
-                return Ok(result);
-            }
-        }
-    };
-    let page = match timeout(IO_TIMEOUT, read_request).await?? {
-        Ok(request) => fetch_page(frontend, request).await,
-        Err(refusal) => Err(refusal),
-    };
-    let (status, body) = match page {
-        Ok(page) => ("200 OK", page),
-        Err((status, message)) => (status, html::render_error(&message, status.starts_with('5'))),
-    };
-    let challenge = if status == UNAUTHORIZED { "WWW-Authenticate: Basic realm=\"RushKV\"\r\n" } else { "" };
-    let response = format!(
-        "HTTP/1.1 {status}\r\n{COMMON_HEADERS}{challenge}Content-Length: {}\r\n\r\n{body}",
-        body.len()
-    );
-    timeout(IO_TIMEOUT, stream.write_all(response.as_bytes())).await??;
-    timeout(IO_TIMEOUT, stream.shutdown()).await?
+fn convert_page(page: Result<(StatusCode, String), Refusal>) -> Response {
+    let (status, body) = page.unwrap_or_else(|(status, message)| {
+        (status, document::render_error(&message, status.is_server_error()))
+    });
+    let challenge =
+        (status == StatusCode::UNAUTHORIZED).then_some((header::WWW_AUTHENTICATE, "Basic realm=\"RushKV\""));
+    build_response(status, &HEADERS.into_iter().chain(challenge).collect::<Vec<_>>(), body)
 }
 
-/// An acceptable request for the page.
-struct PageRequest {
-    credentials: Option<Credentials>,
-}
-
-/// Returns the request at the start of `input`, or `None` if it is incomplete.
-fn parse_request(input: &[u8], requires_authentication: bool) -> Result<Option<PageRequest>, Refusal> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-    let mut request = httparse::Request::new(&mut headers);
-    if request.parse(input).map_err(|error| (BAD_REQUEST, error.to_string()))?.is_partial() {
-        let refusal = (BAD_REQUEST, format!("the request exceeds {MAX_REQUEST_BYTES} bytes"));
-        return if input.len() < MAX_REQUEST_BYTES { Ok(None) } else { Err(refusal) };
-    }
-    let find_header = |name: &str| {
-        let header = request.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
-        str::from_utf8(header.value).ok()
-    };
+/// Returns the credentials of an acceptable request.
+fn check_request(request: &Request, requires_authentication: bool) -> Result<Option<Credentials>, Refusal> {
+    let find_header = |name| request.headers.get(name)?.to_str().ok();
     // A web site can make its own name resolve to loopback, and would then be allowed to read the page.
-    if !requires_authentication && !find_header("host").is_some_and(is_loopback_host) {
-        return Err(("403 Forbidden", "without --credentials, the Host header must name loopback".into()));
+    if !requires_authentication && !find_header(header::HOST).is_some_and(is_loopback_host) {
+        return Err((
+            StatusCode::FORBIDDEN,
+            "without --credentials, the Host header must name loopback".into(),
+        ));
     }
-    if request.method != Some("GET") {
-        return Err(("405 Method Not Allowed", "the page is read-only".into()));
+    if !matches!(request.method, Method::GET | Method::HEAD) {
+        return Err((StatusCode::METHOD_NOT_ALLOWED, "the page is read-only".into()));
     }
-    if request.path != Some("/") {
-        return Err(("404 Not Found", "the only path is /".into()));
-    }
-    let credentials = find_header("authorization").and_then(decode_credentials);
+    let credentials = find_header(header::AUTHORIZATION).and_then(decode_credentials);
     if requires_authentication && credentials.is_none() {
-        return Err((UNAUTHORIZED, "the name and password of an admin user are required".into()));
+        return Err((StatusCode::UNAUTHORIZED, "the name and password of an admin user are required".into()));
     }
-    Ok(Some(PageRequest { credentials }))
+    Ok(credentials)
 }
 
 fn is_loopback_host(host: &str) -> bool {
@@ -147,14 +126,39 @@ fn decode_credentials(header: &str) -> Option<Credentials> {
     Some(Credentials { user: user.to_owned(), password: password.to_owned() })
 }
 
-async fn fetch_page(frontend: &Frontend, request: PageRequest) -> Result<String, Refusal> {
-    let mut config = frontend.cluster.clone();
-    config.settings.credentials = request.credentials.or(config.settings.credentials);
-    let status = AdminClient::new(config).fetch_status().await.map_err(|error| {
-        let message = format!("{error:#}");
-        let is_denied =
-            ["WRONGPASS", "NOAUTH", "NOPERM", "ERR AUTH"].iter().any(|code| message.starts_with(code));
-        (if is_denied { UNAUTHORIZED } else { "503 Service Unavailable" }, message)
-    })?;
-    Ok(html::render_status(&status, UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64))
+fn select_period(query: &Query) -> Result<Period, Refusal> {
+    let get_duration_ms = |default_seconds| u64::from(query.seconds.unwrap_or(default_seconds)) * 1000;
+    let now = read_wall_clock();
+    let period = match query.time.as_deref().map(str::trim) {
+        None | Some("") => Period::new_recent(get_duration_ms(DEFAULT_OVERVIEW_SECONDS), now),
+        Some(text) => parse_time(text, now)
+            .and_then(|start_ms| Period::new(start_ms, get_duration_ms(DEFAULT_EXPLANATION_SECONDS), now)),
+    };
+    period.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
+}
+
+async fn render_page(
+    sessions: &Sessions,
+    request: &Request,
+    requires_authentication: bool,
+) -> Result<(StatusCode, String), Refusal> {
+    let credentials = check_request(request, requires_authentication)?;
+    let path = request.uri.path();
+    if !matches!(path, "/" | "/explain" | "/partitions") {
+        return Err((StatusCode::NOT_FOUND, "the paths are /, /explain and /partitions".into()));
+    }
+    let mut query: Query = serde_urlencoded::from_str(request.uri.query().unwrap_or_default())
+        .map_err(|error| (StatusCode::BAD_REQUEST, format!("invalid query: {error}")))?;
+    query.time.take_if(|_| path == "/");
+    let period = select_period(&query)?;
+    let snapshot = sessions.fetch_snapshot(credentials).await?;
+    let Snapshot { status, pool, error, .. } = &snapshot;
+    let fetch_latency =
+        || ClusterLatency::fetch(pool, status.list_current_servers(), period, HISTORY_TIMEOUT);
+    let page = match path {
+        "/" => overview::render_overview(&snapshot, &fetch_latency().await, &query),
+        "/explain" => latency::render_explanation(&snapshot, &fetch_latency().await),
+        _ => partitions::render_partition_list(&snapshot, &query),
+    };
+    Ok((if error.is_some() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK }, page))
 }
