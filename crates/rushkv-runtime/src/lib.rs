@@ -6,6 +6,7 @@
 
 mod absent_engine;
 mod affinity;
+mod certificates;
 mod clients;
 mod data_directory;
 mod delays;

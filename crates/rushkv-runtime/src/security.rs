@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use ring::hmac;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::client::Resumption;
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
+
+use crate::certificates::Certificates;
 
 /// The DNS name that every node certificate holds, and that nodes and native clients verify.
 pub const NODE_CERTIFICATE_NAME: &str = "rushkv";
@@ -22,12 +24,15 @@ pub const PRIVATE_KEY_FILE: &str = "node.key";
 pub const PEER_SECRET_FILE: &str = "peer.secret";
 const MIN_PEER_SECRET_BYTES: usize = 32;
 
+#[derive(Clone)]
 struct TlsConfigurations {
     server: Arc<ServerConfig>,
     client: Arc<ClientConfig>,
+    certificates: Arc<Certificates>,
 }
 
 /// A node's peer secret and TLS configuration. The default has neither, and suits only loopback.
+#[derive(Clone)]
 pub struct Security {
     peer_key: hmac::Key,
     tls: Option<TlsConfigurations>,
@@ -60,6 +65,16 @@ impl Security {
         self.tls.as_ref().map(|tls| tls.server.clone())
     }
 
+    /// Returns the TLS configuration for connections to nodes, or `None` for plaintext.
+    pub fn get_client_tls(&self) -> Option<Arc<ClientConfig>> {
+        self.tls.as_ref().map(|tls| tls.client.clone())
+    }
+
+    /// Reads the certificates and the key again, for the new connections of every clone. An error changes nothing.
+    pub fn reload_certificates(&self) -> anyhow::Result<()> {
+        self.tls.as_ref().map_or(Ok(()), |tls| tls.certificates.reload_files())
+    }
+
     pub(crate) fn get_peer_key(&self) -> &hmac::Key {
         &self.peer_key
     }
@@ -73,38 +88,25 @@ impl Security {
     /// Returns the TLS state for a connection to another node, or `None` for plaintext.
     pub(crate) fn dial_tls(&self) -> io::Result<Option<rustls::Connection>> {
         let name = ServerName::try_from(NODE_CERTIFICATE_NAME).map_err(io::Error::other)?;
-        let connection = self.tls.as_ref().map(|tls| ClientConnection::new(tls.client.clone(), name));
+        let connection = self.get_client_tls().map(|config| ClientConnection::new(config, name));
         Ok(connection.transpose().map_err(io::Error::other)?.map(Into::into))
     }
 }
 
-fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
-    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
-    Ok(certificates)
-}
-
 fn load_tls(directory: &Path) -> anyhow::Result<TlsConfigurations> {
-    let mut roots = RootCertStore::empty();
-    for certificate in read_certificates(&directory.join(AUTHORITY_FILE))? {
-        roots.add(certificate).with_context(|| format!("{AUTHORITY_FILE} holds an invalid certificate"))?;
-    }
-    let key_path = directory.join(PRIVATE_KEY_FILE);
-    // The parser's error may quote the file, so it is not reported.
-    let key = PrivateKeyDer::from_pem_file(&key_path).ok();
-    let key = key.with_context(|| format!("cannot read a PEM private key from {}", key_path.display()))?;
     #[allow(deprecated, reason = "ring has no post-quantum key exchange; clients use it too")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let certificates = Arc::new(Certificates::load(directory, provider.clone())?);
     let server = ServerConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(read_certificates(&directory.join(CERTIFICATE_FILE))?, key)
-        .with_context(|| format!("cannot use {CERTIFICATE_FILE} with {PRIVATE_KEY_FILE}"))?;
-    let client = ClientConfig::builder_with_provider(provider)
+        .with_cert_resolver(certificates.clone());
+    let mut client = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(certificates.clone())
         .with_no_client_auth();
-    Ok(TlsConfigurations { server: Arc::new(server), client: Arc::new(client) })
+    // A resumed session skips verification, so it would outlive the removal of its authority.
+    client.resumption = Resumption::disabled();
+    Ok(TlsConfigurations { server: Arc::new(server), client: Arc::new(client), certificates })
 }

@@ -7,9 +7,13 @@
 use std::fmt;
 use std::str::FromStr;
 
+use rushkv_types::driver::Host;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
+
+use crate::Server;
+use crate::connection::Identity;
 
 /// The user that `AUTH password` authenticates.
 pub const DEFAULT_USER_NAME: &str = "default";
@@ -118,6 +122,31 @@ pub(crate) fn authenticate_user(users: &[User], name: &[u8], password: &[u8]) ->
     let user_index = users.iter().position(|user| user.name.as_bytes() == name);
     let is_verified = users.get(user_index.unwrap_or(0))?.password_hash.verify_password(password);
     user_index.filter(|_| is_verified)
+}
+
+impl Server {
+    /// Replaces the users, of which there must be some before and after. The connections of a user that was removed or
+    /// changed are closed, because their queued and waiting requests were checked against the former permissions.
+    pub fn replace_users(&mut self, host: &mut dyn Host, users: Vec<User>) {
+        assert!(
+            !users.is_empty() && !self.settings.users.is_empty(),
+            "a reload cannot turn authentication on or off"
+        );
+        let find_index = |former: &User| users.iter().position(|user| user == former);
+        let new_indexes: Vec<_> = self.settings.users.iter().map(find_index).collect();
+        let changes =
+            self.clients.iter_connections().filter_map(|(id, connection)| match connection.identity {
+                Identity::User(index) => Some((id, new_indexes[index])),
+                Identity::Unauthenticated | Identity::Unrestricted => None,
+            });
+        for (id, new_index) in changes.collect::<Vec<_>>() {
+            match (new_index, self.clients.modify_connection(id)) {
+                (Some(index), Some(connection)) => connection.identity = Identity::User(index),
+                _ => self.clients.close_connection(host, id),
+            }
+        }
+        self.settings.users = users;
+    }
 }
 
 #[cfg(test)]

@@ -56,8 +56,15 @@ define_scenario_tests! {
 
 #[test]
 fn report_of_the_peak_load_has_an_html_form() {
-    let html = run_passing_scenario(Scenario::Fleet).format_html("peak");
-    assert!(["<svg", "write_p99_ms", "server-11"].iter().all(|text| html.contains(text)));
+    let html = run_passing_scenario(Scenario::Fleet).format_html("peak", None);
+    assert!(["<b>Passed</b>", "<svg", "write_p99_ms", "server-11"].iter().all(|text| html.contains(text)));
+}
+
+#[test]
+fn report_lists_the_load_of_every_server_although_one_is_frozen() {
+    let html = run_passing_scenario(Scenario::FrozenPrimary).format_html("frozen", None);
+    let server_count = create_small_plan(Scenario::FrozenPrimary).topology.server_count;
+    assert_eq!(html.matches("<tr><td>server-").count(), server_count);
 }
 
 #[test]

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use rushkv_client::{ClientConfig, ClusterPin};
-use rushkv_runtime::security::{AUTHORITY_FILE, Security};
+use rushkv_runtime::security::Security;
 use rushkv_types::ClusterId;
 use tokio_rustls::TlsAcceptor;
+
+use crate::reload::start_reloader;
 
 /// The options that `rushkv proxy` and `rushkv status-page` share.
 #[derive(clap::Args)]
@@ -45,7 +47,7 @@ pub struct Frontend {
 }
 
 impl FrontendOptions {
-    /// Reads the credentials. Fails if clients from other machines would not have to authenticate.
+    /// Reads the credentials, and again at each SIGHUP. Fails if clients from other machines would not have to authenticate.
     pub fn load_frontend(&self) -> anyhow::Result<Frontend> {
         let resolve_address = || self.listen.to_socket_addrs().ok()?.min();
         let address =
@@ -61,8 +63,13 @@ impl FrontendOptions {
             cluster.load_credentials(directory)?;
         }
         if let Some(directory) = self.credentials.as_ref().filter(|_| !self.plaintext) {
-            cluster.enable_tls(&directory.join(AUTHORITY_FILE))?;
-            tls = Security::load(directory, true)?.get_server_tls().map(TlsAcceptor::from);
+            let security = Security::load(directory, true)?;
+            (cluster.tls, tls) =
+                (security.get_client_tls(), security.get_server_tls().map(TlsAcceptor::from));
+            start_reloader(
+                move || security.reload_certificates(),
+                |(Ok(text) | Err(text))| eprintln!("{text}"),
+            )?;
         }
         Ok(Frontend { address, cluster, tls, requires_authentication: self.credentials.is_some() })
     }

@@ -9,6 +9,7 @@ mod frontend;
 mod latency;
 mod node;
 mod proxy;
+mod reload;
 mod sim;
 mod size;
 mod status_page;

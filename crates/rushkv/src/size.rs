@@ -18,6 +18,16 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     }
 }
 
+/// Parses a size per second. A rate below 64 KiB/s is a number whose unit was forgotten.
+pub fn parse_rate(text: &str) -> Result<u64, String> {
+    match parse_size(text.strip_suffix("/s").unwrap_or(text))? {
+        rate @ ..0x1_0000 => {
+            Err(format!("that is {rate} bytes per second; expected at least 64KiB, such as 128MiB"))
+        }
+        rate => Ok(rate),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::parse_size;

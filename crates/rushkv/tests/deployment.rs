@@ -39,6 +39,8 @@ fn invalid_options_are_refused_before_anything_is_created() {
         (&format!("{loopback} --memory 1MiB"), "expected at least 128MiB"),
         (&format!("{loopback} --min-eviction-timeout 9000"), "exceeds max-eviction-timeout"),
         (&format!("{loopback} --log-level verbose"), "the level is \"verbose\", expected"),
+        (&format!("{loopback} --min-copy-rate 1GiB/s"), "min-copy-rate 1.0 GiB exceeds max-copy-rate"),
+        (&format!("{loopback} --managers 127.0.0.1:3"), "managers lists 127.0.0.1:3 twice"),
         (&format!("{loopback} --credentials absent"), "absent/users.toml"),
     ] {
         assert_refused(directory.path(), &format!("{server} {options}"), expected);
@@ -62,6 +64,14 @@ fn configuration_errors_name_the_key() {
         ("managers = [7900]", "key `managers`: expected an array of strings"),
         ("plaintext = 'yes'", "key `plaintext`: expected true or false"),
         ("log-format = 'xml'", "key `log-format`: invalid value 'xml'"),
+        (
+            "max-copy-rate = 128",
+            "key `max-copy-rate`: invalid value '128' for '--max-copy-rate <SIZE>': that is 128 bytes",
+        ),
+        ("data-dir = '~/rushkv'", "a leading `~` is not expanded"),
+        ("credentials = '$HOME/node'", "a leading `$` is not expanded"),
+        ("max-clients = 0", "key `max-clients`: invalid value '0'"),
+        ("\u{feff}zone = 'a'\r\nmemroy = '1GiB'\r\n", "unknown key `memroy`"),
         ("listen = ", "line 1"),
         ("listen = '127.0.0.1:1'", "--data-dir"),
     ] {

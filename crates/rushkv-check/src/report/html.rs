@@ -23,6 +23,15 @@ pub struct Marker {
     pub label: String,
 }
 
+/// The overall result of a run, which a report shows first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Every check succeeded. The text names them.
+    Passed(String),
+    /// The text names what failed.
+    Failed(String),
+}
+
 /// One line of a chart. Each point is a height from 0 to 1 for one interval, or `None` for a gap.
 struct Series {
     name: &'static str,
@@ -31,14 +40,25 @@ struct Series {
 }
 
 /// Returns a page with the summary, latency and throughput over time, and the load of each server.
-/// `notes` are shown as paragraphs below `title`.
-pub fn render_html(title: &str, notes: &[String], measurement: &Measurement, markers: &[Marker]) -> String {
+/// `verdict` and `notes` are shown as paragraphs below `title`.
+pub fn render_html(
+    title: &str,
+    verdict: &Verdict,
+    notes: &[String],
+    measurement: &Measurement,
+    markers: &[Marker],
+) -> String {
     let title = escape_html(title);
     let summary = measurement.compute_summary();
+    let (class, word, reason) = match verdict {
+        Verdict::Passed(reason) => ("passed", "Passed", escape_html(reason)),
+        Verdict::Failed(reason) => ("failed", "Failed", escape_html(reason)),
+    };
     let mut page = format!(
         "<!DOCTYPE html>\n<html lang=\"en\"><head><meta charset=\"utf-8\">\
          <meta name=\"viewport\" content=\"width=device-width\"><title>{title}</title>\
-         <style>{STYLE}</style></head><body><h1>{title}</h1>\n<p>{}</p>",
+         <style>{STYLE}</style></head><body><h1>{title}</h1>\n\
+         <p class=\"verdict {class}\"><b>{word}</b>: {reason}</p><p>{}</p>",
         summary.describe_rates()
     );
     page.extend(notes.iter().map(|note| format!("<p>{}</p>", escape_html(note))));
@@ -152,7 +172,7 @@ fn render_server_load(measurement: &Measurement) -> String {
     let get_total = |counts: &[u64; 2]| counts[0] as f64 + counts[1] as f64;
     let mut servers: Vec<_> = measurement.server_counts.iter().collect();
     servers.sort_by(|first, second| get_total(second.1).total_cmp(&get_total(first.1)));
-    let max_count = servers.first().map_or(1.0, |server| get_total(server.1));
+    let max_count = servers.first().map_or(0.0, |server| get_total(server.1)).max(1.0);
     let mean_count = servers.iter().map(|server| get_total(server.1)).sum::<f64>() / servers.len() as f64;
     let mut table = String::from(
         "<table><tr><th>server</th><th>ops/s</th><th>of mean</th><th class=\"bars\">\
@@ -166,7 +186,7 @@ fn render_server_load(measurement: &Measurement) -> String {
              <span class=\"bar second\" style=\"width:{write_percent:.1}%\"></span></td></tr>\n",
             escape_html(server),
             get_total(counts) * 1000.0 / measurement.duration_ms.max(1) as f64,
-            get_total(counts) / mean_count,
+            get_total(counts) / mean_count.max(f64::MIN_POSITIVE),
         );
     }
     table + "</table>"

@@ -98,6 +98,11 @@ pub struct Summary {
 }
 
 impl Measurement {
+    /// Adds the servers that answered no request, so that they count in the mean load.
+    pub fn include_servers(&mut self, names: impl Iterator<Item = String>) {
+        names.for_each(|name| _ = self.server_counts.entry(name).or_default());
+    }
+
     /// Adds a measurement of the same run. Returns an error if the timelines cannot be aligned.
     pub fn merge_measurement(&mut self, mut other: Self) -> Result<(), String> {
         if other.start_time < self.start_time {

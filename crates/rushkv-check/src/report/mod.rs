@@ -11,6 +11,6 @@ mod recorder;
 mod tests;
 
 pub use histogram::{LatencyHistogram, Percentiles};
-pub use html::{Marker, render_html};
+pub use html::{Marker, Verdict, render_html};
 pub use measurement::{Measurement, Outage, RequestSummary, Summary};
 pub use recorder::{FAILURE_LATENCY, Recorder, RequestLabel, SLOW_LATENCY};

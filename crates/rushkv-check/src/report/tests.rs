@@ -66,12 +66,29 @@ fn stored_measurements_merge_on_a_common_time_axis() {
 #[test]
 fn html_is_escaped_and_has_finite_coordinates() {
     let markers = [Marker { time_s: 2.0, label: "kill <0>".to_owned() }];
-    let page =
-        render_html("a & b", &[], &measure_reads(&[(1000, 1001, true), (3000, 3001, false)]), &markers);
-    for expected in ["a &amp; b", "kill &lt;0&gt;", "&lt;server&gt;", "class=\"marker\""] {
+    let page = render_html(
+        "a & b",
+        &Verdict::Failed("1 < 2".to_owned()),
+        &[],
+        &measure_reads(&[(1000, 1001, true), (3000, 3001, false)]),
+        &markers,
+    );
+    for expected in
+        ["a &amp; b", "<b>Failed</b>: 1 &lt; 2", "kill &lt;0&gt;", "&lt;server&gt;", "class=\"marker\""]
+    {
         assert!(page.contains(expected), "the page lacks {expected}");
     }
     assert!(!page.contains("NaN") && !page.contains("inf"));
+}
+
+#[test]
+fn server_without_a_reply_lowers_the_mean_load() {
+    let mut measurement = measure_reads(&[(1000, 1001, true)]);
+    measurement.include_servers(["<server>", "frozen"].map(String::from).into_iter());
+    let page = render_html("", &Verdict::Passed(String::new()), &[], &measurement, &[]);
+    for expected in ["&lt;server&gt;</td><td>0</td><td>2.00</td>", "frozen</td><td>0</td><td>0.00</td>"] {
+        assert!(page.contains(expected), "the page lacks {expected}");
+    }
 }
 
 #[test]

@@ -164,6 +164,8 @@ impl Fleet<'_> {
         let target = (self.benchmark.scenario != Scenario::Overload).then_some(Bound::AtMost(0.0));
         self.add_figure("failed_request_count", result.count_failures() as f64, target);
         self.report.measurement = result.measurement;
+        let servers = &self.simulation.world.machines[self.plan.topology.manager_count..];
+        self.report.measurement.include_servers(servers.iter().map(|server| server.name.clone()));
         self.simulation.read_all_keys()?;
         self.simulation.check_client_history(self.plan)?;
         Ok(self.report)

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use rushkv_check::report::{Marker, Measurement, render_html};
+use rushkv_check::report::{Marker, Measurement, Verdict, render_html};
 use serde::{Deserialize, Serialize};
 
 use crate::report::{Violation, ViolationKind};
@@ -79,13 +79,21 @@ impl FleetReport {
         Err(Violation::new(ViolationKind::MissedTarget, None, missed.join("; ")))
     }
 
-    /// Returns a self-contained page with the figures, the latency over time and the load per server.
-    pub fn format_html(&self, title: &str) -> String {
+    /// Returns a self-contained page with the verdict, the figures, the latency over time and the load per server.
+    /// `violation` is that of the run.
+    pub fn format_html(&self, title: &str, violation: Option<&Violation>) -> String {
+        let target_count = self.figures.iter().filter(|figure| figure.target.is_some()).count();
+        let verdict = match violation {
+            None => {
+                Verdict::Passed(format!("no promise was violated, and all {target_count} targets were met"))
+            }
+            Some(violation) => Verdict::Failed(violation.to_string()),
+        };
         let notes: Vec<_> =
             self.notes.iter().cloned().chain(self.figures.iter().map(Figure::to_string)).collect();
         let markers =
             self.markers.iter().map(|(time_s, label)| Marker { time_s: *time_s, label: label.clone() });
-        render_html(title, &notes, &self.measurement, &markers.collect::<Vec<_>>())
+        render_html(title, &verdict, &notes, &self.measurement, &markers.collect::<Vec<_>>())
     }
 }
 

@@ -126,8 +126,8 @@ pub fn run_command(arguments: &SimArguments) -> anyhow::Result<()> {
 fn write_html_report(path: &Path, plan: &Plan, summary: &Summary) -> anyhow::Result<()> {
     let (benchmark, (_, report)) = (plan.benchmark.as_ref().zip(summary.benchmarks.get(&0)))
         .context("--html needs a fleet scenario whose first run finishes")?;
-    let html =
-        report.format_html(&format!("Simulated: {}, seed {}", format_value(benchmark.scenario), plan.seed));
+    let title = format!("Simulated: {}, seed {}", format_value(benchmark.scenario), plan.seed);
+    let html = report.format_html(&title, summary.failures.get(&0).map(|failure| &failure.violation));
     std::fs::write(path, html).with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -19,6 +19,7 @@ use self::children::Children;
 use self::layout::{Layout, NodeEntry};
 use crate::admin::AdminClient;
 use crate::credentials::get_admin_directory;
+use crate::node::config_file::create_path_parser;
 use crate::size::parse_size;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,7 +29,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 pub struct DevOptions {
     /// The directory for all data and logs. An existing cluster in it is reopened with its own sizes and ports.
-    #[arg(long, value_name = "DIR", default_value = "rushkv-data")]
+    #[arg(long, value_name = "DIR", default_value = "rushkv-data", value_parser = create_path_parser())]
     data_dir: PathBuf,
     /// The number of servers [default: 6].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(3..=1000))]

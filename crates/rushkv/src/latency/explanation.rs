@@ -14,6 +14,8 @@ use crate::admin::format_partitions;
 
 const MAX_SERVER_COUNT: usize = 10;
 const MAX_TIMELINE_LENGTH: usize = 12;
+/// An event of a whole node ranks like a change of this many partitions, about the primaries of one server in a large cluster.
+const NODE_EVENT_WEIGHT: u32 = 6;
 /// The same incident on several servers within this time is one entry of the timeline.
 const MERGE_WINDOW_MS: u64 = 2_000;
 
@@ -111,10 +113,12 @@ impl Explanation {
     /// Explains the period of `latency`. `events` are those of the managers.
     pub fn new(latency: &ClusterLatency, events: &[ClusterEvent]) -> Self {
         let Period { start_ms, end_ms, .. } = latency.period;
-        let elapsed_ms = super::read_wall_clock().clamp(start_ms + 1, end_ms) - start_ms;
+        let last_ms = super::read_wall_clock().min(end_ms);
+        let get_elapsed_ms =
+            |server: &ServerLatency| last_ms.saturating_sub(start_ms.max(server.recorded_since_ms)).max(1);
         let describe_server = |server: &ServerLatency| SlowServer {
             address: server.address.clone(),
-            busy_percent: (server.total.busy_us / 10 / elapsed_ms).min(100),
+            busy_percent: (server.total.busy_us / 10 / get_elapsed_ms(server)).min(100),
             requests: summarize_requests(&server.total),
         };
         let mut servers: Vec<_> = latency.servers.iter().map(describe_server).collect();
@@ -190,8 +194,9 @@ pub fn build_timeline(
     });
     let mut events: Vec<_> =
         events.iter().rev().filter(|event| period.find_step(event.time_ms).is_some()).collect();
-    // An event without partitions concerns a server or a manager as a whole.
-    events.sort_by_key(|event| Reverse(event.partition_count.wrapping_sub(1)));
+    events.sort_by_key(|event| {
+        Reverse(if event.partition_count == 0 { NODE_EVENT_WEIGHT } else { event.partition_count })
+    });
     let events = events.into_iter().take(max_count).map(TimelineEntry::from);
     let mut timeline: Vec<_> = incidents.chain(events).collect();
     timeline.sort_by_key(|entry| entry.time_ms);

@@ -5,6 +5,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
 use toml::{Table, Value};
@@ -22,6 +23,18 @@ pub fn expand_config_file(command: &Command, mut arguments: Vec<OsString>) -> an
         arguments.extend(translate_file().with_context(|| format!("configuration file {}", path.display()))?);
     }
     Ok(arguments)
+}
+
+/// Returns the parser of a path option. It refuses a path that a shell was meant to expand: the process would create a
+/// directory called `~`, and the data would seem lost after a start from another directory.
+pub fn create_path_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| match path.as_os_str().as_encoded_bytes() {
+        [character @ (b'~' | b'$'), ..] => Err(format!(
+            "a leading `{}` is not expanded; give the full path, or put ./ before it",
+            *character as char
+        )),
+        _ => Ok(path),
+    })
 }
 
 fn translate_table(command: &Command, matches: &ArgMatches, table: &Table) -> anyhow::Result<Vec<OsString>> {

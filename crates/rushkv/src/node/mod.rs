@@ -17,12 +17,17 @@ use anyhow::{Context, bail, ensure};
 use rushkv_metrics::Report;
 use rushkv_runtime::security::Security;
 use rushkv_runtime::{
-    DataDirectory, Driver, DriverSettings, FileDisk, LogWriter, RocksEngine, SharedStorage, bind_listener,
-    generate_random_bytes, raise_file_limit, serve_monitoring,
+    DataDirectory, Driver, DriverHandle, DriverSettings, FileDisk, LogWriter, RocksEngine, SharedStorage,
+    bind_listener, generate_random_bytes, raise_file_limit, serve_monitoring,
 };
+use rushkv_server::Server;
 use rushkv_types::driver::Node;
 use rushkv_types::storage::{Engine, Storage, StorageResult};
 use signal_hook::consts::{SIGINT, SIGTERM};
+
+use self::config_file::create_path_parser;
+use crate::credentials::read_users;
+use crate::reload::{describe_reload, start_reloader};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum LogFormat {
@@ -37,14 +42,14 @@ struct NodeOptions {
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// The directory for this node's data. It is created if necessary.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = create_path_parser())]
     data_dir: PathBuf,
     /// The addresses of all managers.
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true, value_parser = parse_address)]
     managers: Vec<String>,
     /// The `node` directory made by `rushkv credentials create`. Required unless the node listens on
     /// loopback only.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = create_path_parser())]
     credentials: Option<PathBuf>,
     /// Authenticate clients and peers, but do not use TLS.
     #[arg(long)]
@@ -59,7 +64,7 @@ struct NodeOptions {
     #[arg(long, value_name = "LEVEL", env = "RUSHKV_LOG", default_value = "info")]
     log_level: String,
     /// For tests: a file that lists faults to inject, such as `stall-disk` or `block ADDR`.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", value_parser = create_path_parser())]
     fault_file: Option<PathBuf>,
 }
 
@@ -100,9 +105,30 @@ impl Endpoint {
     }
 }
 
+/// Makes SIGHUP reload the certificates, and the users if there is a `users_directory`.
+fn start_node_reloader(
+    driver: DriverHandle,
+    security: Security,
+    users_directory: Option<PathBuf>,
+) -> std::io::Result<()> {
+    let reload_credentials = move || {
+        let users = users_directory.as_deref().map(read_users).transpose()?;
+        security.reload_certificates()?;
+        if let Some(users) = users {
+            driver.update_node(|server: &mut Server, host| server.replace_users(host, users));
+        }
+        Ok(())
+    };
+    start_reloader(reload_credentials, |result| match result {
+        Ok(message) => tracing::info!("{message}"),
+        Err(message) => tracing::error!("{message}"),
+    })
+}
+
 /// A node whose sockets are bound and whose data directory is locked.
 struct NodeProcess<'a> {
     options: &'a NodeOptions,
+    role: &'a str,
     log_writer: LogWriter,
     directory: DataDirectory,
     driver_settings: DriverSettings,
@@ -113,7 +139,7 @@ struct NodeProcess<'a> {
 impl<'a> NodeProcess<'a> {
     fn prepare(
         options: &'a NodeOptions,
-        role: &str,
+        role: &'a str,
         peers: &Endpoint,
         clients: Option<&Endpoint>,
     ) -> anyhow::Result<Self> {
@@ -123,6 +149,14 @@ impl<'a> NodeProcess<'a> {
                 "listening on {socket_address}, which is not a loopback address, requires authentication: \
                  run `rushkv credentials create DIR` and pass --credentials DIR/node"
             );
+        }
+        if let Some((_, address)) = options
+            .managers
+            .iter()
+            .enumerate()
+            .find(|(index, address)| options.managers[..*index].contains(address))
+        {
+            bail!("managers lists {address} twice");
         }
         let security =
             options.credentials.as_ref().map(|directory| Security::load(directory, !options.plaintext));
@@ -140,7 +174,7 @@ impl<'a> NodeProcess<'a> {
             loop_cpu: None,
             uses_io_uring: false,
         };
-        Ok(Self { options, log_writer, directory, driver_settings, described_engine: None })
+        Ok(Self { options, role, log_writer, directory, driver_settings, described_engine: None })
     }
 
     /// Opens the node and runs it. Returns only if it cannot start; otherwise it ends the process.
@@ -153,7 +187,10 @@ impl<'a> NodeProcess<'a> {
         let disk = Arc::new(FileDisk::new(&self.directory.create_subdirectory("log")?));
         let storage = SharedStorage { disk, engine };
         let peer_address = self.driver_settings.peer_address.clone();
+        let security = self.driver_settings.security.clone();
         let driver = Driver::new(self.driver_settings, &storage)?;
+        let users_directory = self.options.credentials.clone().filter(|_| self.role == "server");
+        start_node_reloader(driver.get_handle(), security, users_directory)?;
         if let Some(address) = &self.options.metrics_listen {
             let (handle, data_directory) = (driver.get_handle(), self.options.data_dir.clone());
             serve_monitoring(bind_listener(resolve_address(address)?)?, move || {
@@ -163,6 +200,7 @@ impl<'a> NodeProcess<'a> {
                     storage_metrics::describe_disk(&data_directory, report);
                     engine.inspect(|engine| engine.describe_engine(report));
                 });
+                describe_reload(&mut report);
                 Some(report)
             })?;
         }

@@ -1,9 +1,10 @@
 //! `rushkv server`.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rushkv_replication::{
     CopyPacing, DAMAGED_MARKER, Quarantine, ReplicationSettings, has_marker, mark_damage,
 };
@@ -15,8 +16,9 @@ use rushkv_types::storage::Storage;
 use super::damaged_store::empty_released_store;
 use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
+use crate::admin::format_bytes;
 use crate::credentials::read_users;
-use crate::size::parse_size;
+use crate::size::{parse_rate, parse_size};
 
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
 
@@ -55,7 +57,7 @@ pub struct ServerOptions {
 struct TuningOptions {
     /// The largest number of client connections.
     #[arg(long, value_name = "COUNT")]
-    max_clients: Option<usize>,
+    max_clients: Option<NonZero<usize>>,
     /// The age from which a write of a Redis client gets TIMEDOUT instead of an error that clients retry. Keep it
     /// below their timeouts [default: 700].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -64,13 +66,13 @@ struct TuningOptions {
     #[arg(long, value_name = "MILLISECONDS")]
     min_eviction_timeout: Option<u32>,
     /// The upper bound of that timeout.
-    #[arg(long, value_name = "MILLISECONDS")]
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     max_eviction_timeout: Option<u32>,
     /// The rate below which snapshot copies do not slow down, in bytes per second.
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     min_copy_rate: Option<u64>,
     /// The highest rate of snapshot copies, in bytes per second.
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     max_copy_rate: Option<u64>,
     /// Always copy at --max-copy-rate instead of adapting to latency.
     #[arg(long)]
@@ -90,7 +92,7 @@ struct TuningOptions {
 
 impl TuningOptions {
     fn apply_options(&self, settings: &mut ServerSettings) -> anyhow::Result<()> {
-        settings.max_connections = self.max_clients.unwrap_or(settings.max_connections);
+        settings.max_connections = self.max_clients.map_or(settings.max_connections, NonZero::get);
         let replication = &mut settings.replication;
         for (option, setting) in [
             (self.late_write_timeout, &mut settings.late_write_timeout),
@@ -105,9 +107,11 @@ impl TuningOptions {
             replication.min_eviction_timeout,
             replication.max_eviction_timeout
         );
-        ensure!(self.max_copy_rate != Some(0), "max-copy-rate must be above 0");
-        ensure!(self.min_copy_rate != Some(0), "min-copy-rate must be above 0");
         replication.max_copy_rate = self.max_copy_rate.unwrap_or(replication.max_copy_rate);
+        if let Some(min_rate) = self.min_copy_rate.filter(|rate| *rate > replication.max_copy_rate) {
+            let [min_rate, max_rate] = [min_rate, replication.max_copy_rate].map(format_bytes);
+            bail!("min-copy-rate {min_rate} exceeds max-copy-rate {max_rate}");
+        }
         replication.min_copy_rate =
             self.min_copy_rate.unwrap_or(replication.min_copy_rate).min(replication.max_copy_rate);
         if self.fixed_copy_rate {

@@ -17,6 +17,7 @@ pub use restore::{check_backup, restore_backup};
 use self::format::Manifest;
 use super::status::format_bytes;
 use super::write_output;
+use crate::size::parse_rate;
 
 /// The arguments of `admin backup` and `admin restore`.
 #[derive(clap::Args)]
@@ -29,11 +30,6 @@ pub struct BackupOptions {
     /// Limits the transfer to this many bytes per second, such as 100MiB. The default is no limit.
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     max_rate: Option<u64>,
-}
-
-fn parse_rate(text: &str) -> Result<u64, String> {
-    let rate = crate::size::parse_size(text)?;
-    if rate == 0 { Err("the rate must be positive".to_owned()) } else { Ok(rate) }
 }
 
 /// Prints the totals of `manifest`. `action` is a verb in the past tense.

@@ -1,0 +1,35 @@
+//! Reloads credentials on SIGHUP. Unlike a watch on the files, a signal never sees a half-written one.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rushkv_metrics::Report;
+use signal_hook::consts::SIGHUP;
+use signal_hook::iterator::Signals;
+
+static HAS_RELOAD_FAILED: AtomicBool = AtomicBool::new(false);
+
+/// Calls `reload_credentials` at each SIGHUP, and passes a description of the result to `log_result`. A reload that
+/// fails must change nothing.
+pub fn start_reloader(
+    reload_credentials: impl Fn() -> anyhow::Result<()> + Send + 'static,
+    log_result: fn(Result<&str, &str>),
+) -> std::io::Result<()> {
+    let mut signals = Signals::new([SIGHUP])?;
+    let handle_signals = move || {
+        for _ in signals.forever() {
+            let result = reload_credentials();
+            HAS_RELOAD_FAILED.store(result.is_err(), Relaxed);
+            match result {
+                Ok(()) => log_result(Ok("reloaded the credentials")),
+                Err(error) => log_result(Err(&format!("kept the previous credentials: {error:#}"))),
+            }
+        }
+    };
+    std::thread::Builder::new().name("reload".to_owned()).spawn(handle_signals).map(drop)
+}
+
+/// Adds the result of the latest reload to `report`.
+pub fn describe_reload(report: &mut Report) {
+    let help = "1 if the latest SIGHUP found invalid credentials, and the previous ones are still in use.";
+    report.add_gauge("credentials_reload_failed", help, HAS_RELOAD_FAILED.load(Relaxed));
+}

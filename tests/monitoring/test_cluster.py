@@ -1,0 +1,245 @@
+"""Checks what an operator sees of faults in a real cluster: metrics, logs, `SLOWLOG` and `rushkv admin`."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+import unittest
+import urllib.error
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+import redis
+from dev_cluster import TIMEOUT_SECONDS, DevCluster, wait_until
+from test_rules import REPOSITORY, RULES_PATH, list_dashboard_queries
+
+RELEASED_SERVER_METRICS = [
+    "reads_total",
+    "writes_total",
+    'commit_latency_seconds_bucket{le="0.000064"}',
+    'commit_latency_seconds_bucket{le="16.777216"}',
+    "refusals_total",
+    "uncertain_writes_total",
+    "cache_hits_total",
+    "cache_misses_total",
+    "cache_bytes",
+    "cache_budget_bytes",
+    "primaries",
+    "replicas",
+    'turn_duration_seconds_bucket{le="0.0025"}',
+    "turn_duration_seconds_sum",
+    "peer_rejections_total",
+]
+
+
+def fetch_path(node: Any, path: str) -> tuple[int, str]:
+    try:
+        with urllib.request.urlopen(f"http://{node['metrics_address']}{path}") as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        error.close()
+        return error.code, ""
+
+
+def fetch_metrics(*nodes: Any) -> dict[str, float]:
+    """Returns the sum of each series over `nodes`, without the prefix of its name."""
+    totals: dict[str, float] = {}
+    for node in nodes:
+        for series, value in re.findall(r"^rushkv_(\S+) (\S+)$", fetch_path(node, "/metrics")[1], re.MULTILINE):
+            totals[series] = totals.get(series, 0) + float(value)
+    return totals
+
+
+def connect_server(address: str, **options: Any) -> redis.Redis:
+    return redis.Redis.from_url(f"redis://{address}", socket_timeout=TIMEOUT_SECONDS, **options)
+
+
+def execute_on_primary(address: str, *arguments: str) -> Any:
+    """Runs a command, and follows redirects."""
+    while True:
+        with connect_server(address) as connection:
+            try:
+                return connection.execute_command(*arguments)
+            except redis.exceptions.MovedError as error:
+                address = f"{error.host}:{error.port}"
+
+
+class ClusterTest(unittest.TestCase):
+    def test_metrics_cover_the_release_the_alerts_the_dashboard_and_the_docs(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        servers, managers = list(cluster.servers.values()), list(cluster.managers.values())
+        for arguments in [("SET", "key", "1"), ("GET", "key"), ("BLPOP", "absent", "0.05")]:
+            execute_on_primary(servers[0]["address"], *arguments)
+        wait_until(lambda: "cluster_partitions" in fetch_metrics(*managers), "a manager leader")
+        metrics = fetch_metrics(*servers, *managers)
+        self.assertEqual([name for name in RELEASED_SERVER_METRICS if name not in metrics], [])
+        latency_counts = [name for name in metrics if name.startswith("request_latency_seconds_count")]
+        labels = sorted(name.partition("{")[2] for name in latency_counts)
+        self.assertEqual(labels, ['command="get",kind="read"}', 'command="set",kind="write"}'])
+        self.assertEqual(metrics["cluster_partitions"], cluster.partition_count)
+        self.assertGreater(metrics["log_write_seconds_count"], 0)
+
+        exported_names = {series.partition("{")[0] for series in metrics}
+        used_names = re.findall(r"rushkv_(\w+)", RULES_PATH.read_text() + " ".join(list_dashboard_queries()))
+        self.assertEqual(set(used_names) - exported_names, set())
+        section = (REPOSITORY / "docs/monitoring.md").read_text().split("## Metrics")[1].split("\n## ")[0]
+        first_cells = " ".join(re.findall(r"^\| (`.*?) \|", section, re.MULTILINE))
+        family_names = {name.removesuffix("_count") for name in exported_names} | {"events_total"}
+        self.assertEqual(set(re.findall(r"`(\w+)", first_cells)) - family_names, set())
+        for node in servers + managers:
+            text = fetch_path(node, "/metrics")[1]
+            subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+
+    def test_pause_and_failover_are_logged_measured_and_explained(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        frozen, *others = cluster.servers.values()
+        address, started_at = frozen["address"], time.strftime("%Y-%m-%d %H:%M:%S")
+        connection = self.enterContext(connect_server(address)).connection_pool.get_connection()
+        outage_count = 'reconfiguration_outage_seconds_count{change="primary"}'
+        with cluster.freeze_server(address):
+            connection.send_command("GET", "key")
+            wait_until(lambda: fetch_metrics(*others)[outage_count] > 0, "a measured failover")
+        with contextlib.suppress(redis.exceptions.MovedError):
+            connection.read_response()
+        # The outage is measured for a second, so the freeze was longer.
+        self.assertGreater(fetch_metrics(frozen)["pause_seconds_sum"], 0.5)
+        self.assertEqual(fetch_metrics(frozen)['slow_requests_total{cause="pause"}'], 1)
+        self.assertGreater(fetch_metrics(*others)[outage_count.replace("count", "sum")], 0.01)
+        log_path = Path(frozen["data_dir"] + ".log")
+        wait_until(lambda: "the process was paused" in log_path.read_text(), "a log line about the pause")
+
+        wait_until(lambda: cluster.fetch_status()["healthy"], "the return of the server")
+        explanation = json.loads(cluster.run_admin("explain", started_at, "--duration=600", "--json"))
+        self.assertEqual((explanation["causes"][0]["cause"], explanation["slow_count"]), ("pause", 1))
+        self.assertEqual(explanation["servers"][0]["address"], address)
+        text = cluster.run_admin("explain")
+        self.assertRegex(text, r"Reads +1, p99 .*, OVER the target")
+        self.assertRegex(text, f"{address}.*paused")
+        self.assertIn(f"took over as primary from {address}", text)
+
+    def test_slow_commit_enters_the_slow_log(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        partitions = cluster.fetch_status()["partitions"]
+        key = "{a}" + "k" * 100
+        partition = partitions[redis.crc.key_slot(key.encode()) * len(partitions) // 16384]
+        primary = self.enterContext(connect_server(partition["primary"]))
+        primary.set(key, "cached")
+        primary.slowlog_reset()
+        connection = primary.connection_pool.get_connection()
+        with cluster.freeze_server(partition["backups"][0]), cluster.freeze_server(partition["backups"][1]):
+            write_count = primary.info()["writes"]
+            connection.send_command("SET", key, "value")
+            wait_until(lambda: primary.info()["writes"] > write_count, "the execution of the write")
+            time.sleep(0.05)
+        self.assertEqual(connection.read_response(), b"OK")
+        (entry,) = primary.slowlog_get()
+        self.assertGreaterEqual(entry["duration"], 50_000)
+        self.assertRegex(entry["command"].decode(), r"^SET \{a\}k+(\.\.\. \(55 more bytes\))? ")
+
+    def test_loss_of_three_servers_and_then_the_managers_is_reported(self) -> None:
+        cluster = self.enterContext(DevCluster(server_count=4))
+        (survivor, *victims), managers = cluster.servers.values(), list(cluster.managers.values())
+        self.assertEqual(fetch_path(survivor, "/ready")[0], 200)
+        for victim in victims:
+            cluster.stop_server(victim["address"], signal.SIGKILL)
+
+        def is_outage_reported() -> bool:
+            metrics = fetch_metrics(survivor, *managers)
+            return (
+                metrics.get("cluster_unavailable_partitions") == cluster.partition_count
+                and metrics["cluster_single_copy_partitions"] == metrics["replicas"]
+                and metrics['cluster_servers{state="down"}'] == len(victims)
+                and metrics["unavailable_primaries"] > 0
+                and fetch_path(survivor, "/ready")[0] == 503
+            )
+
+        wait_until(is_outage_reported, "metrics of the outage")
+        self.assertEqual(fetch_path(survivor, "/health")[0], 200)
+        for manager in managers:
+            os.kill(manager["pid"], signal.SIGKILL)
+        command = [os.environ["RUSHKV"], "admin", f"--address={cluster.address}"]
+        with subprocess.Popen([*command, "status"], stderr=subprocess.PIPE, text=True) as status:
+            self.assertIn("Missing  the managers' events", cluster.run_admin("explain"))
+            self.assertIn("no manager has answered", status.communicate()[1])
+
+    def test_balance_wait_names_the_server_that_it_waits_for(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        address = next(iter(cluster.servers))
+
+        def fetch_server() -> Any:
+            return next(server for server in cluster.fetch_status()["servers"] if server["address"] == address)
+
+        # Each fault doubles the time for which a server must work before it gets primaries again.
+        for _ in range(2):
+            with cluster.freeze_server(address):
+                wait_until(lambda: fetch_server()["state"] == "down", "the absence of the server")
+            wait_until(lambda: fetch_server()["state"] == "up", "the return of the server")
+        command = [os.environ["RUSHKV"], "admin", f"--address={cluster.address}", "balance", "wait"]
+        progress = subprocess.run(command, check=True, capture_output=True, text=True).stderr
+        self.assertRegex(progress, rf"\d+ moves wait until {address}, which started or failed recently")
+        self.assertGreaterEqual(fetch_server()["primary_count"], cluster.partition_count // 3)
+
+    def test_hangup_reloads_users_and_certificates(self) -> None:
+        cluster = self.enterContext(DevCluster(is_secure=True))
+        nodes = [*cluster.servers.values(), *cluster.managers.values()]
+        address, node_directory = nodes[0]["address"], cluster.secrets / "node"
+        old_authority = cluster.directory / "old.pem"
+        old_authority.write_text((node_directory / "ca.pem").read_text())
+
+        def run_credentials(*arguments: object) -> None:
+            subprocess.run([os.environ["RUSHKV"], "credentials", *map(str, arguments)], check=True, capture_output=True)
+
+        def connect_user(name: str, authority: Path) -> redis.Connection:
+            password = (cluster.secrets / "clients" / name / "password").read_text().strip()
+            connection = redis.SSLConnection(
+                host="127.0.0.1", port=int(address.split(":")[1]), username=name, password=password, ssl_ca_certs=authority
+            )
+            self.addCleanup(connection.disconnect)
+            connection.connect()
+            return connection
+
+        def fetch_user_name(connection: redis.Connection) -> str:
+            connection.send_command("CLIENT", "INFO")
+            return str(re.findall(r"user=(\w+)", str(connection.read_response()))[0])
+
+        def reload_credentials(expected_line: str) -> None:
+            for node in nodes:
+                log_path = Path(node["data_dir"] + ".log")
+                offset = len(log_path.read_text())
+                os.kill(node["pid"], signal.SIGHUP)
+                wait_until(lambda: expected_line in log_path.read_text()[offset:], expected_line)  # noqa: B023
+
+        run_credentials("add-user", cluster.secrets, "inbox", "--role=read-write")
+        self.assertRaises(redis.AuthenticationError, connect_user, "inbox", old_authority)
+        reload_credentials("reloaded the credentials")
+        inbox, default = connect_user("inbox", old_authority), connect_user("default", old_authority)
+
+        # Removing the second user renumbers the third. An invalid certificate must hold back that change too.
+        users_path = node_directory / "users.toml"
+        users = users_path.read_text().split("[[users]]")
+        users_path.write_text("[[users]]".join(user for user in users if 'name = "default"' not in user))
+        run_credentials("create", cluster.directory / "new")
+        new_directory = cluster.directory / "new/node"
+        for name in ["node.pem", "node.key"]:
+            (node_directory / name).write_text((new_directory / name).read_text())
+        reload_credentials("kept the previous credentials: node.pem is not valid under ca.pem")
+        self.assertEqual(fetch_metrics(*nodes)["credentials_reload_failed"], len(nodes))
+        self.assertEqual(fetch_user_name(connect_user("default", old_authority)), "default")
+
+        for directory in [node_directory, cluster.secrets / "clients/admin"]:
+            (directory / "ca.pem").write_text((new_directory / "ca.pem").read_text())
+        reload_credentials("reloaded the credentials")
+        self.assertEqual(fetch_metrics(*nodes)["credentials_reload_failed"], 0)
+        self.assertEqual(fetch_user_name(inbox), "inbox")
+        self.assertRaises(redis.ConnectionError, fetch_user_name, default)
+        self.assertRaises(redis.AuthenticationError, connect_user, "default", new_directory / "ca.pem")
+        self.assertRaisesRegex(redis.ConnectionError, "CERTIFICATE", connect_user, "inbox", old_authority)
+        # A restarted server trusts only the new authority, and is trusted only under it.
+        cluster.stop_server(address, signal.SIGKILL)
+        cluster.start_server(address)
+        wait_until(lambda: "incarnation 2" in cluster.run_admin("status"), "the registration of the server")
+        cluster.wait_until_healthy()
