@@ -9,7 +9,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -56,9 +56,16 @@ def run_subcommand(*arguments: str) -> Iterator[str]:
 class DevCluster(contextlib.ExitStack):
     """A cluster in a temporary directory. It runs from `__enter__` to `__exit__`."""
 
-    def __init__(self, server_count: int = 3, partition_count: int = 32, is_secure: bool = False) -> None:
+    def __init__(
+        self,
+        server_count: int = 3,
+        partition_count: int = 32,
+        is_secure: bool = False,
+        options: Sequence[str] = (),
+    ) -> None:
         super().__init__()
         self.server_count, self.partition_count, self.is_secure = server_count, partition_count, is_secure
+        self.options = options
 
     def __enter__(self) -> Self:
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="rushkv-test-")))
@@ -74,7 +81,9 @@ class DevCluster(contextlib.ExitStack):
         options += [f"--base-port={base_port}", f"--data-dir={self.directory}/data"]
         if self.is_secure:
             options.append(f"--credentials={self.secrets}")
-        nodes = json.loads(self.enter_context(run_subcommand("dev", "--json", *options)))["nodes"]
+        nodes = json.loads(self.enter_context(run_subcommand("dev", "--json", *options, *self.options)))[
+            "nodes"
+        ]
         self.servers = {node["address"]: node for node in nodes if node["role"] == "server"}
         self.managers = {node["address"]: node for node in nodes if node["role"] == "manager"}
         self.address = ",".join(self.servers)

@@ -49,7 +49,9 @@ def fetch_metrics(*nodes: Any) -> dict[str, float]:
     """Returns the sum of each series over `nodes`, without the prefix of its name."""
     totals: dict[str, float] = {}
     for node in nodes:
-        for series, value in re.findall(r"^rushkv_(\S+) (\S+)$", fetch_path(node, "/metrics")[1], re.MULTILINE):
+        for series, value in re.findall(
+            r"^rushkv_(\S+) (\S+)$", fetch_path(node, "/metrics")[1], re.MULTILINE
+        ):
             totals[series] = totals.get(series, 0) + float(value)
     return totals
 
@@ -101,8 +103,8 @@ class ClusterTest(unittest.TestCase):
         connection = self.enterContext(connect_server(address)).connection_pool.get_connection()
         outage_count = 'reconfiguration_outage_seconds_count{change="primary"}'
         with cluster.freeze_server(address):
-            connection.send_command("GET", "key")
             wait_until(lambda: fetch_metrics(*others)[outage_count] > 0, "a measured failover")
+            connection.send_command("GET", "key")
         with contextlib.suppress(redis.exceptions.MovedError):
             connection.read_response()
         # The outage is measured for a second, so the freeze was longer.
@@ -166,21 +168,21 @@ class ClusterTest(unittest.TestCase):
             self.assertIn("Missing  the managers' events", cluster.run_admin("explain"))
             self.assertIn("no manager has answered", status.communicate()[1])
 
-    def test_balance_wait_names_the_server_that_it_waits_for(self) -> None:
+    def test_balance_wait_outlasts_the_stability_period_of_a_failed_server(self) -> None:
         cluster = self.enterContext(DevCluster())
         address = next(iter(cluster.servers))
 
         def fetch_server() -> Any:
-            return next(server for server in cluster.fetch_status()["servers"] if server["address"] == address)
+            return next(
+                server for server in cluster.fetch_status()["servers"] if server["address"] == address
+            )
 
         # Each fault doubles the time for which a server must work before it gets primaries again.
         for _ in range(2):
             with cluster.freeze_server(address):
                 wait_until(lambda: fetch_server()["state"] == "down", "the absence of the server")
             wait_until(lambda: fetch_server()["state"] == "up", "the return of the server")
-        command = [os.environ["RUSHKV"], "admin", f"--address={cluster.address}", "balance", "wait"]
-        progress = subprocess.run(command, check=True, capture_output=True, text=True).stderr
-        self.assertRegex(progress, rf"\d+ moves wait until {address}, which started or failed recently")
+        cluster.run_admin("balance", "wait")
         self.assertGreaterEqual(fetch_server()["primary_count"], cluster.partition_count // 3)
 
     def test_hangup_reloads_users_and_certificates(self) -> None:
@@ -191,18 +193,24 @@ class ClusterTest(unittest.TestCase):
         old_authority.write_text((node_directory / "ca.pem").read_text())
 
         def run_credentials(*arguments: object) -> None:
-            subprocess.run([os.environ["RUSHKV"], "credentials", *map(str, arguments)], check=True, capture_output=True)
+            subprocess.run(
+                [os.environ["RUSHKV"], "credentials", *map(str, arguments)], check=True, capture_output=True
+            )
 
-        def connect_user(name: str, authority: Path) -> redis.Connection:
+        def connect_user(name: str, authority: Path) -> Any:
             password = (cluster.secrets / "clients" / name / "password").read_text().strip()
-            connection = redis.SSLConnection(
-                host="127.0.0.1", port=int(address.split(":")[1]), username=name, password=password, ssl_ca_certs=authority
+            connection: Any = redis.SSLConnection(
+                host="127.0.0.1",
+                port=int(address.split(":")[1]),
+                username=name,
+                password=password,
+                ssl_ca_certs=authority,
             )
             self.addCleanup(connection.disconnect)
             connection.connect()
             return connection
 
-        def fetch_user_name(connection: redis.Connection) -> str:
+        def fetch_user_name(connection: Any) -> str:
             connection.send_command("CLIENT", "INFO")
             return str(re.findall(r"user=(\w+)", str(connection.read_response()))[0])
 

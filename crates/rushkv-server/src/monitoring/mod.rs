@@ -21,7 +21,7 @@ use crate::execution::Submission;
 use crate::local::{CommandResult, Invocation, parse_integer_argument};
 use crate::request::{Destination, Operation, Origin};
 
-/// The input that waited during a pause has been read this long after its end.
+/// The input that waited during a pause has been read this long after the end of the next turn.
 const PAUSE_BACKLOG_PERIOD: Duration = Duration::from_millis(5);
 /// Limits the time and the size of a reply of `RKV.HISTORY`.
 const MAX_HISTORY_STEP_COUNT: u64 = 360;
@@ -45,6 +45,8 @@ pub(crate) struct Monitor {
     slow_counts: [u64; DelayCause::ALL.len()],
     pause_detector: PauseDetector,
     latest_pause: Pause,
+    /// Input that is read earlier may have waited during `latest_pause`.
+    backlog_ends_at: Instant,
     turn_started_at: Option<Instant>,
     history: HistoryRecorder,
     /// The totals that `history` includes, and the time in turns since.
@@ -76,6 +78,7 @@ impl Default for Monitor {
             slow_counts: Default::default(),
             pause_detector: PauseDetector::default(),
             latest_pause: Pause::default(),
+            backlog_ends_at: Instant::ZERO,
             turn_started_at: None,
             history: HistoryRecorder::default(),
             recorded_totals: Totals::default(),
@@ -92,16 +95,17 @@ impl Monitor {
     pub(crate) fn begin_turn(&mut self, now: Instant) {
         if self.turn_started_at.is_none() {
             self.turn_started_at = Some(now);
-            self.latest_pause = self.pause_detector.begin_turn(now).unwrap_or(self.latest_pause);
+            if let Some(pause) = self.pause_detector.begin_turn(now) {
+                (self.latest_pause, self.backlog_ends_at) = (pause, Instant::NEVER);
+            }
         }
     }
 
     /// Returns when input that is read at `now` arrived, given the connection's previous arrival.
     #[inline]
     pub(crate) fn estimate_arrival(&self, previous_arrival: Instant, now: Instant) -> Instant {
-        let Pause { started_at, duration } = self.latest_pause;
-        let has_waited = now < started_at + duration + PAUSE_BACKLOG_PERIOD && previous_arrival < started_at;
-        if has_waited { started_at } else { now }
+        let started_at = self.latest_pause.started_at;
+        if now < self.backlog_ends_at && previous_arrival < started_at { started_at } else { now }
     }
 
     /// Starts to time a request of the current input, unless it is part of a task or may block on purpose.
@@ -155,7 +159,11 @@ impl Server {
         }
         let started_at = self.monitor.turn_started_at.take().unwrap_or(now);
         self.monitor.busy_duration += now - started_at;
-        if let Some(pause) = self.monitor.pause_detector.begin_turn(started_at) {
+        if self.monitor.backlog_ends_at == Instant::NEVER {
+            self.monitor.backlog_ends_at = now + PAUSE_BACKLOG_PERIOD;
+        }
+        let late_start = self.monitor.pause_detector.begin_turn(started_at);
+        if let Some(pause) = late_start {
             self.record_incident(
                 "was paused: frozen, swapped out or without a core",
                 pause.started_at,
@@ -163,7 +171,9 @@ impl Server {
             );
         }
         if let Some(pause) = self.monitor.pause_detector.finish_turn(started_at, now, deadline) {
-            self.monitor.latest_pause = pause;
+            let paused_at = late_start.unwrap_or(pause).started_at;
+            self.monitor.latest_pause = Pause { started_at: paused_at, duration: now - paused_at };
+            self.monitor.backlog_ends_at = Instant::NEVER;
             self.record_incident(
                 "had a slow event loop turn, or was paused in it",
                 started_at,

@@ -172,6 +172,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn postponed_moves_name_the_server_that_is_stable_last() {
+        let build_server = |(address, stable_in_seconds): (&str, _)| ServerStatus {
+            address: address.to_owned(),
+            stable_in_seconds,
+            ..ServerStatus::default()
+        };
+        let servers = [("a:1", Some(3)), ("b:1", Some(87)), ("c:1", None)].map(build_server).into();
+        let status = ClusterStatus { postponed_moves: 995, servers, ..ClusterStatus::default() };
+        let expected = "995 moves wait until b:1, which started or failed recently, has worked for another 87 s (and 1 more";
+        assert!(format_status(&status, false, 0).unwrap().contains(expected));
+    }
+
+    #[test]
     fn large_cluster_fits_one_screen_and_shows_what_is_wrong() {
         let build_server = |index: u32| ServerStatus {
             address: format!("server-{index}:7000"),

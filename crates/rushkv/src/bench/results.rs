@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use rushkv_check::history::{CheckReport, CheckSettings, History, Operation, check_history};
-use rushkv_check::report::{LatencyHistogram, Marker, Measurement, Percentiles, Summary, render_html};
+use rushkv_check::report::{
+    LatencyHistogram, Marker, Measurement, Percentiles, Summary, Verdict, render_html,
+};
 use rushkv_check::workload::ReplyError;
 use rushkv_types::{Duration, WallTime};
 use serde::{Deserialize, Serialize};
@@ -168,6 +170,13 @@ impl RunResult {
         self.machine_indexes.len() >= usize::from(self.machine_count)
     }
 
+    fn check_replies(&self, summary: &Summary, check: Option<&CheckReport>) -> anyhow::Result<()> {
+        ensure!(self.wrong_count == 0, "{} replies were wrong", self.wrong_count);
+        ensure!(check.is_none_or(|check| check.violations.is_empty()), "the recorded history has violations");
+        ensure!(summary.achieved_ops_per_s > 0.0 || self.errors.is_empty(), "no request succeeded");
+        Ok(())
+    }
+
     /// Checks the history, prints the report, and returns an error if any reply was wrong.
     pub fn print_report(mut self, options: &ReportOptions, clock_error: Duration) -> anyhow::Result<()> {
         let (partition_count, expiry_tolerance) = (self.partition_count, options.expiry_tolerance);
@@ -197,18 +206,27 @@ impl RunResult {
             fs::write(path, self.measurement.format_timeline())
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
+        let result = self.check_replies(&summary, check.as_ref());
         if let Some(path) = &options.html {
             let markers =
                 options.markers.as_deref().map(|path| read_markers(path, self.measurement.start_time));
             let title = format!("Workload {}, {} protocol", self.workload, self.protocol);
-            let page =
-                render_html(&title, &notes, &self.measurement, &markers.transpose()?.unwrap_or_default());
+            let verdict = match &result {
+                Ok(()) => {
+                    Verdict::Passed("no reply was wrong. Latency is not part of this verdict".to_owned())
+                }
+                Err(error) => Verdict::Failed(error.to_string()),
+            };
+            let page = render_html(
+                &title,
+                &verdict,
+                &notes,
+                &self.measurement,
+                &markers.transpose()?.unwrap_or_default(),
+            );
             fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
         }
-        ensure!(self.wrong_count == 0, "{} replies were wrong", self.wrong_count);
-        ensure!(check.is_none_or(|check| check.violations.is_empty()), "the recorded history has violations");
-        ensure!(summary.achieved_ops_per_s > 0.0 || self.errors.is_empty(), "no request succeeded");
-        Ok(())
+        result
     }
 
     fn build_notes(&self, check: Option<&CheckReport>) -> Vec<String> {

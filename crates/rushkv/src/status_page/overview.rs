@@ -61,12 +61,12 @@ fn render_totals(status: &ClusterStatus, latency: &ClusterLatency) -> Markup {
             format_count(status.pending_moves),
         ),
         (
-            "Failovers / evictions",
+            "Failovers/evictions",
             format!("{} / {}", format_count(counters.failovers), format_count(counters.evictions)),
         ),
     ];
     let recent_start_ms = latency.get_recent_start();
-    let period = format!(", last {} min", (latency.period.end_ms - recent_start_ms) / 60_000);
+    let period = format!(", {} min", (latency.period.end_ms - recent_start_ms) / 60_000);
     html! {
         dl #totals {
             (render_p99_totals(&latency.sum_steps(recent_start_ms).latencies, &period))

@@ -32,8 +32,7 @@ pub struct Snapshot {
 
 #[derive(Default)]
 struct State {
-    /// The cluster id, and some of its servers.
-    learned: (Option<String>, Vec<String>),
+    learned_addresses: Vec<String>,
     /// By name and password. Only a server's acceptance of both adds an entry, and its refusal removes it.
     snapshots: BTreeMap<Option<(String, String)>, Snapshot>,
 }
@@ -70,18 +69,13 @@ impl Sessions {
         let key = credentials.clone().map(|Credentials { user, password }| (user, password));
         let mut config = self.config.clone();
         config.settings.credentials = credentials.or(config.settings.credentials);
-        let client = AdminClient::new(config.clone());
-        let (cluster, learned_addresses) = self.lock_state().learned.clone();
-        config.settings.addresses.extend(learned_addresses);
-        let mut result = AdminClient::new(config).fetch_status_within(STATUS_TIMEOUT).await;
-        // A learned address may have passed to a server of another cluster, so only a configured one can change the id.
-        if result.as_ref().is_ok_and(|status| cluster.is_some_and(|cluster| cluster != status.cluster)) {
-            result = client.fetch_status_within(STATUS_TIMEOUT).await;
-        }
+        config.settings.addresses.extend(self.lock_state().learned_addresses.iter().cloned());
+        let client = AdminClient::new(config);
+        let result = client.fetch_status_within(STATUS_TIMEOUT).await;
         let mut state = self.lock_state();
         match result {
             Ok(status) => {
-                state.learned = (Some(status.cluster.clone()), select_addresses(&status));
+                state.learned_addresses = select_addresses(&status);
                 let pool =
                     state.snapshots.get(&key).map_or(client.get_pool(), |snapshot| &snapshot.pool).clone();
                 let snapshot =
