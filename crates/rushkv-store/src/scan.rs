@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_commands::{Header, Keyspace};
+use rushkv_commands::{Change, Header, Keyspace, Mutation};
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Version, WallTime};
 
-use crate::apply::SortedWrites;
-use crate::fragments::join_fragments;
+use crate::fragments::FragmentJoiner;
 use crate::layout;
-use crate::object::OwnedHeader;
+use crate::object::{HeaderFields, OwnedHeader, strip_value};
 use crate::partition::read_stored_state;
+use crate::payload::Payload;
 use crate::{KeyPage, KeyScan, PayloadSource};
 
 /// A step of a scan ends once it has read this many bytes.
@@ -94,6 +94,52 @@ fn scan_latest_headers(
     result
 }
 
+/// The headers, without values, of the positions that one step of a key scan covers. `None` is a deleted key.
+struct KeyWindow {
+    start: u64,
+    end: Option<u64>,
+    headers: BTreeMap<(u64, Vec<u8>), Option<HeaderFields>>,
+    /// The window shrinks when it has more headers.
+    max_header_count: usize,
+    /// The time of the last payload.
+    time: Option<WallTime>,
+}
+
+impl KeyWindow {
+    /// Applies the changes of `payload` to the headers within the window. Its other mutations are only decoded.
+    fn apply_payload(&mut self, payload: &[u8]) -> StorageResult<()> {
+        let payload = Payload::decode_payload(payload)?;
+        self.time = Some(payload.state.time);
+        if payload.clears_partition {
+            (self.end, self.headers) = (None, BTreeMap::new());
+        }
+        for mutation in payload.iter_mutations() {
+            let Mutation { key, change } = mutation?;
+            let header = match (key.keyspace, change) {
+                (Keyspace::User, Change::PutHeader(header)) => Some(strip_value(header)),
+                (Keyspace::User, Change::DeleteHeader) => None,
+                _ => continue,
+            };
+            let position = layout::compute_position(key.name);
+            if position >= self.start && self.end.is_none_or(|end| position < end) {
+                self.headers.insert((position, key.name.to_vec()), header);
+                self.shrink_window();
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the last position of a window that is too large, unless it is the only one.
+    fn shrink_window(&mut self) {
+        let [first, last] =
+            [self.headers.keys().next(), self.headers.keys().next_back()].map(|key| key.map(|key| key.0));
+        if let Some(end) = last.filter(|_| self.headers.len() > self.max_header_count && first != last) {
+            self.end = Some(end);
+            self.headers.split_off(&(end, Vec::new()));
+        }
+    }
+}
+
 /// Returns one step of `scan`: the stored keys, corrected by the `payloads` up to `committed_version`.
 pub(crate) fn scan_keys(
     engine: &dyn Engine,
@@ -102,53 +148,45 @@ pub(crate) fn scan_keys(
     payloads: PayloadSource,
     committed_version: Version,
 ) -> StorageResult<KeyPage> {
-    let mut committed_payloads = Vec::new();
-    payloads(&mut |version, payload| {
-        committed_payloads.extend((version <= committed_version).then(|| payload.to_vec()))
-    });
-    let committed_payloads = join_fragments(committed_payloads.iter().map(Vec::as_slice))?;
-    let sorted = SortedWrites::new(&committed_payloads)?;
-    // The cache does not know this time while a job builds it or commits to it.
-    let committed_time = sorted.state.map_or_else(|| read_stored_state(engine, replica), Ok)?.time;
-
-    let mut needs_time_commit = false;
-    let mut get_live_type = |header: Header<'_>| {
-        let is_expired = header.is_expired(scan.wall_time.max(committed_time));
-        needs_time_commit |= is_expired && !header.is_expired(committed_time);
-        (!is_expired).then_some(header.object_type)
+    let step = HeaderScan {
+        keyspace: Keyspace::User,
+        cursor: scan.cursor,
+        header_count: scan.key_count,
+        byte_count: MAX_STEP_BYTES,
     };
-    let mut types = BTreeMap::new();
-    let mut next_cursor = None;
-    if !sorted.is_cleared {
-        let step = HeaderScan {
-            keyspace: Keyspace::User,
-            cursor: scan.cursor,
-            header_count: scan.key_count,
-            byte_count: MAX_STEP_BYTES,
-        };
-        next_cursor = scan_latest_headers(engine, replica, step, |position, name, header| {
-            types.insert((position, name.to_vec()), get_live_type(header));
-            true
-        })?;
-    }
-    let positions = scan.cursor..next_cursor.unwrap_or(u64::MAX);
-    for writes in sorted.iter_keys() {
-        let (key, position) = (writes[0].key, writes[0].get_position());
-        if key.keyspace == Keyspace::User
-            && positions.contains(&position)
-            && let Some(header) = sorted.find_last_header(writes)
-        {
-            types.insert((position, key.name.to_vec()), header.and_then(&mut get_live_type));
+    let mut headers = BTreeMap::new();
+    let end = scan_latest_headers(engine, replica, step, |position, name, header| {
+        headers.insert((position, name.to_vec()), Some(strip_value(header)));
+        true
+    })?;
+    let max_header_count = 2 * scan.key_count.max(1);
+    let mut window = KeyWindow { start: scan.cursor, end, headers, max_header_count, time: None };
+    let (mut joiner, mut result) = (FragmentJoiner::default(), Ok(()));
+    payloads(&mut |version, entry| {
+        if version <= committed_version && result.is_ok() {
+            result = joiner
+                .push_entry(entry)
+                .and_then(|payload| payload.map_or(Ok(()), |bytes| window.apply_payload(&bytes)));
         }
-    }
-    let mut page = KeyPage { keys: Vec::new(), next_cursor, needs_time_commit };
+    });
+    result?;
+    // The cache does not know this time while a job builds it or commits to it.
+    let committed_time =
+        window.time.map_or_else(|| read_stored_state(engine, replica).map(|state| state.time), Ok)?;
+
+    let mut page = KeyPage { keys: Vec::new(), next_cursor: window.end, needs_time_commit: false };
     let mut last_position = None;
-    for ((position, name), object_type) in types {
+    for ((position, name), header) in window.headers {
         if last_position.replace(position) != Some(position) && page.keys.len() >= scan.key_count.max(1) {
             page.next_cursor = Some(position);
             break;
         }
-        page.keys.extend(object_type.map(|object_type| (name, object_type)));
+        match header {
+            Some(header) if !header.is_expired(scan.wall_time.max(committed_time)) => {
+                page.keys.push((name, header.object_type))
+            }
+            _ => page.needs_time_commit |= header.is_some_and(|header| !header.is_expired(committed_time)),
+        }
     }
     Ok(page)
 }
