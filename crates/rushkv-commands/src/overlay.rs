@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rushkv_types::Version;
 
@@ -151,6 +153,10 @@ impl View for Overlay<'_> {
 
     fn get_remaining_work(&self) -> u64 {
         self.base.get_remaining_work()
+    }
+
+    fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
+        self.base.get_cancellation()
     }
 
     fn charge_work(&self, work_units: u64) -> Result<(), Miss> {

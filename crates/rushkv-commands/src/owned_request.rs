@@ -55,6 +55,11 @@ impl OwnedRequest {
         }
     }
 
+    /// Returns whether the request runs a script.
+    pub fn has_script(&self) -> bool {
+        self.scripts.is_some()
+    }
+
     /// Calls `visit` with a request that equals the original one.
     pub fn visit_request<T>(&self, visit: impl FnOnce(&Request<'_>) -> T) -> T {
         let mut input = self.argument_bytes.as_slice();

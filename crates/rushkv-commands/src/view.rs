@@ -3,6 +3,9 @@
 //! Each key has a [`Header`]. A collection also has *elements*: an ordered map from bytes to bytes, whose
 //! contents are opaque to the view. A key that is absent, or that holds a string, has no elements.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use rushkv_resp::limits::LimitError;
 use rushkv_types::{Version, WallTime};
 
@@ -157,6 +160,11 @@ pub trait View {
     /// Returns the work that the request may still do, or `u64::MAX` less its work so far if there is no limit.
     fn get_remaining_work(&self) -> u64 {
         u64::MAX
+    }
+
+    /// Returns a flag that another thread sets once nobody waits for the result. It ends a script.
+    fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
+        None
     }
 
     /// Is called if a header that the request expects to be that of a collection has missed. The view may then

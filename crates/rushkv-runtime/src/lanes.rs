@@ -43,7 +43,7 @@ struct LaneSettings {
     nice_increment: i32,
 }
 
-static LANE_SETTINGS: [LaneSettings; 5] = [
+static LANE_SETTINGS: [LaneSettings; 6] = [
     LaneSettings { lane: JobLane::Log, thread_name: "log", max_threads: 1, nice_increment: 0 },
     LaneSettings {
         lane: JobLane::EngineWrite,
@@ -56,6 +56,7 @@ static LANE_SETTINGS: [LaneSettings; 5] = [
     LaneSettings { lane: JobLane::Read, thread_name: "read", max_threads: 16, nice_increment: 0 },
     LaneSettings { lane: JobLane::Bulk, thread_name: "bulk", max_threads: 3, nice_increment: 10 },
     LaneSettings { lane: JobLane::UrgentCopy, thread_name: "urgent-copy", max_threads: 3, nice_increment: 0 },
+    LaneSettings { lane: JobLane::Script, thread_name: "script", max_threads: 16, nice_increment: 5 },
 ];
 
 /// The node bounds the number of jobs that it has outstanding.

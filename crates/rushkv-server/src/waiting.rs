@@ -51,7 +51,7 @@ impl Wait {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
             Self::LongQueue(_) => "has a queue of long requests",
-            Self::Load(_) => "is waiting for the disk",
+            Self::Load(_) => "is waiting for the disk or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_) | Self::Predecessor => "was not reached before the timeout",
@@ -443,6 +443,9 @@ impl Server {
     }
 
     fn expire_request(&mut self, host: &mut dyn Host, wait: Wait, request: &ParkedRequest) {
+        if let Wait::Load(ticket) = wait {
+            self.store.cancel_request(request.header.partition, ticket);
+        }
         if self.clients.get_connection(request.header.origin.connection).is_some() {
             host.count_event("server_hold_timeout");
             self.refuse_request(

@@ -99,6 +99,8 @@ pub(crate) struct Partition {
     pub promotion: Promotion,
     /// Tells the jobs of this promotion that the engine may no longer match the cache.
     pub is_demoted: Arc<AtomicBool>,
+    /// The ticket of the last request that was offloaded, and the flag that cancels its script.
+    pub cancellation: Option<(Ticket, Arc<AtomicBool>)>,
     /// A placeholder until `is_open`.
     pub cache: Cache,
     pub is_open: bool,
@@ -137,6 +139,7 @@ impl Partition {
         Self {
             promotion,
             is_demoted: Arc::default(),
+            cancellation: None,
             cache: Cache::new(PartitionState::default(), 0, 0),
             is_open: false,
             offloaded_bytes: 0,

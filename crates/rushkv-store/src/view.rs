@@ -1,6 +1,8 @@
 //! The [`View`] of a cache for one attempt of one request.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, View};
 use rushkv_resp::limits::LimitError;
@@ -66,6 +68,8 @@ pub(crate) struct CacheView<'a> {
     remaining_work: Cell<u64>,
     /// Set once the request has loaded too much.
     pub load_error: Option<&'a LimitError>,
+    /// See [`View::get_cancellation`].
+    pub cancellation: Option<&'a Arc<AtomicBool>>,
     /// The last lookup. A command on a collection reads the header and then the elements of the same key.
     last_object: Cell<Option<(Key<'a>, &'a Object)>>,
     /// The newest pending write that was read, or 0.
@@ -86,6 +90,7 @@ impl<'a> CacheView<'a> {
             limits,
             remaining_work,
             load_error: None,
+            cancellation: None,
             last_object,
             dependency,
             loads,
@@ -217,6 +222,10 @@ impl View for CacheView<'_> {
 
     fn get_remaining_work(&self) -> u64 {
         self.remaining_work.get()
+    }
+
+    fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
+        self.cancellation.cloned()
     }
 
     fn check_load_limit(&self) -> Result<(), LimitError> {

@@ -59,6 +59,8 @@ pub enum JobLane {
     /// The scans and imports of a copy without which a partition cannot serve, in any order. They have foreground
     /// priority, and their own workers, so that they do not occupy those of [`Self::Read`].
     UrgentCopy,
+    /// Long scripts, in any order. Those of many partitions could otherwise occupy all workers of [`Self::Read`].
+    Script,
 }
 
 /// Selects the connection that carries a frame, so that copies never delay replication.

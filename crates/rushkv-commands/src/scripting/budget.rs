@@ -4,9 +4,12 @@
 //! ticks of the hook is what the script has allocated. That charges a loop which copies a long string for the
 //! bytes, and makes the times of collections depend only on the scripts.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use mlua::Lua;
+
+use crate::view::View;
 
 /// The most instructions of one script.
 pub const MAX_SCRIPT_INSTRUCTIONS: u64 = 100_000_000;
@@ -29,6 +32,7 @@ const MIN_GARBAGE_BYTES: usize = 256 << 10;
 pub(super) enum Stop {
     Instructions,
     Memory,
+    Cancellation,
     /// The session knows the reason.
     Session,
 }
@@ -40,6 +44,8 @@ pub(super) struct Usage {
     pub(super) stop: Option<Stop>,
     /// The view limits the work, because the run occupies the event loop.
     pub(super) is_inline: bool,
+    /// Ends a run whose instructions are slow but allocate nothing, such as comparisons of long strings.
+    cancellation: Option<Arc<AtomicBool>>,
     /// The size of the heap at the start of the run, at the last tick, and after the last collection.
     initial_bytes: usize,
     charged_bytes: usize,
@@ -86,15 +92,22 @@ impl Budget {
         self.0.lock().expect("a panic ends the process")
     }
 
-    /// Starts a run for which the view allows `work_units`.
-    pub(super) fn begin_run(&self, lua: &Lua, work_units: u64) -> mlua::Result<()> {
+    /// Starts a run with the work that `view` allows.
+    pub(super) fn begin_run(&self, lua: &Lua, view: &dyn View) -> mlua::Result<()> {
         let mut usage = self.lock_usage();
         usage.collect_garbage_if_due(lua)?;
         let instruction_limit =
-            work_units.saturating_mul(INSTRUCTIONS_PER_WORK_UNIT).min(MAX_SCRIPT_INSTRUCTIONS);
+            view.get_remaining_work().saturating_mul(INSTRUCTIONS_PER_WORK_UNIT).min(MAX_SCRIPT_INSTRUCTIONS);
         let (is_inline, initial_bytes) = (instruction_limit < MAX_SCRIPT_INSTRUCTIONS, usage.charged_bytes);
-        *usage =
-            Usage { instruction_count: 0, instruction_limit, stop: None, is_inline, initial_bytes, ..*usage };
+        *usage = Usage {
+            instruction_count: 0,
+            instruction_limit,
+            stop: None,
+            is_inline,
+            cancellation: view.get_cancellation(),
+            initial_bytes,
+            ..*usage
+        };
         let max_bytes = MAX_SCRIPT_MEMORY_BYTES.min(instruction_limit as usize * BYTES_PER_INSTRUCTION);
         lua.set_memory_limit(initial_bytes + max_bytes).map(drop)
     }
@@ -120,6 +133,9 @@ impl Budget {
     /// Charges `instruction_count`, and the allocations since the last tick.
     pub(super) fn handle_tick(&self, lua: &Lua, instruction_count: u64) -> mlua::Result<()> {
         let (mut usage, used_bytes) = (self.lock_usage(), lua.used_memory());
+        if usage.cancellation.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)) {
+            return Err(usage.stop_run(Stop::Cancellation));
+        }
         let mut extra_count = used_bytes.saturating_sub(usage.charged_bytes) / BYTES_PER_INSTRUCTION;
         if usage.is_inline {
             extra_count += used_bytes.saturating_sub(usage.initial_bytes) / HEAP_BYTES_PER_INLINE_INSTRUCTION;

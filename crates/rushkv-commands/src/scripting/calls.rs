@@ -118,7 +118,7 @@ impl Session<'_> {
             view_instruction_count: 0,
             abort: None,
         });
-        let result = interpreter.budget.begin_run(&interpreter.lua, view.get_remaining_work());
+        let result = interpreter.budget.begin_run(&interpreter.lua, view);
         let result =
             result.and_then(|()| run_function(interpreter, function, &session, inputs, &mut context.reply));
         interpreter.lua.set_memory_limit(0).expect("the interpreter has its own allocator");
@@ -141,6 +141,7 @@ impl Session<'_> {
             (None, Some(_)) if usage.is_inline => {
                 Err(self.view.charge_work(u64::MAX).expect_err("the view limits the work").into())
             }
+            (None, Some(Stop::Cancellation)) => Err("ERR script was cancelled, and had no effect".into()),
             (None, Some(Stop::Memory)) => Err(format!(
                 "ERR script exceeds the memory limit of {MAX_SCRIPT_MEMORY_BYTES} bytes, and had no effect"
             )

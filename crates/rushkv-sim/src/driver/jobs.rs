@@ -13,12 +13,12 @@ use serde::{Deserialize, Serialize};
 use super::machine::Input;
 use super::{Action, Device, Endpoint, MICROSECOND, Step, Time, World, draw_latency};
 
-const LANE_COUNT: usize = 5;
+const LANE_COUNT: usize = 6;
 
 fn get_worker_count(lane: JobLane) -> usize {
     match lane {
         JobLane::Log | JobLane::EngineWrite => 1,
-        JobLane::Read => 4,
+        JobLane::Read | JobLane::Script => 4,
         JobLane::Bulk => 2,
         JobLane::UrgentCopy => 3,
     }
@@ -39,7 +39,7 @@ pub enum JobClass {
 impl JobClass {
     fn from_lane(lane: JobLane) -> Self {
         match lane {
-            JobLane::Read => Self::Read,
+            JobLane::Read | JobLane::Script => Self::Read,
             JobLane::Log | JobLane::EngineWrite => Self::Write,
             JobLane::Bulk | JobLane::UrgentCopy => Self::Bulk,
         }
@@ -137,7 +137,9 @@ impl World {
         let mean_latency_us = match lane {
             JobLane::Log => self.hardware.sync_latency_us,
             JobLane::EngineWrite => 4 * self.hardware.sync_latency_us,
-            JobLane::Read | JobLane::Bulk | JobLane::UrgentCopy => self.hardware.read_latency_us,
+            JobLane::Read | JobLane::Script | JobLane::Bulk | JobLane::UrgentCopy => {
+                self.hardware.read_latency_us
+            }
         };
         let mean_latency = mean_latency_us * MICROSECOND + if is_delayed { delay } else { 0 };
         let tail = self.hardware.get_calibration().disk_tail;

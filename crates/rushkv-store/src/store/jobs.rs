@@ -72,6 +72,7 @@ impl Store {
     pub fn demote_partition(&mut self, id: PartitionId) {
         let Some(partition) = self.partitions.get_mut(id as usize).and_then(Option::take) else { return };
         partition.is_demoted.store(true, Ordering::SeqCst);
+        partition.cancellation.iter().for_each(|(_, flag)| flag.store(true, Ordering::Relaxed));
         self.promoted_partitions.remove(&id);
         self.fragmented_writes.remove(&id);
         self.statistics.used_bytes -= partition.get_byte_count();

@@ -44,6 +44,7 @@ pub(super) struct OffloadedRequest {
     ticket: Ticket,
     written_version: Version,
     is_demoted: Arc<AtomicBool>,
+    cancellation: Arc<AtomicBool>,
 }
 
 /// The result of a request that ran in a job. It waits for the request's next attempt.
@@ -93,7 +94,7 @@ impl OffloadedRequest {
             loop {
                 let load_error = check_loaded_bytes(cache).err();
                 let mut view = CacheView::new(cache, true, limits);
-                view.load_error = load_error.as_ref();
+                (view.load_error, view.cancellation) = (load_error.as_ref(), Some(&self.cancellation));
                 let result = rushkv_commands::execute_request(
                     &view,
                     request,
@@ -153,10 +154,29 @@ impl Store {
             seed,
         };
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
-        let offloaded =
-            OffloadedRequest { request, environment, pending_state, ticket, written_version, is_demoted };
+        let cancellation = Arc::<AtomicBool>::default();
+        get_partition_mut(&mut self.partitions, call.partition).cancellation =
+            Some((ticket, cancellation.clone()));
+        let offloaded = OffloadedRequest {
+            request,
+            environment,
+            pending_state,
+            ticket,
+            written_version,
+            is_demoted,
+            cancellation,
+        };
         self.close_partition(call.partition, Offload::Request(Box::new(offloaded)));
         ticket
+    }
+
+    /// Ends the script of the request with `ticket`, if a job runs one. The request must not run again.
+    pub fn cancel_request(&self, id: PartitionId, ticket: Ticket) {
+        let cancellation =
+            self.partitions.get(id as usize).and_then(|partition| partition.as_ref()?.cancellation.as_ref());
+        if let Some((_, flag)) = cancellation.filter(|(offloaded_ticket, _)| *offloaded_ticket == ticket) {
+            flag.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Takes the cache for a job, which the end of the turn submits.
@@ -172,7 +192,9 @@ impl Store {
             let is_request = matches!(offload, Offload::Request(_));
             host.count_event(if is_request { "store_request_offloaded" } else { "store_commit_offloaded" });
             let settings = self.settings.clone();
-            submit_job(host, JobLane::Read, move |engine| {
+            let has_script =
+                matches!(&offload, Offload::Request(offloaded) if offloaded.request.has_script());
+            submit_job(host, if has_script { JobLane::Script } else { JobLane::Read }, move |engine| {
                 let mut workspace = Workspace::new(settings.chunk_entries);
                 let execution = match offload {
                     Offload::Request(request) => {

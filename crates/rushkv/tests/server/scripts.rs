@@ -1,10 +1,13 @@
 //! Scripts on a running cluster: the cache, long scripts, and blocked clients.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
-use crate::common::PlainClient;
-use crate::reconfiguration::{list_other_servers, wait_for_parked_requests};
-use crate::{find_primary, start_single_partition_cluster};
+use rushkv_types::{compute_slot, get_partition};
+
+use crate::common::{ClusterSettings, PlainClient, TestCluster};
+use crate::reconfiguration::{execute_with_retries, list_other_servers, wait_for_parked_requests};
+use crate::{fetch_info_field, find_primary, start_single_partition_cluster};
 
 #[test]
 fn script_cache_belongs_to_one_server_and_long_scripts_run_in_jobs() {
@@ -39,4 +42,34 @@ fn script_cache_belongs_to_one_server_and_long_scripts_run_in_jobs() {
         ("SCRIPT FLUSH", "OK"),
         (&format!("EVALSHA {digest} 1 {{q}} 1"), "-NOSCRIPT"),
     ]);
+}
+
+#[test]
+fn endless_script_with_slow_instructions_is_cancelled_and_delays_no_other_partition() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 64, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_with_settings(settings);
+    cluster.run_admin(&["balance", "pause"]).unwrap();
+    let partitions = cluster.fetch_status().unwrap().partitions;
+    let address = &partitions[0].primary;
+    let keys_by_partition: BTreeMap<_, _> = (0..2000)
+        .map(|index| (get_partition(compute_slot(index.to_string().as_bytes()), 64) as usize, index))
+        .filter(|&(partition, _)| partitions[partition].primary == *address)
+        .collect();
+    let [busy_key, idle_key, ..] = keys_by_partition.into_values().collect::<Vec<_>>()[..] else {
+        panic!("{address} leads one partition")
+    };
+    // The instruction limit alone would end this after many minutes.
+    let source = "redis.call('SET', KEYS[1], 1) local a = ('x'):rep(999):rep(4000) local b = a .. 'y' while a < b do end";
+    let (mut busy, mut idle) = (PlainClient::connect(address), PlainClient::connect(address));
+    write!(busy.stream, "EVAL \"{source}\" 1 {busy_key}\r\n").unwrap();
+    wait_for_parked_requests(&mut idle, 1);
+    idle.assert_replies(&[(&format!("INCR {idle_key}"), "1")]);
+    assert_eq!(
+        fetch_info_field(&mut idle, "parked_requests"),
+        1,
+        "the script has ended before the other write"
+    );
+    let reply = busy.read_reply().unwrap();
+    assert!(reply.starts_with("-TIMEDOUT"), "{reply}");
+    assert_eq!(execute_with_retries(address, &format!("EXISTS {busy_key}")), "0");
 }
