@@ -64,3 +64,15 @@ the addresses that they were started with, and managers forwarded only to a lead
 | Document that a server must first restart with the new list | Rejected. Without managers, a restarted server stops its partitions |
 | Forward every server frame to unlisted managers while there is no leader | Rejected. It fails once the forwarder has the new list and the servers do not |
 | Forward this request to the manager with the most recent log | Chosen. `operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list` fails without it |
+
+## Damaged logs as witnesses
+
+A review found that a hello did not say whether its log is known to be damaged. With five managers, two damaged logs and a silent third
+holder of an entry, each damaged manager counted the other and the two lagging ones, and the entry was lost.
+`damaged_logs_are_no_witnesses_for_each_other` reproduced it. A damaged manager now answers like an empty one. Three more changes followed
+from writing the test:
+
+- With three managers, ignoring the other damaged log left one lagging witness, which sufficed. A damaged manager now waits for the
+  operator if it and the other lost voters are a majority (`damaged_majority_elects_nobody`).
+- The flag was cleared by the comparison, while the log was still short. It is now cleared when the log has caught up.
+- The cleared flag became durable only with the next checkpoint. That was harmless while nobody else read it. It is now a log record.

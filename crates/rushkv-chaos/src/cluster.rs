@@ -229,6 +229,15 @@ impl Cluster {
         Ok(())
     }
 
+    /// Replaces `old_address` in the command line of the node's next start, and in its description.
+    pub fn replace_address(&mut self, name: &str, old_address: &str, new_address: &str) {
+        let index = self.get_index(name);
+        let NodeDescription { address, peer_address, command, .. } = &mut self.nodes[index].description;
+        for text in command.iter_mut().chain([address, peer_address]) {
+            *text = text.replace(old_address, new_address);
+        }
+    }
+
     /// Sends SIGSTOP to a node.
     pub fn freeze_node(&self, name: &str) -> Result<()> {
         Ok(self.get_process(name)?.send_signal(Signal::STOP)?)

@@ -118,8 +118,12 @@ impl Leader {
         let ToManager { cluster, sender, reply_address, map_revision, request } = message;
         let state = consensus.get_state();
         if let ManagerRequest::Heartbeat(Heartbeat { sent_at, .. }) = request {
-            let reply =
-                ManagerReply::Heartbeat { store: sender.store, sent_at, wall_time: host.read_wall_clock() };
+            let reply = ManagerReply::Heartbeat {
+                store: sender.store,
+                sent_at,
+                wall_time: host.read_wall_clock(),
+                group: consensus.describe_group(now),
+            };
             self.send_reply(host, state, &reply_address, reply);
         }
         if let ManagerRequest::Release { request_id } = request {
@@ -158,7 +162,7 @@ impl Leader {
             ManagerRequest::Propose(proposals) => {
                 self.handle_proposals(host, consensus, sender, proposals, now)
             }
-            ManagerRequest::Release { .. } => {}
+            ManagerRequest::Release { .. } | ManagerRequest::SurveyReport(_) => {}
             ManagerRequest::Admin { request_id, body } => {
                 self.handle_admin_request(host, consensus, request_id, reply_address, body, now);
             }

@@ -12,6 +12,7 @@
 //! | `commit_reports` | Batches the primaries' committed entries into the commit floors |
 //! | `liveness`, `load`, `reach` | Soft state from heartbeats |
 //! | `supervisor`, `recovery` | The background job that places, recovers and plans partitions |
+//! | `rebuild` | The state of a new group, from the servers' maps and logs |
 //! | [`admin`] | Administrative requests |
 //!
 //! Timeouts affect only when a command is proposed. Each command is checked against the state when applied.
@@ -25,6 +26,7 @@ mod load;
 mod manager;
 mod publisher;
 mod reach;
+mod rebuild;
 mod recovery;
 mod settings;
 mod stalls;

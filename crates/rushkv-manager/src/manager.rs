@@ -91,10 +91,8 @@ impl Manager {
             if let Some(message) = self.probe.hold_request(host, &self.consensus, message, now) {
                 leader.handle_message(host, &mut self.consensus, message, now);
             }
-        } else if let Err(error) =
-            self.leaderless.handle_message(host, &mut self.consensus, &self.settings.address, &message, now)
-        {
-            self.stop_manager(host, Err(error));
+        } else {
+            self.leaderless.handle_message(host, &mut self.consensus, &self.settings, &message, now);
         }
         Ok(())
     }

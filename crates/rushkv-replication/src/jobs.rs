@@ -39,6 +39,8 @@ pub(crate) enum Completion {
     },
     SizesEstimated(Vec<(PartitionId, u64)>),
     DamageMarked,
+    /// The promised revision.
+    PromiseStored(u64, StorageResult<()>),
     /// The job only freed a resource.
     Released,
 }

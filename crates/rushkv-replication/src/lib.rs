@@ -59,6 +59,7 @@ mod settings;
 mod shared_log;
 mod start_pacing;
 mod succession;
+mod survey;
 mod timers;
 mod validation;
 mod wall_clock;

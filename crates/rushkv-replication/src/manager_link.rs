@@ -39,6 +39,10 @@ struct AdminRequest {
 pub(crate) struct ManagerLink {
     /// The manager that last answered a heartbeat.
     leader: Option<Address>,
+    /// Managers that the settings do not list.
+    pub learned_addresses: Vec<Address>,
+    /// The leader has asked that all managers receive every message.
+    pub needs_broadcast: bool,
     answered_at: Option<RunTime>,
     /// The round trip of the latest heartbeat that was answered.
     pub round_trip: Duration,
@@ -217,8 +221,12 @@ impl ManagerLink {
         if let Some(leader) = &self.leader {
             host.send_frame(leader, FrameLane::Control, &frame);
         }
-        if is_broadcast || is_late || self.leader.is_none() {
-            for address in managers.iter().filter(|&address| Some(address) != self.leader.as_ref()) {
+        if is_broadcast || is_late || self.needs_broadcast || self.leader.is_none() {
+            for address in managers
+                .iter()
+                .chain(&self.learned_addresses)
+                .filter(|&address| Some(address) != self.leader.as_ref())
+            {
                 host.send_frame(address, FrameLane::Control, &frame);
             }
         }

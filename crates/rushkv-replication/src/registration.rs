@@ -53,7 +53,9 @@ impl Replicator {
             _ => return host.count_event("replication_foreign_manager_ignored"),
         }
         match message.reply {
-            ManagerReply::Heartbeat { sent_at, wall_time, .. } if is_answer => {
+            ManagerReply::Heartbeat { sent_at, wall_time, group, .. } if is_answer => {
+                self.set_manager_addresses(group.addresses);
+                self.context.manager.needs_broadcast = group.needs_broadcast;
                 let Context { manager, clock, .. } = &mut self.context;
                 manager.record_answer(message.sender, clock.now - sent_at, clock.run_time);
                 manager.wall_sample = Some(WallSample::new(wall_time, clock.now - sent_at, clock.now));
@@ -69,6 +71,7 @@ impl Replicator {
             ManagerReply::Heartbeat { .. }
             | ManagerReply::StoreInUse { .. }
             | ManagerReply::Release { .. } => {}
+            ManagerReply::Survey(request) => self.handle_survey(host, &message.sender, request),
             ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {
                 host.count_event("replication_invalid_frame")
             }
@@ -82,6 +85,9 @@ impl Replicator {
     }
 
     pub(crate) fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
+        if delta.revision < self.promise.min_revision {
+            return host.count_event("replication_map_of_former_managers_ignored");
+        }
         let context = &mut self.context;
         let has_store_changes = !delta.stores.is_empty();
         if delta.base_revision > context.map.revision {
@@ -151,6 +157,7 @@ impl Replicator {
             positions,
             positions_revision,
             unsynced_partitions,
+            min_revision: self.promise.min_revision,
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;

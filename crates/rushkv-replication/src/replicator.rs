@@ -16,6 +16,7 @@ use crate::peers::LocalState;
 use crate::quarantine::write_store_marker;
 use crate::replica::{Replica, Replicas, Role};
 use crate::shared_log::SharedLog;
+use crate::survey::Promise;
 use crate::{ReplicationSettings, mark_damage, read_store};
 
 /// Readings of two clocks that are closer than this count as simultaneous.
@@ -32,6 +33,7 @@ pub struct Replicator {
     pub(crate) apply_payloads: ApplyPayloads,
     pub(crate) boot_id: u64,
     pub(crate) map_relay: MapRelay,
+    pub(crate) promise: Promise,
     pub(crate) ticked_at: Instant,
     /// When the links were last checked for overdue answers.
     pub(crate) links_checked_at: RunTime,
@@ -76,6 +78,7 @@ impl Replicator {
             context: Context::new(settings, member, SharedLog::new(log), random),
             replicas: Replicas::default(),
             map_relay: MapRelay::default(),
+            promise: Promise::read_from(storage.disk)?,
             apply_payloads,
             ticked_at: Instant::ZERO,
             links_checked_at: RunTime::default(),
@@ -271,6 +274,7 @@ impl Replicator {
                 }
             }
             Completion::DamageMarked => context.health.is_marking_damage = false,
+            Completion::PromiseStored(revision, result) => self.handle_promise_stored(revision, result),
             Completion::Released => {}
         }
     }

@@ -5,9 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::survey::{SurveyReport, SurveyRequest};
 use crate::{
     Address, ClusterId, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo, WallTime,
 };
+
+/// The size of the largest manager group.
+pub const MAX_MANAGER_COUNT: usize = 15;
 
 /// A message from a server to a manager.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +56,8 @@ pub enum ManagerRequest {
         /// The JSON request.
         body: String,
     },
+    /// Answers [`ManagerReply::Survey`].
+    SurveyReport(Box<SurveyReport>),
 }
 
 /// Soft state that a server reports.
@@ -70,6 +76,8 @@ pub struct Heartbeat {
     pub positions_revision: u64,
     /// The partitions that `positions` omits because their logs are not synced, as is usual for a learner under load.
     pub unsynced_partitions: Vec<PartitionId>,
+    /// The server has promised a rebuild of the managers' state to accept no map with a lower revision.
+    pub min_revision: u64,
 }
 
 /// The state of every partition of which the server is the primary.
@@ -181,6 +189,8 @@ pub enum ManagerReply {
         sent_at: Instant,
         /// The manager's wall clock.
         wall_time: WallTime,
+        /// The manager group.
+        group: ManagerGroup,
     },
     /// Committed changes, pushed as they happen and in answer to an old `map_revision`.
     Map(MapDelta),
@@ -203,4 +213,15 @@ pub enum ManagerReply {
         /// The JSON reply.
         body: String,
     },
+    /// Asks for what a rebuild of the managers' state needs. Its sender is no leader.
+    Survey(SurveyRequest),
+}
+
+/// What a leader tells the servers about the managers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ManagerGroup {
+    /// The addresses of all members.
+    pub addresses: Vec<Address>,
+    /// Asks the servers to send every message to all managers, so that these can compare what they receive.
+    pub needs_broadcast: bool,
 }

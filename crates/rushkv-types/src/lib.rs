@@ -9,6 +9,7 @@ mod prefetch;
 mod random;
 mod slot;
 pub mod storage;
+pub mod survey;
 mod time;
 mod turn_share;
 

@@ -3,33 +3,8 @@
 mod common;
 
 use anyhow::ensure;
-use common::{PlainClient, TIMEOUT, TestCluster, wait_until};
+use common::{KEY_COUNT, TIMEOUT, TestCluster, count_keys, wait_until, write_keys};
 use rushkv_manager::admin::ServerStatus;
-
-const KEY_COUNT: usize = 200;
-
-/// Runs a command on its key's primary, and retries while the partition moves.
-fn execute_on_primary(address: &str, command: &str) -> String {
-    let attempt = || {
-        let mut reply = PlainClient::connect(address).execute_command(command);
-        if reply.starts_with("-MOVED") {
-            reply = PlainClient::connect(reply.rsplit(' ').next().unwrap()).execute_command(command);
-        }
-        ensure!(!reply.starts_with('-'), "`{command}` returned `{reply}`");
-        Ok(reply)
-    };
-    wait_until(TIMEOUT, attempt).unwrap()
-}
-
-fn write_keys(address: &str) {
-    (0..KEY_COUNT).for_each(|index| drop(execute_on_primary(address, &format!("SET key{index} value"))));
-}
-
-fn count_keys(address: &str) -> usize {
-    (0..KEY_COUNT)
-        .filter(|index| execute_on_primary(address, &format!("GET key{index}")).contains("value"))
-        .count()
-}
 
 fn find_server(cluster: &TestCluster, address: &str) -> Option<ServerStatus> {
     cluster.fetch_status().unwrap().servers.into_iter().find(|server| server.address == address)

@@ -7,8 +7,10 @@ use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{ClusterId, Duration, Instant};
 
-use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
+use super::{AdminReply, AdminRequest, RebuildOptions, encode_reply_frame, parse_request};
+use crate::ManagerSettings;
 use crate::consensus::Consensus;
+use crate::rebuild::Survey;
 use crate::state::ClusterState;
 
 /// A request that is still retransmitted after this time has evidently reached no leader.
@@ -21,78 +23,126 @@ const FOREIGN_SERVER_RETENTION: Duration = Duration::from_secs(2);
 /// What a manager learns from servers, whether or not it leads.
 #[derive(Default)]
 pub struct LeaderlessHandler {
-    /// The highest map revision that a server of this cluster has reported.
+    /// The highest map revision that a server of this cluster has reported, or has promised to a rebuild.
     seen_revision: u64,
     /// The last server that belonged to a cluster that this manager does not know.
     foreign_server: Option<(ClusterId, Instant)>,
     first_seen_times: VecDeque<(u64, Instant)>,
+    survey: Option<Survey>,
 }
 
 impl LeaderlessHandler {
     /// Records what `message` proves about the cluster's history.
     pub fn observe_message(&mut self, consensus: &Consensus, message: &ToManager, now: Instant) {
         let Some(cluster) = message.cluster else { return };
+        if let Some(survey) = &mut self.survey {
+            survey.record_message(message);
+        }
         if consensus.get_state().group.is_some_and(|group| group.cluster == cluster) {
-            self.seen_revision = self.seen_revision.max(message.map_revision.min(u64::MAX / 2));
+            let revision = match &message.request {
+                ManagerRequest::Heartbeat(heartbeat) => message.map_revision.max(heartbeat.min_revision),
+                _ => message.map_revision,
+            };
+            self.seen_revision = self.seen_revision.max(revision);
         } else {
             self.foreign_server = Some((cluster, now));
         }
     }
 
     /// Returns whether a server has a newer map than this manager. For a leader this means that it has been
-    /// deposed, or that every manager's disk is old; it must not act in either case.
+    /// deposed, that every manager's disk is old, or that the state has been rebuilt. It must not act in any case.
     pub fn is_behind_servers(&self, consensus: &Consensus) -> bool {
         self.seen_revision > consensus.get_state().map.revision
     }
 
-    /// Answers `message` if it is an administrative request that no leader will answer. An error is fatal.
+    /// Answers `message` if it is an administrative request that no leader will answer.
     pub fn handle_message(
         &mut self,
         host: &mut dyn Host,
         consensus: &mut Consensus,
-        own_address: &str,
+        settings: &ManagerSettings,
         message: &ToManager,
         now: Instant,
-    ) -> Result<(), String> {
-        let ManagerRequest::Admin { request_id, ref body } = message.request else { return Ok(()) };
+    ) {
+        let ManagerRequest::Admin { request_id, ref body } = message.request else { return };
         let is_unanswered = self.track_request(request_id, now) >= UNANSWERED_TIMEOUT;
         let is_leaderless = consensus.get_leaderless_duration(now) >= UNANSWERED_TIMEOUT;
         let is_stale_leader = consensus.get_leader_term().is_some() && self.is_behind_servers(consensus);
         let is_uninitialized = consensus.get_state().group.is_none() && !consensus.has_peer_with_state(now);
         let is_stuck = is_unanswered && (is_leaderless || is_stale_leader);
+        // The follower of a stale leader may have the most recent log.
+        let may_rebuild = is_unanswered && (is_leaderless || self.is_behind_servers(consensus));
         let is_forming = consensus.get_state().group.is_some() && !consensus.get_state().is_formed;
         let reply = match parse_request(body) {
             Err(message) => AdminReply::Error { message },
             Ok(AdminRequest::Init { partition_count, server_count }) if is_uninitialized => {
                 if !consensus.is_founder() && !is_unanswered {
-                    return Ok(());
+                    return;
                 }
                 self.initialize_cluster(consensus, partition_count, server_count, now)
             }
             Ok(AdminRequest::Init { .. }) if is_forming || is_stuck => AdminReply::Pending {
                 message: "waiting for the managers to elect a leader and join it".to_owned(),
             },
+            Ok(AdminRequest::RecoverManagers(_)) if !may_rebuild => return,
+            Ok(AdminRequest::RecoverManagers(options)) => {
+                match self.rebuild_state(host, consensus, settings, message, (request_id, options), now) {
+                    Ok(()) => return,
+                    Err(message) => AdminReply::Error { message },
+                }
+            }
             Ok(_) if is_uninitialized && is_unanswered => AdminReply::Error {
                 message: self
                     .describe_foreign_server(now)
                     .unwrap_or_else(|| "the cluster is not initialized; run `rushkv admin init`".to_owned()),
             },
-            Ok(AdminRequest::RecoverManagers) if is_stuck => {
-                if let Some(address) = consensus.find_more_recent_manager(now) {
-                    // That manager may have joined at an address that the server was not started with.
-                    consensus.forward_frame(host, address, &encode_frame(FrameKind::ToManager, message));
-                } else if consensus.get_state().group.is_some() {
-                    host.count_event("manager_group_rebuilt");
-                    consensus.rebuild_group(request_id, self.seen_revision, now)?;
-                }
-                return Ok(());
-            }
             Ok(_) if is_stuck => AdminReply::Error { message: describe_outage(is_stale_leader).to_owned() },
-            Ok(_) => return Ok(()),
+            Ok(_) => return,
         };
         // The reply names no cluster: a server would join it durably, and a new cluster may not be synced yet.
-        let frame = encode_reply_frame(&ClusterState::default(), own_address, request_id, &reply);
+        let frame = encode_reply_frame(&ClusterState::default(), &settings.address, request_id, &reply);
         host.send_frame(&message.reply_address, FrameLane::Control, &frame);
+    }
+
+    /// Advances the rebuild that `message` asks for. The new leader answers it after a success.
+    fn rebuild_state(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        settings: &ManagerSettings,
+        message: &ToManager,
+        (request_id, options): (u64, RebuildOptions),
+        now: Instant,
+    ) -> Result<(), String> {
+        if let Some(address) = consensus.find_more_recent_manager(now) {
+            // That manager may have joined at an address that the server does not know.
+            consensus.forward_frame(host, address, &encode_frame(FrameKind::ToManager, message));
+            return Ok(());
+        }
+        let state = consensus.get_state();
+        let cluster = match (state.group.map(|group| group.cluster), message.cluster) {
+            (Some(own), Some(other)) if own != other => {
+                return Err(format!(
+                    "the server belongs to cluster {other}, but the managers to cluster {own}"
+                ));
+            }
+            (Some(cluster), _) | (_, Some(cluster)) => cluster,
+            (None, None) => {
+                return Err("the server has never joined a cluster; use another --address".to_owned());
+            }
+        };
+        self.survey.take_if(|survey| survey.request_id != request_id && survey.has_ended(now));
+        let survey = self
+            .survey
+            .get_or_insert_with(|| Survey::new(request_id, cluster, options, state.map.clone(), now));
+        if survey.request_id != request_id {
+            return Ok(());
+        }
+        survey.record_message(message);
+        if let Some(map) = survey.advance_survey(host, settings, now)? {
+            self.survey = None;
+            consensus.rebuild_group(host, request_id, cluster, map);
+        }
         Ok(())
     }
 
@@ -116,7 +166,7 @@ impl LeaderlessHandler {
         let (cluster, _) = self.foreign_server.filter(|(_, time)| now - *time < FOREIGN_SERVER_RETENTION)?;
         Some(format!(
             "running servers belong to cluster {cluster}, but no reachable manager has its state; \
-             start a manager that has it"
+             start a manager that has it, or run `rushkv admin recover --managers`"
         ))
     }
 
@@ -135,10 +185,10 @@ impl LeaderlessHandler {
 
 fn describe_outage(is_stale_leader: bool) -> &'static str {
     if is_stale_leader {
-        "the managers' disks are older than the servers' map; restore a newer disk, or run \
-         `rushkv admin recover --managers --accept-data-loss`"
+        "the managers' disks are older than the servers' map, or than a rebuild; restore a newer disk, or run \
+         `rushkv admin recover --managers`"
     } else {
         "the managers have no leader; start the missing managers, or if their disks are lost or damaged, run \
-         `rushkv admin recover --managers --accept-data-loss`"
+         `rushkv admin recover --managers`"
     }
 }

@@ -3,6 +3,8 @@
 //! Every request is answered promptly. A long operation is followed by repeating the request
 //! ([`AdminRequest::Init`]) or by polling [`AdminRequest::Status`].
 
+use std::collections::BTreeSet;
+
 use rushkv_types::{Address, Epoch, PartitionId, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -42,9 +44,8 @@ pub enum AdminRequest {
         /// Performs the recovery instead of only describing it.
         accept_data_loss: bool,
     },
-    /// Rebuilds the manager group from the most recent reachable manager, after a permanent loss of
-    /// quorum. Configuration changes that only the lost managers hold are discarded.
-    RecoverManagers,
+    /// Rebuilds the managers' state from the servers, when no manager leads.
+    RecoverManagers(RebuildOptions),
     /// Returns [`AdminReply::Plan`].
     PlanBalance,
     /// Pauses or resumes the balancer. Repairs and drains continue.
@@ -52,6 +53,22 @@ pub enum AdminRequest {
         /// The new state.
         is_paused: bool,
     },
+}
+
+/// What an operator states for a rebuild of the managers' state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RebuildOptions {
+    /// The new managers, if the server that forwards the request does not know them.
+    pub manager_addresses: Vec<Address>,
+    /// Stopped servers whose data is lost.
+    pub gone_servers: BTreeSet<String>,
+    /// The number of servers, including those that are gone. It is needed if no server has the latest map.
+    pub server_count: Option<u32>,
+    /// The number of partitions. It is needed if neither a server nor a manager has a map.
+    pub partition_count: Option<u32>,
+    /// Rebuilds even if servers that do not answer may have been the only members of a partition.
+    pub accept_data_loss: bool,
 }
 
 /// The answer to an [`AdminRequest`].

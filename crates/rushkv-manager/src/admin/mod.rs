@@ -16,7 +16,7 @@ pub(crate) use leaderless::LeaderlessHandler;
 pub(crate) use managers::ManagerProbe;
 pub use messages::{
     AdminReply, AdminRequest, ClusterEvent, ClusterStatus, CopyStatus, Counters, ManagerStatus,
-    PartitionRecovery, PartitionStatus, PlannedMove, ServerStatus,
+    PartitionRecovery, PartitionStatus, PlannedMove, RebuildOptions, ServerStatus,
 };
 pub(crate) use requests::PendingRequests;
 pub(crate) use status::build_status;

@@ -189,7 +189,7 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
             Decision::Apply(AdminAction::SetBalancePaused(is_paused))
         }
         AdminRequest::PlanBalance => Decision::Reply(build_plan(view)),
-        AdminRequest::RecoverManagers => {
+        AdminRequest::RecoverManagers(_) => {
             return Err("the managers have a leader; nothing was changed".to_owned());
         }
         AdminRequest::Activate { server } => {

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeSet;
 
+use rushkv_types::control::{MAX_MANAGER_COUNT, ManagerGroup};
 use rushkv_types::driver::Host;
-use rushkv_types::{Address, ClusterId, Duration, Instant};
+use rushkv_types::{Address, ClusterId, ClusterMap, Duration, Instant};
 
 use super::peers::Announcement;
 use super::raft::{Image, LogPoint};
@@ -16,11 +17,8 @@ use super::wire::{Body, Hello};
 use super::{Consensus, QUARANTINE_TICKS, build_empty_image, get_tick};
 use crate::admin::{AdminReply, ManagerStatus};
 use crate::state::{
-    ClusterState, Command, Effects, GroupId, InitialSize, ManagerChange, ManagerId, Members, is_voter,
-    iter_voters,
+    ClusterState, Command, GroupId, InitialSize, ManagerChange, ManagerId, Members, is_voter, iter_voters,
 };
-
-const MAX_MANAGER_COUNT: usize = 15;
 
 /// A leader with a bad reach lets the others campaign for this many election timeouts. It may have the only log that
 /// can win, so it cannot abstain for good.
@@ -68,7 +66,7 @@ impl Consensus {
         let (cluster, id) = (ClusterId(self.random.draw_u64()), self.random.draw_u64() | 1);
         tracing::info!(%cluster, "created the cluster");
         let state = ClusterState::create_cluster(cluster, size, id, self.settings.address.clone());
-        self.lead_new_group(id, LogPoint { term: 1, index: 1 }, state, now);
+        self.lead_new_group(id, state, now);
         Ok(())
     }
 
@@ -88,23 +86,28 @@ impl Consensus {
         if has_leader || self.started_at.is_none() { Duration::ZERO } else { now - self.leader_seen_at }
     }
 
-    /// Starts a new generation of the group from this manager's whole log. `seen_revision` is the highest
-    /// map revision that a server has reported. The reply to `request_id` is kept in the new state.
-    pub fn rebuild_group(&mut self, request_id: u64, seen_revision: u64, now: Instant) -> Result<(), String> {
-        let mut state = ClusterState::clone(self.get_state());
-        let address = self.settings.address.clone();
-        let mut message = format!("manager {address} rebuilt the manager group; running managers rejoin it");
-        if seen_revision > state.map.revision {
-            message += ". Some configuration changes were lost: restart every server";
-        }
+    /// Starts a new generation of the group with the rebuilt `map`. The reply to `request_id` is kept in its state.
+    pub fn rebuild_group(
+        &mut self,
+        host: &mut dyn Host,
+        request_id: u64,
+        cluster: ClusterId,
+        map: ClusterMap,
+    ) {
+        let (id, address) = (self.random.draw_u64() | 1, self.settings.address.clone());
+        let serving_count =
+            map.partitions.iter().filter(|partition| map.is_current(partition.primary)).count();
+        let message = format!(
+            "manager {address} rebuilt the managers' state; {serving_count} of {} partitions kept their primary",
+            map.partitions.len()
+        );
         tracing::warn!("{message}");
-        let id = self.random.draw_u64() | 1;
-        state.rebuild_group(id, address, seen_revision);
-        state.events.record_event(format!("operator: {message}"), None, &mut Effects::default());
+        host.count_event("manager_group_rebuilt");
+        let manager_count = self.list_configured_addresses().len() as u32 + 1;
+        let mut state = self.get_state().rebuild_from_map(cluster, map, (id, address), manager_count);
+        state.record_operator_event(host.read_wall_clock(), &message);
         state.store_admin_reply(request_id, &AdminReply::Done { message });
-        let point = LogPoint { term: self.raft.get_term() + 1, index: self.get_last_entry().index + 1 };
-        self.lead_new_group(id, point, state, now);
-        Ok(())
+        self.lead_new_group(id, state, host.read_clock());
     }
 
     /// Fails if a majority of the configured managers belongs to another cluster than this manager's disk.
@@ -185,15 +188,14 @@ impl Consensus {
         successor.inspect(|id| self.raft.transfer_leadership(*id, now)).is_some()
     }
 
-    /// Passes the leadership to a manager that hears the servers much better, or would commit much sooner. If that
-    /// has failed in this term, it steps down.
+    /// Passes the leadership to a manager that hears the servers much better, or hears them as well and would commit
+    /// much sooner. If that has failed in this term, it steps down.
     pub fn transfer_to_reachable_manager(&mut self, host: &mut dyn Host, now: Instant) -> bool {
-        // The margin is the interval between hellos, which is the error of a round trip.
-        let margin = get_tick(&self.settings) * IDLE_HELLO_TICKS;
+        // One ranking: the reach decides, and the round trip only between managers whose reach is comparable.
         let round_trip = self.measure_quorum_round_trip(now);
         let successors = self.iter_successors(now).filter(|peer| {
             peer.hello.reach.is_better_than(self.reach)
-                || peer.hello.quorum_round_trip.is_some_and(|other| Some(other + margin) < round_trip)
+                || !self.reach.is_better_than(peer.hello.reach) && self.is_faster(peer, round_trip)
         });
         let successor = successors.max_by_key(|peer| peer.hello.reach).map(|peer| peer.id);
         let Some(id) = successor.filter(|_| self.raft.is_leader()) else {
@@ -209,6 +211,23 @@ impl Consensus {
             self.raft.transfer_leadership(id, now);
         }
         true
+    }
+
+    /// Returns what the leader tells the servers. They send to its followers only if it is late, so it asks them to if
+    /// the reach of a faster follower must be known.
+    pub fn describe_group(&self, now: Instant) -> ManagerGroup {
+        let round_trip = self.measure_quorum_round_trip(now);
+        ManagerGroup {
+            addresses: self.get_state().managers.values().map(|record| record.address.clone()).collect(),
+            needs_broadcast: self.iter_successors(now).any(|peer| self.is_faster(peer, round_trip)),
+        }
+    }
+
+    /// Returns whether `peer` reaches a majority much sooner than in `round_trip`.
+    fn is_faster(&self, peer: &Announcement, round_trip: Option<Duration>) -> bool {
+        // The margin is the interval between hellos, which is the error of a round trip.
+        let margin = get_tick(&self.settings) * IDLE_HELLO_TICKS;
+        peer.hello.quorum_round_trip.is_some_and(|other| Some(other + margin) < round_trip)
     }
 
     fn measure_quorum_round_trip(&self, now: Instant) -> Option<Duration> {
@@ -377,8 +396,8 @@ impl Consensus {
         }
     }
 
-    fn lead_new_group(&mut self, id: ManagerId, point: LogPoint, state: ClusterState, now: Instant) {
-        self.replace_image(Image::from_state(id, point, state));
+    fn lead_new_group(&mut self, id: ManagerId, state: ClusterState, now: Instant) {
+        self.replace_image(Image::from_state(id, LogPoint { term: 1, index: 1 }, state));
         self.raft.start_election(false, now);
     }
 

@@ -8,6 +8,7 @@ mod configuration;
 mod events;
 pub mod format1;
 mod managers;
+mod rebuild;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,14 +28,11 @@ pub use managers::{ManagerChange, ManagerId, ManagerRecord, Members, is_voter, i
 /// The number of administrative replies kept for retransmitted requests.
 const MAX_ADMIN_REPLY_COUNT: usize = 64;
 
-/// The increment of revisions, epochs and incarnations that exceeds any lost part of the Raft log.
-const LOST_HISTORY_INCREMENT: u64 = 1 << 30;
-
 /// Identifies one Raft history. Managers of different groups exchange no Raft messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupId {
     pub cluster: ClusterId,
-    /// The number of times that an operator has rebuilt the group.
+    /// Increases each time that an operator rebuilds the group.
     pub generation: u64,
 }
 
@@ -165,29 +163,6 @@ impl ClusterState {
             initial_size: size,
             is_formed: size.manager_count == 1,
             ..Self::default()
-        }
-    }
-
-    /// Starts a new generation whose only manager is `id`. If a server has seen `seen_revision`, which this
-    /// state lacks, no configuration can be trusted: every member becomes unverified, so that each
-    /// partition is recovered from its members' logs.
-    pub fn rebuild_group(&mut self, id: ManagerId, address: Address, seen_revision: u64) {
-        self.group.as_mut().expect("an empty manager cannot rebuild the group").generation += 1;
-        self.managers = BTreeMap::from([(id, ManagerRecord { address, is_voter: true })]);
-        self.is_formed = true;
-        if seen_revision <= self.map.revision {
-            return;
-        }
-        self.map.revision = seen_revision + LOST_HISTORY_INCREMENT;
-        self.partition_revisions.fill(self.map.revision);
-        self.store_revisions.values_mut().for_each(|revision| *revision = self.map.revision);
-        self.map
-            .partitions
-            .iter_mut()
-            .for_each(|configuration| configuration.epoch += LOST_HISTORY_INCREMENT);
-        for record in self.map.stores.values_mut() {
-            record.member.incarnation += LOST_HISTORY_INCREMENT;
-            record.boot_id = 0;
         }
     }
 

@@ -1,10 +1,13 @@
 //! The manager group: creation, elections, and managers that return with old or empty disks.
 
-use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_types::Member;
+use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
+use rushkv_types::{Configuration, Member};
 
 use crate::disk::MemoryDisk;
 use crate::harness::{Cluster, ManagerNode};
+
+/// The epoch of every partition after the first rebuild.
+const REBUILT_EPOCH: u64 = 2 << 30;
 
 /// Commits a new epoch of partition 0, and returns it.
 pub fn advance_epoch(cluster: &mut Cluster) -> u64 {
@@ -141,15 +144,23 @@ fn empty_or_corrupt_manager_rejoins_and_a_new_address_replaces_a_dead_one() {
 #[test]
 fn operator_rebuilds_a_group_that_lost_its_majority() {
     let mut cluster = Cluster::create(6, 3, 3, 8);
-    assert_error(cluster.run_admin(&AdminRequest::RecoverManagers), "have a leader");
-    let epoch = advance_epoch(&mut cluster);
+    assert_error(
+        cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default())),
+        "have a leader",
+    );
+    advance_epoch(&mut cluster);
+    let configuration = cluster.get_configuration(0);
     let survivor = cluster.find_leader().unwrap();
     (1..3).for_each(|offset| cluster.start_manager_with_disk((survivor + offset) % 3, MemoryDisk::default()));
     cluster.run_for(3_000);
     assert_error(cluster.run_admin(&AdminRequest::Status), "no leader");
-    assert!(matches!(cluster.run_admin(&AdminRequest::RecoverManagers), AdminReply::Done { .. }));
+    assert!(matches!(
+        cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default())),
+        AdminReply::Done { .. }
+    ));
     wait_for_voters(&mut cluster, 3);
-    assert_eq!(advance_epoch(&mut cluster), epoch + 1);
+    assert_eq!(cluster.get_configuration(0), Configuration { epoch: REBUILT_EPOCH, ..configuration });
+    assert_eq!(advance_epoch(&mut cluster), REBUILT_EPOCH + 1);
 }
 
 #[test]
@@ -158,13 +169,18 @@ fn operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list() {
     cluster.managers.push(ManagerNode::default());
     cluster.start_manager(3);
     wait_for_voters(&mut cluster, 4);
-    let epoch = advance_epoch(&mut cluster);
+    advance_epoch(&mut cluster);
+    let configuration = cluster.get_configuration(0);
     cluster.run_for(100);
     (0..3).for_each(|index| cluster.start_manager_with_disk(index, MemoryDisk::default()));
     cluster.run_for(3_000);
-    assert!(matches!(cluster.run_admin(&AdminRequest::RecoverManagers), AdminReply::Done { .. }));
+    assert!(matches!(
+        cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default())),
+        AdminReply::Done { .. }
+    ));
     wait_for_voters(&mut cluster, 4);
-    assert_eq!(advance_epoch(&mut cluster), epoch + 1);
+    assert_eq!(cluster.get_configuration(0), Configuration { epoch: REBUILT_EPOCH, ..configuration });
+    assert_eq!(advance_epoch(&mut cluster), REBUILT_EPOCH + 1);
 }
 
 #[test]
@@ -175,7 +191,10 @@ fn sole_manager_with_an_old_disk_does_not_act_until_overridden() {
     cluster.start_manager_with_disk(0, old_disk);
     cluster.run_for(2_000);
     assert_error(cluster.run_admin(&AdminRequest::Status), "older than");
-    assert!(matches!(cluster.run_admin(&AdminRequest::RecoverManagers), AdminReply::Done { .. }));
+    assert!(matches!(
+        cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default())),
+        AdminReply::Done { .. }
+    ));
     assert!(cluster.get_configuration(0).epoch > epoch);
 }
 

@@ -14,6 +14,7 @@ use rushkv_types::control::{
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node};
 use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::storage::Storage;
+use rushkv_types::survey::SurveyReport;
 use rushkv_types::{
     ClusterId, ClusterMap, Configuration, Duration, EntryId, Instant, Member, PartitionId, Random, StoreId,
     StoreInfo, WallTime,
@@ -295,15 +296,20 @@ impl Cluster {
         self.network.insert((self.now + delay, sequence), (address, frame));
     }
 
-    fn send_request(&mut self, index: usize, request: ManagerRequest) {
+    fn encode_request(&self, index: usize, request: ManagerRequest) -> Vec<u8> {
         let ServerNode { member: sender, cluster, ref map, .. } = self.servers[index];
         let reply_address = format!("server-{index}");
         let message = ToManager { cluster, sender, reply_address, map_revision: map.revision, request };
+        encode_frame(FrameKind::ToManager, &message)
+    }
+
+    fn send_request(&mut self, index: usize, request: ManagerRequest) {
+        let frame = self.encode_request(index, request);
         for manager in 0..self.initial_manager_count {
             if self.managers[manager].is_cut_off_from_servers {
                 continue;
             }
-            self.send_frame(format!("manager-{manager}"), encode_frame(FrameKind::ToManager, &message));
+            self.send_frame(format!("manager-{manager}"), frame.clone());
         }
     }
 
@@ -358,6 +364,18 @@ impl Cluster {
             ManagerReply::Admin { request_id, body } => {
                 self.admin_replies.entry(request_id).or_insert(serde_json::from_str(&body).unwrap());
             }
+            ManagerReply::Survey(request) => {
+                let report = SurveyReport {
+                    survey_id: request.survey_id,
+                    boot_id: server.boot_id,
+                    info: build_store_info(index),
+                    has_promised: request.min_revision.is_some(),
+                    map: Some(server.map.clone()),
+                    ..SurveyReport::default()
+                };
+                let frame = self.encode_request(index, ManagerRequest::SurveyReport(Box::new(report)));
+                self.send_frame(message.sender, frame);
+            }
             ManagerReply::Map(delta) => {
                 for (partition, configuration) in &delta.partitions {
                     let key = (*partition, configuration.epoch);
@@ -395,14 +413,10 @@ impl Cluster {
             sent_at: self.now,
             positions: positions.filter(|_| !server.withholds_positions).collect(),
             positions_revision: if server.withholds_positions { 0 } else { server.map.revision },
-            unsynced_partitions: Vec::new(),
             is_unfit: server.is_unfit,
+            ..Heartbeat::default()
         };
-        let info = StoreInfo {
-            client_address: format!("client-{index}"),
-            peer_address: format!("server-{index}"),
-            ..StoreInfo::default()
-        };
+        let info = build_store_info(index);
         let record = server.map.stores.get(&server.member.store);
         let previous_incarnation = record.map_or(0, |record| record.member.incarnation);
         let registration = (server.cluster.is_some() && server.member.incarnation == 0)
@@ -410,6 +424,11 @@ impl Cluster {
         self.send_request(index, ManagerRequest::Heartbeat(heartbeat));
         registration.into_iter().for_each(|request| self.send_request(index, request));
     }
+}
+
+fn build_store_info(index: usize) -> StoreInfo {
+    let (client_address, peer_address) = (format!("client-{index}"), format!("server-{index}"));
+    StoreInfo { client_address, peer_address, ..StoreInfo::default() }
 }
 
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the measurement steers nothing")]

@@ -12,6 +12,7 @@ use crate::connection::Barrier;
 use crate::execution::Submission;
 use crate::request::{Operation, Origin};
 use crate::topology::{TopologyReply, format_node_id};
+use rushkv_types::control::MAX_MANAGER_COUNT;
 
 /// The largest request that RKV.ADMIN forwards to the managers.
 const MAX_ADMIN_REQUEST_BYTES: usize = 1 << 20;
@@ -73,6 +74,14 @@ pub(super) fn run_admin(server: &mut Server, call: &mut Invocation<'_>) -> Comma
     let body = call.arguments[1];
     check_limit("administrative request", body.len(), MAX_ADMIN_REQUEST_BYTES)?;
     let body = str::from_utf8(body).map_err(|_| "ERR the administrative request is not UTF-8")?;
+    // A rebuild names its managers if they have moved.
+    if let Ok(request) = serde_json::from_str::<serde_json::Value>(body)
+        && let Ok(addresses @ [_, ..]) =
+            serde_json::from_value::<Vec<String>>(request["manager_addresses"].clone()).as_deref()
+    {
+        check_limit("list of managers", addresses.len(), MAX_MANAGER_COUNT)?;
+        server.replicator.set_manager_addresses(addresses.to_vec());
+    }
     let request_id = server.replicator.send_admin_request(body.to_owned());
     let origin = server.defer_reply(Origin::new_ordered(call.connection));
     server.admin_requests.insert(request_id, origin);

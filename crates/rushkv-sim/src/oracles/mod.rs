@@ -207,7 +207,8 @@ impl Oracles {
                 continue;
             }
             let last_commit = record.reference.get_last_entry();
-            for member in configuration.iter_members() {
+            // Incarnation 0 marks a member whose log counts for nothing.
+            for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
                 if old.is_some_and(|old| old.iter_members().all(|other| other != member)) {
                     durability::check_by_recovery(world, cluster, member, partition, last_commit)?;
                 }

@@ -140,7 +140,7 @@ impl Script {
         script
     }
 
-    fn check_final_state(&mut self) {
+    pub fn check_final_state(&mut self) {
         self.set_load_enabled(false);
         expect_no_violation(self.simulation.run_until(self.fault_end_time.max(self.simulation.world.now)));
         self.check_service();

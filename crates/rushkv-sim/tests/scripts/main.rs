@@ -14,6 +14,7 @@ mod late_writes;
 mod leases;
 mod load_reports;
 mod manager_outages;
+mod manager_rebuild;
 mod membership;
 mod networks;
 mod reconciliation;

@@ -96,3 +96,39 @@ fn manager_leader_keeps_its_role_if_all_managers_are_far_apart() {
         assert_eq!(script.count_probe("manager_leader_elected"), election_count);
     });
 }
+
+fn find_manager_leader(script: &Script) -> Option<Endpoint> {
+    let cluster = &script.simulation.cluster;
+    MANAGERS
+        .into_iter()
+        .find(|&machine| cluster.get_manager(machine).is_some_and(|manager| manager.is_leader()))
+}
+
+/// Delays the frames between the leader and the other managers, and returns the leader and the others.
+fn delay_manager_leader(script: &mut Script, duration_ms: u64) -> (Endpoint, Vec<Endpoint>) {
+    let leader = find_manager_leader(script).unwrap();
+    let followers: Vec<_> = MANAGERS.into_iter().filter(|&machine| machine != leader).collect();
+    script.impair_link(&[leader], &followers, LinkEffect::DelayMs(120), duration_ms);
+    script.impair_link(&followers, &[leader], LinkEffect::DelayMs(120), duration_ms);
+    (leader, followers)
+}
+
+#[test]
+fn slow_manager_leader_keeps_its_role_if_no_other_manager_reaches_the_servers() {
+    run_script(|script| {
+        let (leader, followers) = delay_manager_leader(script, 9_000);
+        let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+        script.cut_link(&followers, &servers, 9_000);
+        script.assert_throughout(9_000, |script| find_manager_leader(script) == Some(leader));
+    });
+}
+
+#[test]
+fn slow_manager_leader_yields_once_to_a_manager_that_reaches_the_servers() {
+    run_script(|script| {
+        let (leader, _) = delay_manager_leader(script, 15_000);
+        script.wait_until(|script| find_manager_leader(script).is_some_and(|machine| machine != leader));
+        let successor = find_manager_leader(script);
+        script.assert_throughout(5_000, |script| find_manager_leader(script) == successor);
+    });
+}

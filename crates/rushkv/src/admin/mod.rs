@@ -9,9 +9,10 @@ mod verify;
 
 use clap::{Args, Subcommand};
 use rushkv_client::ClientOptions;
-use rushkv_manager::admin::AdminRequest;
+use rushkv_manager::admin::{AdminRequest, RebuildOptions};
 use rushkv_types::PartitionId;
 
+use crate::node::parse_address;
 pub use client::AdminClient;
 pub use operations::describe_postponement;
 pub use status::{format_bytes, format_partitions, group_problems};
@@ -80,7 +81,7 @@ enum AdminCommand {
         #[command(subcommand)]
         action: Option<BalanceAction>,
     },
-    /// Shows, or performs, the recovery of partitions that cannot recover without data loss.
+    /// Shows, or performs, the recovery of partitions that cannot recover without data loss, or that of the managers.
     Recover {
         /// Performs the recovery. Acknowledged writes may be lost.
         #[arg(long)]
@@ -88,9 +89,20 @@ enum AdminCommand {
         /// The partitions to recover. The default is all that cannot recover by themselves.
         #[arg(long, value_name = "ID,...", value_delimiter = ',')]
         partitions: Vec<PartitionId>,
-        /// Rebuilds the manager group from its most recent survivor, after a majority is lost for good.
-        #[arg(long, requires = "accept_data_loss", conflicts_with = "partitions")]
-        managers: bool,
+        /// Rebuilds the managers' state from the servers, when no manager leads. The addresses are needed only if all
+        /// managers have moved.
+        #[arg(long, value_name = "ADDR,...", value_delimiter = ',', num_args = 0..=1, value_parser = parse_address)]
+        #[arg(conflicts_with = "partitions")]
+        managers: Option<Vec<String>>,
+        /// With --managers: stopped servers whose data is lost. They are removed from the cluster.
+        #[arg(long, value_name = "SERVER,...", value_delimiter = ',', requires = "managers")]
+        gone: Vec<String>,
+        /// With --managers: the number of servers, including those that are gone. Needed if all have restarted.
+        #[arg(long, value_name = "COUNT", requires = "managers")]
+        servers: Option<u32>,
+        /// With --managers: the number of partitions. Needed if all servers have restarted and no manager has state.
+        #[arg(long, value_name = "COUNT", requires = "managers")]
+        partition_count: Option<u32>,
     },
     /// Writes a backup of the running cluster, consistent per partition, to a new or empty directory.
     Backup(backup::BackupOptions),
@@ -150,7 +162,20 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             BalanceAction::Resume => AdminRequest::SetBalancePaused { is_paused: false },
             BalanceAction::Wait => return operations::wait_for_balance(client, is_json).await,
         },
-        AdminCommand::Recover { managers: true, .. } => AdminRequest::RecoverManagers,
+        AdminCommand::Recover {
+            managers: Some(manager_addresses),
+            gone,
+            servers,
+            partition_count,
+            accept_data_loss,
+            ..
+        } => AdminRequest::RecoverManagers(RebuildOptions {
+            manager_addresses,
+            gone_servers: gone.into_iter().collect(),
+            server_count: servers,
+            partition_count,
+            accept_data_loss,
+        }),
         AdminCommand::Recover { accept_data_loss, partitions, .. } => {
             AdminRequest::Recover { partitions, accept_data_loss }
         }

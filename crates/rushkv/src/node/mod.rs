@@ -69,7 +69,8 @@ struct NodeOptions {
 }
 
 /// Validates a `host:port` address without resolving it.
-fn parse_address(text: &str) -> Result<String, String> {
+/// Checks that `text` has the form HOST:PORT.
+pub fn parse_address(text: &str) -> Result<String, String> {
     match text.rsplit_once(':') {
         Some((host, port))
             if (1..=255).contains(&host.len()) && port.parse::<u16>().is_ok_and(|port| port > 0) =>

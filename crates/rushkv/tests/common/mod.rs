@@ -2,6 +2,7 @@
 
 #![allow(dead_code, unused_imports, reason = "each test binary uses a part of the harness")]
 
+mod keys;
 mod plain_client;
 
 use std::ops::{Deref, DerefMut};
@@ -11,6 +12,7 @@ use std::time::Duration;
 pub use rushkv_chaos::{Cluster, ClusterSettings, Role, wait_until};
 use tempfile::TempDir;
 
+pub use self::keys::{KEY_COUNT, count_keys, write_keys};
 pub use self::plain_client::PlainClient;
 
 /// The path of the `rushkv` executable.

@@ -1,0 +1,240 @@
+//! `admin recover --managers`, after the managers have lost their state or their quorum.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
+use rushkv_sim::Simulation;
+use rushkv_sim::driver::{Device, Endpoint, LinkEffect};
+use rushkv_sim::plan::{FaultKind, Plan};
+use rushkv_types::Random;
+
+use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
+
+fn use_four_servers(plan: &mut Plan) {
+    plan.topology.server_count = 4;
+}
+
+/// Restarts the managers on `disks`, and returns their previous disks.
+fn swap_manager_disks(script: &mut Script, mut disks: [Device; 3]) -> [Device; 3] {
+    script.inject_fault(&MANAGERS, POWER_LOSS, 50);
+    for (machine, disk) in MANAGERS.into_iter().zip(&mut disks) {
+        std::mem::swap(&mut script.simulation.world.machines[machine].device, disk);
+    }
+    disks
+}
+
+fn erase_managers(script: &mut Script) -> [Device; 3] {
+    swap_manager_disks(script, Default::default())
+}
+
+fn restart_all_servers(script: &mut Script) {
+    let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+    script.inject_fault(&servers, POWER_LOSS, 50);
+    script.run_for(300);
+}
+
+/// Sends the request through `gateway`, and returns the message of the reply.
+fn request_rebuild(
+    script: &mut Script,
+    gateway: Endpoint,
+    options: RebuildOptions,
+) -> Result<String, String> {
+    let Simulation { operator, world, .. } = &mut script.simulation;
+    let ticket = operator.send_request(world, gateway, &AdminRequest::RecoverManagers(options));
+    script.wait_until(|script| script.simulation.operator.is_finished(ticket));
+    let Simulation { operator, world, .. } = &mut script.simulation;
+    match operator.take_result(world, ticket)? {
+        AdminReply::Done { message } => Ok(message),
+        AdminReply::Error { message } => Err(message),
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_refused(script: &mut Script, gateway: Endpoint, options: RebuildOptions, expected_text: &str) {
+    let message = request_rebuild(script, gateway, options).unwrap_err();
+    assert!(message.contains(expected_text), "{message}");
+}
+
+fn declare_size(server_count: u32, partition_count: u32) -> RebuildOptions {
+    let (server_count, partition_count) = (Some(server_count), Some(partition_count));
+    RebuildOptions { server_count, partition_count, ..RebuildOptions::default() }
+}
+
+fn declare_gone(script: &Script, machines: &[Endpoint]) -> RebuildOptions {
+    let get_address = |&machine: &Endpoint| script.simulation.world.machines[machine].client_address.clone();
+    RebuildOptions { gone_servers: machines.iter().map(get_address).collect(), ..RebuildOptions::default() }
+}
+
+#[test]
+fn running_servers_keep_their_roles_and_serve_throughout() {
+    run_script(|script| {
+        let old_configuration = script.get_configuration().clone();
+        let (primary, demotion_count) =
+            (script.get_primary(), script.count_probe("replication_failover_proposed"));
+        script.set_load_enabled(true);
+        erase_managers(script);
+        let message = request_rebuild(script, primary, RebuildOptions::default()).unwrap();
+        assert!(message.contains("1 of 1 partitions kept their primary"), "{message}");
+        script.run_for(2_000);
+        let configuration = script.get_configuration();
+        assert!(configuration.epoch > old_configuration.epoch + (1 << 29));
+        assert_eq!(configuration.primary_epoch, old_configuration.primary_epoch);
+        assert_eq!(configuration.backups, old_configuration.backups);
+        assert_eq!(script.count_probe("replication_failover_proposed"), demotion_count);
+        script.inject_fault(&[primary], CRASH, 2_000);
+        script.wait_until(|script| script.get_primary() != primary);
+    });
+}
+
+#[test]
+fn restarted_servers_need_the_size_of_the_cluster() {
+    run_adjusted_script(use_four_servers, |script| {
+        script.execute_command("SET {s}:key acknowledged");
+        let [gateway, late, _] = script.get_members();
+        erase_managers(script);
+        script.inject_fault(&[late], POWER_LOSS, 14_000);
+        restart_all_servers(script);
+        assert_refused(script, gateway, RebuildOptions::default(), "add --partition-count and --servers");
+        assert_refused(script, gateway, declare_size(3, 2), "no server has a log of partition 1");
+        assert_refused(script, gateway, declare_size(4, 1), "3 of 4 servers have answered");
+        script.wait_until(|script| script.simulation.cluster.get_replicator(late).is_some());
+        request_rebuild(script, gateway, declare_size(4, 1)).unwrap();
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    });
+}
+
+#[test]
+fn backup_whose_eviction_only_a_restarted_primary_knew_does_not_take_over() {
+    run_script(|script| {
+        let [primary, evicted, other] = script.get_members();
+        script.cut_link(&MANAGERS, &[evicted, other], 1_500);
+        script.cut_link(&[evicted], &[primary, other], 1_500);
+        script.execute_command("SET {s}:key acknowledged");
+        assert_eq!(script.list_members(), [primary, other]);
+        erase_managers(script);
+        script.inject_fault(&[primary], CRASH, 100);
+        assert!(
+            [evicted, other]
+                .iter()
+                .all(|&backup| script.get_replica(backup).epoch < script.get_configuration().epoch)
+        );
+        script.run_for(1_500);
+        let message = request_rebuild(script, evicted, RebuildOptions::default()).unwrap();
+        assert!(message.contains("0 of 1 partitions kept their primary"), "{message}");
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    });
+}
+
+#[test]
+fn primary_that_missed_its_replacement_does_not_return() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        script.inject_fault(&[primary], FaultKind::Freeze, 1_500);
+        script.cut_link(&[primary], &[0, 1, 2, first, second], 1_600);
+        script.execute_command("SET {s}:key acknowledged");
+        erase_managers(script);
+        script.inject_fault(&[first, second], POWER_LOSS, 100);
+        script.run_for(1_600);
+        assert_refused(script, primary, RebuildOptions::default(), "none has the latest map");
+        request_rebuild(script, primary, declare_size(3, 1)).unwrap();
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    });
+}
+
+#[test]
+fn silent_server_must_answer_or_be_declared_gone() {
+    run_adjusted_script(use_four_servers, |script| {
+        script.execute_command("SET {s}:key acknowledged");
+        let [primary, first, second] = script.get_members();
+        erase_managers(script);
+        script.inject_fault(&[primary, first], POWER_LOSS, 9_000);
+        assert_refused(script, second, declare_gone(script, &[primary]), "have not answered");
+        assert_refused(
+            script,
+            second,
+            declare_gone(script, &[primary, first]),
+            "may have been the only members",
+        );
+        script.inject_fault(&[primary], POWER_LOSS, 14_000);
+        script.simulation.world.machines[primary].device = Device::default();
+        script.wait_until(|script| script.simulation.cluster.get_replicator(first).is_some());
+        assert_refused(
+            script,
+            second,
+            declare_gone(script, &[primary, first]),
+            "is running, so it is not gone",
+        );
+        request_rebuild(script, second, declare_gone(script, &[primary])).unwrap();
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    });
+}
+
+#[test]
+fn former_managers_do_not_act_even_after_all_servers_have_restarted() {
+    run_script(|script| {
+        let gateway = script.get_primary();
+        let old_disks = erase_managers(script);
+        request_rebuild(script, gateway, RebuildOptions::default()).unwrap();
+        script.execute_command("SET {s}:key acknowledged");
+        let first_epoch = script.get_configuration().epoch;
+        swap_manager_disks(script, old_disks);
+        restart_all_servers(script);
+        script.assert_throughout(4_000, |script| {
+            let cluster = &script.simulation.cluster;
+            let mut replicators = cluster.get_servers().filter_map(|server| cluster.get_replicator(server));
+            replicators.all(|replicator| replicator.get_map().revision == 0)
+        });
+        request_rebuild(script, gateway, declare_size(3, 1)).unwrap();
+        assert!(script.get_configuration().epoch > first_epoch + (1 << 29));
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    });
+}
+
+#[test]
+fn refused_rebuild_leaves_the_former_managers_able_to_return() {
+    run_script(|script| {
+        let [primary, backup, _] = script.get_members();
+        let old_disks = erase_managers(script);
+        script.inject_fault(&[backup], CRASH, 6_000);
+        assert_refused(script, primary, RebuildOptions::default(), "have not answered");
+        swap_manager_disks(script, old_disks);
+        script.execute_command("SET {s}:key 1");
+    });
+}
+
+/// Draws a fault that ends within 1.5 s.
+fn inject_random_fault(script: &mut Script, random: &mut Random) {
+    let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+    let targets: Vec<_> = servers.iter().copied().filter(|_| random.draw_chance(1, 3)).collect();
+    let duration_ms = random.draw_between(10, 1_500);
+    match random.draw_below(6) {
+        0 => script.inject_fault(&targets, CRASH, duration_ms),
+        1 => script.inject_fault(&targets, POWER_LOSS, duration_ms),
+        2 => script.inject_fault(&targets, FaultKind::Freeze, duration_ms),
+        3 => script.cut_link(&targets, &MANAGERS, duration_ms),
+        4 => script.cut_link(&targets, &servers, duration_ms),
+        _ => script.impair_link(&servers, &targets, LinkEffect::DuplicatePercent(50), duration_ms),
+    }
+    script.run_for(random.draw_below(400));
+}
+
+#[test]
+fn rebuild_amid_random_faults_loses_no_write() {
+    let seed_count = std::env::var("RUSHKV_SEED_COUNT").map_or(40, |value| value.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut random = Random::new(seed);
+        let mut script = Script::start_cluster(seed, use_four_servers);
+        script.set_load_enabled(true);
+        (0..random.draw_below(6)).for_each(|_| inject_random_fault(&mut script, &mut random));
+        erase_managers(&mut script);
+        let is_rebuilt = (0..10).any(|_| {
+            (0..random.draw_below(3)).for_each(|_| inject_random_fault(&mut script, &mut random));
+            let gateway = MANAGERS.len() + random.draw_below(4) as usize;
+            let result = request_rebuild(&mut script, gateway, declare_size(4, 1));
+            result.unwrap_or_else(|message| message).contains("rebuilt")
+        });
+        assert!(is_rebuilt);
+        (0..random.draw_below(3)).for_each(|_| inject_random_fault(&mut script, &mut random));
+        script.check_final_state();
+    }
+}
