@@ -73,6 +73,24 @@ groups:
         annotations:
           summary: "{{ $value | humanize }} requests per second get TRYAGAIN or UNCERTAIN"
           runbook: docs/alerts.md#rushkvrequestsfailing
+      - alert: RushKVProxyLatencyOverTarget
+        expr: |
+          1 - sum by (job, kind) (rate(rushkv_proxy_request_latency_seconds_bucket{le="0.005"}[1m]))
+            / sum by (job, kind) (rate(rushkv_proxy_request_latency_seconds_count[1m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.kind }}s at the proxies take longer than 5 ms"
+          runbook: docs/alerts.md#rushkvproxylatencyovertarget
+      - alert: RushKVProxyFailing
+        expr: |
+          sum without (outcome) (rate(rushkv_proxy_failures_total[1m])) + rate(rushkv_proxy_refused_connections_total[1m])
+            + rate(rushkv_proxy_evicted_connections_total[1m]) > 0
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing requests, or refusing or closing connections"
+          runbook: docs/alerts.md#rushkvproxyfailing
       - alert: RushKVLongOutage
         # Prometheus 3 stores the bound as 1.0.
         expr: |

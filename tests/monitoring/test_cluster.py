@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import redis
-from dev_cluster import TIMEOUT_SECONDS, DevCluster, wait_until
+from dev_cluster import TIMEOUT_SECONDS, DevCluster, run_subcommand, wait_until
 from test_rules import REPOSITORY, RULES_PATH, list_dashboard_queries
 
 RELEASED_SERVER_METRICS = [
@@ -56,28 +56,27 @@ def fetch_metrics(*nodes: Any) -> dict[str, float]:
     return totals
 
 
-def connect_server(address: str, **options: Any) -> redis.Redis:
-    return redis.Redis.from_url(f"redis://{address}", socket_timeout=TIMEOUT_SECONDS, **options)
-
-
-def execute_on_primary(address: str, *arguments: str) -> Any:
-    """Runs a command, and follows redirects."""
-    while True:
-        with connect_server(address) as connection:
-            try:
-                return connection.execute_command(*arguments)
-            except redis.exceptions.MovedError as error:
-                address = f"{error.host}:{error.port}"
+def connect_server(address: str) -> redis.Redis:
+    return redis.Redis.from_url(f"redis://{address}", socket_timeout=TIMEOUT_SECONDS)
 
 
 class ClusterTest(unittest.TestCase):
     def test_metrics_cover_the_release_the_alerts_the_dashboard_and_the_docs(self) -> None:
         cluster = self.enterContext(DevCluster())
         servers, managers = list(cluster.servers.values()), list(cluster.managers.values())
-        for arguments in [("SET", "key", "1"), ("GET", "key"), ("BLPOP", "absent", "0.05")]:
-            execute_on_primary(servers[0]["address"], *arguments)
+        # No node uses the monitoring port of a further server.
+        host, _, port = servers[-1]["metrics_address"].partition(":")
+        proxy = {"metrics_address": f"{host}:{int(port) + 1}"}
+        options = [f"--address={cluster.address}", f"--metrics-listen={proxy['metrics_address']}"]
+        proxy_address = self.enterContext(run_subcommand("proxy", "--listen=127.0.0.1:0", *options)).split()[
+            -1
+        ]
+        connection = self.enterContext(connect_server(proxy_address))
+        self.assertEqual([connection.set("key", "1"), connection.get("key")], [True, b"1"])
+        with redis.RedisCluster.from_url(f"redis://{servers[0]['address']}") as direct_connection:
+            self.assertIsNone(direct_connection.blpop(["absent"], 0.05))
         wait_until(lambda: "cluster_partitions" in fetch_metrics(*managers), "a manager leader")
-        metrics = fetch_metrics(*servers, *managers)
+        metrics = fetch_metrics(*servers, *managers, proxy)
         self.assertEqual([name for name in RELEASED_SERVER_METRICS if name not in metrics], [])
         latency_counts = [name for name in metrics if name.startswith("request_latency_seconds_count")]
         labels = sorted(name.partition("{")[2] for name in latency_counts)
@@ -92,7 +91,7 @@ class ClusterTest(unittest.TestCase):
         first_cells = " ".join(re.findall(r"^\| (`.*?) \|", section, re.MULTILINE))
         family_names = {name.removesuffix("_count") for name in exported_names} | {"events_total"}
         self.assertEqual(set(re.findall(r"`(\w+)", first_cells)) - family_names, set())
-        for node in servers + managers:
+        for node in [*servers, *managers, proxy]:
             text = fetch_path(node, "/metrics")[1]
             subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 

@@ -15,6 +15,7 @@ ALERT_NAMES = re.findall(r"- alert: (\w+)", RULES_PATH.read_text())
 
 # Each series has one sample per minute. A value is a constant, or promtool's notation for all samples.
 READS_WITHIN_TARGET = 'rushkv_request_latency_seconds_bucket{kind="read",le="0.005"}'
+PROXY_READS_WITHIN_TARGET = READS_WITHIN_TARGET.replace("rushkv_", "rushkv_proxy_")
 SHORT_OUTAGES = 'rushkv_reconfiguration_outage_seconds_bucket{le="1"}'
 HEALTHY_SERIES: dict[str, int | str] = {
     "up": 1,
@@ -28,6 +29,11 @@ HEALTHY_SERIES: dict[str, int | str] = {
     "rushkv_cluster_down_managers": 0,
     READS_WITHIN_TARGET: "0+991x400",
     'rushkv_request_latency_seconds_count{kind="read"}': "0+1000x400",
+    PROXY_READS_WITHIN_TARGET: "0+991x400",
+    'rushkv_proxy_request_latency_seconds_count{kind="read"}': "0+1000x400",
+    'rushkv_proxy_failures_total{outcome="uncertain"}': 0,
+    "rushkv_proxy_refused_connections_total": 0,
+    "rushkv_proxy_evicted_connections_total": 0,
     "rushkv_refusals_total": 0,
     "rushkv_uncertain_writes_total": 0,
     SHORT_OUTAGES: "0+1x400",
@@ -65,6 +71,9 @@ CASES: list[tuple[dict[str, int | str], int, str]] = [
     ({READS_WITHIN_TARGET: "0 0 0+1000x400"}, 8, ""),
     ({"rushkv_uncertain_writes_total": "0+1x400"}, 6, "RequestsFailing"),
     ({"rushkv_refusals_total": "0 500x400"}, 5, ""),
+    ({PROXY_READS_WITHIN_TARGET: "0+989x400"}, 8, "ProxyLatencyOverTarget"),
+    ({'rushkv_proxy_failures_total{outcome="uncertain"}': "0+1x400"}, 6, "ProxyFailing"),
+    ({"rushkv_proxy_refused_connections_total": "0+1x400"}, 6, "ProxyFailing"),
     ({SHORT_OUTAGES: "0 1 1+1x400"}, 4, "LongOutage"),
     ({"rushkv_pause_seconds_sum": "0+1x400"}, 16, "FrequentPauses"),
     ({"rushkv_disk_free_bytes": 14}, 6, "DiskSpaceLow"),

@@ -73,7 +73,7 @@ impl Default for Monitor {
             reconfigurations: Reconfigurations::default(),
             answered_requests: Vec::new(),
             latencies: RequestHistograms::new("request_latency_seconds", request_help, |index| {
-                get_commands()[index].name
+                get_commands().get(index).map_or("batch", |spec| spec.name)
             }),
             slow_counts: Default::default(),
             pause_detector: PauseDetector::default(),
@@ -115,16 +115,15 @@ impl Monitor {
         submission: &Submission<'_>,
         partition: PartitionId,
     ) -> Option<RequestTiming> {
-        let command = match (submission.operation, submission.commands) {
+        let command_index = match (submission.operation, submission.commands) {
             _ if submission.origin.destination == Destination::Task => return None,
             (Operation::Command, [command]) if command.get_blocking_condition().is_some() => return None,
-            (Operation::Command, [command]) => command.spec,
-            // A batch counts as one request, of its first command.
-            (Operation::Batch(_), [command, ..]) if command.spec.is_executable() => command.spec,
-            _ => find_command(b"exec")?,
+            (Operation::Command | Operation::Batch(_), [command]) => command.spec.index,
+            (Operation::Batch(_), _) => get_commands().len(),
+            _ => find_command(b"exec")?.index,
         };
         let kind = RequestKind::new(submission.commands.iter().any(|command| command.is_write()));
-        Some(RequestTiming::new(self.input_arrived_at, partition, command.index.try_into().ok()?, kind))
+        Some(RequestTiming::new(self.input_arrived_at, partition, command_index.try_into().ok()?, kind))
     }
 
     /// Records that the request of `origin` has its reply.

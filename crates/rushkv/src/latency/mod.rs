@@ -5,6 +5,7 @@
 mod explanation;
 mod period;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -12,6 +13,7 @@ use rushkv_client::ConnectionPool;
 use rushkv_metrics::history::{HISTORY_VERSION, History, Incident, Interval};
 use rushkv_resp::Reply;
 use rushkv_types::WallTime;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 pub use self::explanation::{
@@ -19,6 +21,8 @@ pub use self::explanation::{
 };
 pub use self::period::{Period, format_time, parse_time, read_wall_clock};
 
+/// On a busy machine, hundreds of simultaneous TLS handshakes would all time out together.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 48;
 /// The figures for "now" cover about this much of the end of a period.
 const RECENT_PERIOD_MS: u64 = 60_000;
 
@@ -45,7 +49,7 @@ pub struct ClusterLatency {
 }
 
 impl ClusterLatency {
-    /// Asks all `addresses` at once, and waits at most `timeout` for them.
+    /// Asks the servers at `addresses`, and waits at most `timeout` for each.
     pub async fn fetch(
         pool: &ConnectionPool,
         addresses: Vec<String>,
@@ -55,10 +59,12 @@ impl ClusterLatency {
         let steps =
             period.iter_steps().map(|start_ms| Interval { start_ms, ..Interval::default() }).collect();
         let mut latency = Self { period, steps, servers: Vec::new(), failures: Vec::new() };
-        let mut requests = JoinSet::new();
+        let (mut requests, permits) =
+            (JoinSet::new(), Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)));
         for address in addresses {
-            let pool = pool.clone();
+            let (pool, permits) = (pool.clone(), permits.clone());
             requests.spawn(async move {
+                let _permit = permits.acquire().await;
                 let result = tokio::time::timeout(timeout, fetch_history(&pool, &address, period)).await;
                 (address, result.with_context(|| format!("no reply within {timeout:?}")).flatten())
             });

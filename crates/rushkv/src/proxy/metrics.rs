@@ -80,6 +80,7 @@ impl SharedMetrics {
             let help = "Commands and transactions that got no reply from the cluster.";
             report.add_labeled_counter("proxy_failures", help, &[("outcome", outcome)], count.load(Relaxed));
         }
+        crate::reload::describe_reload(&mut report);
         self.lock_latencies().describe_histograms(&mut report);
         report
     }

@@ -23,7 +23,7 @@ use self::sessions::{Sessions, Snapshot};
 use crate::frontend::FrontendOptions;
 use crate::latency::{ClusterLatency, Period, parse_time, read_wall_clock};
 
-/// A frozen server delays a page by this much.
+/// A frozen server delays a page by this much, and a frozen zone by a few times as much.
 const HISTORY_TIMEOUT: Duration = Duration::from_millis(1500);
 const DEFAULT_OVERVIEW_SECONDS: u32 = 900;
 const DEFAULT_EXPLANATION_SECONDS: u32 = 60;
