@@ -127,8 +127,6 @@ pub(crate) struct Partition {
     pub loads: BTreeMap<Load, SmallVec<[Ticket; 2]>>,
     /// The position at which the sweep continues, by keyspace.
     pub sweep_cursors: [u64; 2],
-    /// The number of steps of the sweep. They alternate between the keyspaces, so neither delays the other.
-    pub sweep_step_count: usize,
     /// The keys that the last step of the sweep found.
     pub expired_keys: Vec<(Keyspace, Vec<u8>)>,
 }
@@ -156,7 +154,6 @@ impl Partition {
             blocked_tickets: Vec::new(),
             loads: BTreeMap::new(),
             sweep_cursors: [0; 2],
-            sweep_step_count: 0,
             expired_keys: Vec::new(),
         }
     }

@@ -246,6 +246,10 @@ impl Store {
             if expired_count > 0 {
                 self.events.push_back((id, StoreEvent::KeysExpired(id)));
             }
+            if page.next_cursor == 0 {
+                interval =
+                    self.compute_pause_after_pass(page.header_count).max(URGENT_SWEEP_INTERVAL.min(interval));
+            }
             if expired_count > 0 && expired_count * 10 >= page.header_count {
                 host.count_event("store_sweep_accelerated");
                 interval = interval.min(URGENT_SWEEP_INTERVAL);

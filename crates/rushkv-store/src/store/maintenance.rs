@@ -17,7 +17,7 @@ const EVICTION_COST_PER_TURN: usize = 512;
 const EVICTION_BACKOFF: Duration = Duration::from_millis(50);
 /// The number of partitions that the sweep examines for keys with an expiry in one turn.
 const SWEEP_PARTITIONS_PER_TURN: usize = 64;
-/// An unfinished pass gets up to this many steps in a row, so a large partition gets more steps than a small one.
+/// An unfinished pass gets up to this many steps in a row, so a large keyspace gets more steps than a small one.
 const MAX_CONSECUTIVE_SWEEP_STEPS: usize = 32;
 
 /// The position of the clock hand among the partitions.
@@ -31,13 +31,28 @@ pub(super) struct EvictionState {
     pub unpersisted_bytes: usize,
 }
 
-/// The progress of the sweep, which visits the partitions in turn with one job at a time.
-#[derive(Default)]
+/// The progress of the sweep, which visits both keyspaces of each partition in turn with one job at a time.
 pub(super) struct SweepState {
-    partition: PartitionId,
+    hand: (PartitionId, Keyspace),
+    /// The number of steps since the hand has moved.
+    step_count: usize,
+    /// The latest keyspace that the hand has left in the middle of a pass.
+    interrupted_pass: Option<(PartitionId, Keyspace)>,
     /// The ticket of the job in flight.
     pub ticket: Option<Ticket>,
     pub deadline: Instant,
+}
+
+impl Default for SweepState {
+    fn default() -> Self {
+        Self {
+            hand: (0, Keyspace::Hidden),
+            step_count: 0,
+            interrupted_pass: None,
+            ticket: None,
+            deadline: Instant::ZERO,
+        }
+    }
 }
 
 impl Store {
@@ -115,6 +130,34 @@ impl Store {
         Instant::NEVER
     }
 
+    /// Returns whether the sweep has read only a part of a keyspace that has keys with an expiry.
+    fn is_pass_open(&self, (id, keyspace): (PartitionId, Keyspace)) -> bool {
+        self.partitions.get(id as usize).and_then(Option::as_ref).is_some_and(|partition| {
+            partition.sweep_cursors[keyspace as usize] != 0
+                && partition.cache.state.get_expiring_count(keyspace) > 0
+        })
+    }
+
+    fn advance_sweep_hand(&mut self) {
+        if self.is_pass_open(self.sweep.hand) {
+            self.sweep.interrupted_pass = Some(self.sweep.hand);
+        }
+        self.sweep.step_count = 0;
+        self.sweep.hand = match self.sweep.hand {
+            (id, Keyspace::User) if self.promoted_partitions.contains(&id) => (id, Keyspace::Hidden),
+            (id, _) => (self.find_next_partition(id).expect("a partition is promoted"), Keyspace::User),
+        };
+    }
+
+    /// Returns the pause after a step that has ended its pass with `header_count` headers. While a longer pass waits, that
+    /// step is charged only for what it has read.
+    pub(super) fn compute_pause_after_pass(&self, header_count: usize) -> Duration {
+        let is_pass_waiting = self.sweep.interrupted_pass.is_some_and(|pass| self.is_pass_open(pass));
+        let step_headers = self.settings.sweep_headers;
+        let charged_count = if is_pass_waiting { header_count.min(step_headers) } else { step_headers };
+        self.settings.sweep_interval * charged_count as u32 / step_headers as u32
+    }
+
     fn start_sweep_step(&mut self, host: &mut dyn Host, now: Instant, wall_time: WallTime) -> Instant {
         if self.sweep.ticket.is_some() || self.promoted_partitions.is_empty() {
             return Instant::NEVER;
@@ -122,27 +165,19 @@ impl Store {
         if now < self.sweep.deadline {
             return self.sweep.deadline;
         }
-        let previous = self.partitions.get(self.sweep.partition as usize).and_then(Option::as_ref);
-        let continues_pass = previous.is_some_and(|partition| {
-            partition.sweep_cursors != [0; 2]
-                && !partition.sweep_step_count.is_multiple_of(MAX_CONSECUTIVE_SWEEP_STEPS)
-        });
-        for attempt in 0..self.promoted_partitions.len().min(SWEEP_PARTITIONS_PER_TURN) {
-            if attempt > 0 || !continues_pass {
-                self.sweep.partition =
-                    self.find_next_partition(self.sweep.partition).expect("a partition is promoted");
+        let mut continues_pass =
+            self.sweep.step_count < MAX_CONSECUTIVE_SWEEP_STEPS && self.is_pass_open(self.sweep.hand);
+        for _ in 0..2 * self.promoted_partitions.len().min(SWEEP_PARTITIONS_PER_TURN) {
+            if !std::mem::take(&mut continues_pass) {
+                self.advance_sweep_hand();
             }
-            let id = self.sweep.partition;
+            let (id, keyspace) = self.sweep.hand;
             let partition = get_partition_mut(&mut self.partitions, id);
             let (promotion, state) = (partition.promotion, partition.cache.state);
-            let mut keyspaces = [Keyspace::User, Keyspace::Hidden];
-            keyspaces.rotate_left(partition.sweep_step_count % 2);
-            let Some(keyspace) =
-                keyspaces.into_iter().find(|&keyspace| state.get_expiring_count(keyspace) > 0)
-            else {
+            if state.get_expiring_count(keyspace) == 0 {
                 continue;
-            };
-            partition.sweep_step_count += 1;
+            }
+            self.sweep.step_count += 1;
             let cursor = (keyspace, partition.sweep_cursors[keyspace as usize]);
             let ticket = self.begin_wait(id, None, 1);
             self.sweep.ticket = Some(ticket);

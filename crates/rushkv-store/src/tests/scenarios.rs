@@ -249,12 +249,27 @@ fn the_sweep_deletes_expired_keys_that_nobody_reads() {
 
 #[test]
 fn small_partitions_hardly_delay_the_sweep_of_a_large_one() {
+    // One pass has 20 steps of five turns each.
+    check_sweep_duration(10_000, 5, 200);
+}
+
+#[test]
+fn short_passes_take_little_time_from_a_long_one() {
+    // The 30 short passes take five turns each before the long one has started, and one turn each while it is interrupted.
+    // The long one has 40 steps of five turns.
+    check_sweep_duration(20_000, 30, 420);
+}
+
+/// Requires the expired keys among `key_count` to be deleted within `turn_count`, beside an exactly-once record and
+/// `small_count` small partitions.
+fn check_sweep_duration(key_count: u64, small_count: u32, turn_count: usize) {
     let mut harness = open_harness(1 << 30);
-    for index in 0..10_000 {
+    for index in 0..key_count {
         harness.run_command(&format!("SET key{index} v{}", if index % 100 == 0 { " PX 100" } else { "" }));
     }
+    harness.run_command("RKV.ONCE key1 id SET key1 v");
     restart_cold(&mut harness);
-    for offset in 1..=5 {
+    for offset in 1..=small_count {
         let payload = harness.log[0].clone();
         let entries = crate::UnappliedEntries {
             replica: rushkv_types::ReplicaId(1_000 + u64::from(offset)),
@@ -265,14 +280,13 @@ fn small_partitions_hardly_delay_the_sweep_of_a_large_one() {
         harness.store.promote_partition(&mut harness.host, PARTITION + offset, entries);
     }
     harness.wall_time += 100;
-    // One pass has 20 steps of five turns each.
-    for _ in 0..200 {
+    for _ in 0..turn_count {
         harness.run_turn();
         let call = harness.build_call(None);
         harness.log.extend(harness.store.delete_expired_keys(call).map(<[u8]>::to_vec));
     }
     harness.run_checkpoint();
-    assert_eq!(harness.store.get_key_count(PARTITION), Some(9_900));
+    assert_eq!(harness.store.get_key_count(PARTITION), Some(key_count / 100 * 99));
 }
 
 #[test]
