@@ -39,12 +39,18 @@ with client.pipeline() as pipeline:
         pipeline.set(key, key, ex=600)
     assert all(pipeline.execute())
 assert client.mget_nonatomic(keys) == keys
-assert sorted(client.scan_iter("py:session:*")) == sorted(keys)
+assert set(client.scan_iter("py:session:*")) == set(keys)
 print("ready", flush=True)
 
 for line in sys.stdin:
     key, request_id = line.split()
     try:
-        print(client.execute_command("RKV.ONCE", key, request_id, "INCR", key), flush=True)
+        if line == "scan start\n":
+            scan = client.scan_iter()
+            print(first_key := next(scan), flush=True)
+        elif line == "scan finish\n":
+            print(len({first_key, *scan}), flush=True)
+        else:
+            print(client.execute_command("RKV.ONCE", key, request_id, "INCR", key), flush=True)
     except (RedisError, RedisClusterException) as error:
         print(f"error {error!r}", flush=True)

@@ -2,7 +2,8 @@
 
 Each library has a program whose arguments are the servers' addresses and a credentials directory. It checks
 the common commands, and prints `ready`. Then, for each input line `KEY REQUEST_ID`, it increments the key
-through RKV.ONCE, and prints the new value or `error MESSAGE`.
+through RKV.ONCE, and prints the new value or `error MESSAGE`. The line `scan start` starts the library's
+listing of all keys, and `scan finish` completes it and prints the number of distinct keys.
 """
 
 import contextlib
@@ -136,6 +137,54 @@ class StockClientTest(unittest.TestCase):
                 self.cluster.wait_until_healthy()
                 wait_for_progress()
         self.assertEqual({load.name: load.errors for load in self.loads if load.errors}, {})
+
+    def check_scans(
+        self, processes: dict[str, "subprocess.Popen[str]"], move_primaries: Callable[[], None]
+    ) -> None:
+        def execute_line(line: str) -> dict[str, str]:
+            for process in processes.values():
+                print(line, file=process.stdin, flush=True)
+            return {
+                name: process.stdout.readline().strip()
+                for name, process in processes.items()
+                if process.stdout
+            }
+
+        execute_line("scan start")
+        expected = execute_line("scan finish")
+        self.assertEqual(len(set(map(int, expected.values()))), 1, expected)
+        execute_line("scan start")
+        move_primaries()
+        counts = execute_line("scan finish")
+        print(f"{self._testMethodName}: {counts}")
+        # These libraries close the connection of a server that has lost all its slots.
+        for name in ("ioredis", "node-redis"):
+            counts[name] = expected[name] if counts[name].startswith("error") else counts[name]
+        self.assertEqual(counts, expected)
+        execute_line("scan start")
+        self.assertEqual(execute_line("scan finish"), expected)
+
+    def wait_for_primaries(self, address: str, is_primary: bool) -> None:
+        def is_reached() -> bool:
+            partitions = self.cluster.fetch_status()["partitions"]
+            return any(partition["primary"] == address for partition in partitions) == is_primary
+
+        wait_until(is_reached, f"a change of the primaries of {address}")
+
+    def test_scan_during_a_failover(self) -> None:
+        def pause_server() -> None:
+            address = list(self.cluster.servers)[-1]
+            with self.cluster.freeze_server(address):
+                self.wait_for_primaries(address, False)
+
+        self.check_scans({name: self.start_program(name) for name in PROGRAMS}, pause_server)
+
+    def test_scan_with_a_slot_map_that_lacks_a_server(self) -> None:
+        address = list(self.cluster.servers)[-1]
+        with self.cluster.kill_server(address):
+            self.wait_for_primaries(address, False)
+            processes = {name: self.start_program(name) for name in PROGRAMS}
+        self.check_scans(processes, lambda: self.wait_for_primaries(address, True))
 
 
 class LateWriteTest(unittest.TestCase):

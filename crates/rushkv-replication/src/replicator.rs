@@ -141,7 +141,7 @@ impl Replicator {
                 take_value(&mut body).map(|message| self.handle_manager_message(host, message))
             }
             FrameKind::MapRelay => self.handle_relay_frame(host, body),
-            FrameKind::ToManager | FrameKind::Consensus => Err(FrameError::InvalidEnvelope),
+            _ => Err(FrameError::InvalidEnvelope),
         });
         if let Err(error) = result {
             tracing::debug!(%error, "dropping a frame");

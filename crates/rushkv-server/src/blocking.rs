@@ -59,6 +59,10 @@ impl BlockedRequests {
         self.requests.insert(order, BlockedRequest { request, keys, due_at });
     }
 
+    pub(crate) fn get_request_count(&self) -> usize {
+        self.requests.len()
+    }
+
     fn remove_request(&mut self, order: BlockingOrder) -> ParkedRequest {
         let BlockedRequest { request, keys, due_at } = self.requests.remove(&order).expect("it is blocked");
         self.by_due_time.remove(&(due_at, order));

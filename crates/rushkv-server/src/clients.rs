@@ -36,9 +36,13 @@ const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
 /// The ordering state that a connection keeps while it has no request in progress.
 const RETAINED_RESERVATION_BYTES: usize = 1 << 10;
 
+/// The id of the connection that the requests of other servers belong to. No driver knows it.
+pub(crate) const PEER_CONNECTION_ID: ConnectionId = ConnectionId::MAX;
+
 /// All client connections of a server.
 pub(crate) struct Clients {
     connections: HashMap<ConnectionId, Box<Connection>>,
+    peer_connection: Box<Connection>,
     /// The connections whose state changed in this turn.
     dirty: Vec<ConnectionId>,
     /// The connections whose output the last flush cut off at [`MAX_WRITE_BYTES_PER_TURN`].
@@ -71,6 +75,10 @@ impl Clients {
     pub(crate) fn new(settings: &ServerSettings, seed: u64) -> Self {
         Self {
             connections: create_hash_map(seed),
+            peer_connection: Box::new(Connection {
+                identity: Identity::Unrestricted,
+                ..Connection::default()
+            }),
             dirty: Vec::new(),
             unflushed: Vec::new(),
             scheduled: VecDeque::new(),
@@ -102,7 +110,9 @@ impl Clients {
 
     #[inline]
     pub(crate) fn get_connection(&self, id: ConnectionId) -> Option<&Connection> {
-        self.connections.get(&id).map(|connection| &**connection)
+        let connection =
+            if id == PEER_CONNECTION_ID { &self.peer_connection } else { self.connections.get(&id)? };
+        Some(connection)
     }
 
     /// Returns whether the connection `id` is closed, or its client may have closed it.
@@ -113,6 +123,9 @@ impl Clients {
     /// Returns the connection for modification, and includes it in this turn's flush.
     #[inline]
     pub(crate) fn modify_connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        if id == PEER_CONNECTION_ID {
+            return Some(&mut self.peer_connection);
+        }
         let connection = self.connections.get_mut(&id)?;
         if !connection.is_dirty {
             connection.is_dirty = true;
@@ -130,9 +143,11 @@ impl Clients {
         id: ConnectionId,
         address: &str,
         identity: Identity,
+        map_revision: u64,
         now: Instant,
     ) {
         let mut connection = Box::<Connection>::default();
+        (connection.revisions.topology, connection.revisions.scan) = (map_revision, map_revision);
         connection.description.address = address.to_owned();
         (connection.description.connected_at, connection.description.last_input_at) = (now, now);
         self.connections.insert(id, connection);

@@ -6,6 +6,7 @@ use rushkv_types::Instant;
 
 use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::reply_queue::ReplyQueue;
+use crate::scan_coverage::ClientRevisions;
 use crate::tasks::Task;
 use crate::transaction::Transaction;
 
@@ -112,6 +113,7 @@ pub(crate) struct Connection {
     pub is_scheduled: bool,
     /// The connection's share of the total memory, as of its last flush.
     pub charged_bytes: usize,
+    pub revisions: ClientRevisions,
     pub description: ClientDescription,
 }
 

@@ -42,7 +42,13 @@ impl Server {
         }
         self.counters.accepted_connections += 1;
         self.arrival_clock.record_input(self.now);
-        self.clients.add_connection(id, address, self.get_initial_identity(), self.now);
+        self.clients.add_connection(
+            id,
+            address,
+            self.get_initial_identity(),
+            self.replicator.get_map().revision,
+            self.now,
+        );
     }
 
     pub(crate) fn handle_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {

@@ -21,6 +21,8 @@ pub(crate) enum Destination {
     Tag(Tag),
     /// The connection's [`crate::tasks::Task`].
     Task,
+    /// The server that has sent the request with this id. See [`crate::forwarded_scans`].
+    Peer(u64),
 }
 
 /// The receiver of a reply.
@@ -43,7 +45,7 @@ impl Origin {
     /// Returns whether the request must take effect after the earlier ones of its connection and partition.
     #[inline]
     pub(crate) fn is_ordered(self) -> bool {
-        !matches!(self.destination, Destination::Tag(_))
+        !matches!(self.destination, Destination::Tag(_) | Destination::Peer(_))
     }
 }
 

@@ -6,6 +6,7 @@ use rushkv_commands::ScriptEngine;
 use rushkv_replication::{EntryRange, Notification, Replicator};
 use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
 use rushkv_types::driver::{Event, Host, JobOutput, Node};
+use rushkv_types::frame::{FrameKind, split_frame};
 use rushkv_types::storage::{Storage, StorageResult};
 use rushkv_types::{Duration, Instant, PartitionId, Random, ReplicaId, TurnShare, Version};
 
@@ -13,11 +14,13 @@ use crate::clients::Clients;
 use crate::commits::UncommittedReplies;
 use crate::departures::Departures;
 use crate::exports::{ExportCompletion, Exports};
+use crate::forwarded_scans::ForwardedScans;
 use crate::hot_keys::HotKeySampler;
 use crate::late_writes::ArrivalClock;
 use crate::local::CommandResult;
 use crate::monitoring::Monitor;
 use crate::request::Origin;
+use crate::scan_coverage::ScanCoverage;
 use crate::slow_log::SlowLog;
 use crate::topology::Topology;
 use crate::waiting::{Wait, WaitingRequests};
@@ -63,6 +66,8 @@ pub struct Server {
     pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) topology: Topology,
+    pub(crate) scan_coverage: ScanCoverage,
+    pub(crate) forwarded_scans: ForwardedScans,
     pub(crate) departures: Departures,
     /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
     pub(crate) promoted_partitions: BTreeSet<PartitionId>,
@@ -94,13 +99,11 @@ impl Server {
         assert!(settings.max_requests_per_turn > 0, "max_requests_per_turn must be positive");
         assert!(settings.max_waiting_requests > 0, "max_waiting_requests must be positive");
         let mut random = Random::new(seed);
+        let replicator =
+            Replicator::open(settings.replication.clone(), apply_payloads, storage, random.draw_u64())?;
         Ok(Self {
-            replicator: Replicator::open(
-                settings.replication.clone(),
-                apply_payloads,
-                storage,
-                random.draw_u64(),
-            )?,
+            scan_coverage: ScanCoverage::new(replicator.iter_partitions()),
+            replicator,
             store: Store::new(settings.store.clone(), random.draw_u64()),
             clients: Clients::new(&settings, random.draw_u64()),
             waiting: WaitingRequests::new(random.draw_u64()),
@@ -113,6 +116,7 @@ impl Server {
             verifications: BTreeMap::new(),
             exports: Exports::default(),
             hot_keys: HotKeySampler::new(random.fork_stream()),
+            forwarded_scans: ForwardedScans::new(random.fork_stream()),
             slow_log: SlowLog::default(),
             monitor: Monitor::default(),
             scripts: ScriptEngine::default(),
@@ -175,9 +179,14 @@ impl Server {
         &self,
         first_partition: PartitionId,
     ) -> impl Iterator<Item = PartitionId> {
-        let (map, own_store) = (self.replicator.get_map(), self.replicator.get_member().store);
-        let partitions = first_partition..map.partitions.len() as PartitionId;
-        partitions.filter(move |&partition| map.partitions[partition as usize].primary.store == own_store)
+        let partitions = first_partition..self.replicator.get_map().partitions.len() as PartitionId;
+        partitions.filter(|&partition| self.is_map_primary(partition))
+    }
+
+    /// Returns whether the map names this store as the primary of `partition`.
+    pub(crate) fn is_map_primary(&self, partition: PartitionId) -> bool {
+        self.replicator.get_map().partitions[partition as usize].primary.store
+            == self.replicator.get_member().store
     }
 
     /// Returns whether this turn may execute another request.
@@ -350,6 +359,7 @@ impl Server {
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.cancel_abandoned_admin_requests(host);
+        self.retransmit_page_requests(host);
         while let Some((connected_at, id)) = self.clients.get_oldest_unauthenticated()
             && self.now - connected_at >= self.settings.authentication_timeout
         {
@@ -368,7 +378,10 @@ impl Server {
     }
 
     fn get_sweep_deadline(&self) -> Instant {
-        if self.waiting.get_request_count() > 0 || self.uncommitted.get_reply_count() > 0 {
+        if self.waiting.get_request_count() > 0
+            || self.uncommitted.get_reply_count() > 0
+            || self.forwarded_scans.has_requested_page()
+        {
             return self.next_sweep;
         }
         let oldest = self.clients.get_oldest_unauthenticated();
@@ -392,7 +405,13 @@ impl Node for Server {
                 self.resume_woken_share(host);
                 self.handle_client_data(host, id, bytes)
             }
-            Event::Frame(frame) => self.replicator.handle_frame(host, frame),
+            Event::Frame(frame) => match split_frame(frame) {
+                Ok((FrameKind::KeyScan, body)) => {
+                    self.process_notifications(host);
+                    self.handle_scan_frame(host, body)
+                }
+                _ => self.replicator.handle_frame(host, frame),
+            },
             Event::PeerUnreachable(address) => self.replicator.handle_peer_unreachable(host, address),
             Event::JobFinished(output) => self.handle_job(host, output),
             Event::ClientConnected(id, address) => self.accept_connection(host, id, address),

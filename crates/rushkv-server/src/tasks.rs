@@ -4,8 +4,8 @@
 //! A connection has at most one task, and executes nothing else until it ends. The internal requests are
 //! held, timed out and checked against the lease like any other.
 //!
-//! A SCAN cursor is a slot and a position within it, so it stays valid when primaries change. As in Redis
-//! Cluster, a scan of all servers misses a partition that moves to a server whose scan has passed it.
+//! The position in a SCAN cursor is a slot and a hash, so it stays valid when primaries change.
+//! [`crate::scan_coverage`] says which partitions a scan covers.
 
 use std::ops::ControlFlow;
 
@@ -24,9 +24,10 @@ use crate::connection::Barrier;
 use crate::execution::Submission;
 use crate::local::{CommandResult, Invocation};
 use crate::request::{Destination, Operation, Origin, Request, visit_commands};
+use crate::scan_coverage::{BROADCAST_WINDOW, decode_cursor, encode_cursor};
 
 /// The position of the slot in a SCAN cursor.
-const CURSOR_SLOT_SHIFT: u32 = 32;
+pub(crate) const CURSOR_SLOT_SHIFT: u32 = 32;
 /// The number of partitions after which SCAN returns although it has found fewer keys than COUNT.
 const MAX_PARTITIONS_PER_SCAN: usize = 32;
 
@@ -56,7 +57,10 @@ pub(crate) struct Scan {
     frame: Vec<u8>,
     /// SCAN's COUNT, or `None` for KEYS, which continues to the end.
     sufficient_key_count: Option<usize>,
+    start_revision: u64,
+    /// The partition and the position of the page in progress.
     partition: PartitionId,
+    position: u64,
     page_count: usize,
     key_count: usize,
     encoded_keys: Vec<u8>,
@@ -93,6 +97,15 @@ fn broadcast_operation(
     operation: Operation,
 ) -> CommandResult {
     server.get_partition_count()?;
+    let (revisions, map_revision) = (server.get_caller(call).revisions, server.replicator.get_map().revision);
+    if server
+        .scan_coverage
+        .has_loss_to_unknown_server(server.replicator.get_map(), revisions.topology.max(revisions.warning))
+    {
+        server.get_caller(call).revisions.warning = map_revision;
+        // After this code, redis-py reloads the slot map and starts again on all servers.
+        return Err("CLUSTERDOWN the slot map of this client may lack a server; reload it, and repeat the command on all servers".into());
+    }
     let partitions: Vec<_> = server.iter_led_partitions(0).collect();
     // The extra reply below ends the task also when there is no partition.
     let kind = TaskKind::Broadcast { operation, remaining_count: partitions.len() + 1, sum: 0, error: None };
@@ -127,20 +140,35 @@ fn begin_scan(
     random_key_search: Option<RandomKeySearch>,
 ) -> CommandResult {
     server.get_partition_count()?;
+    let revisions = server.get_caller(call).revisions;
+    let (position, start_revision) = match cursor {
+        _ if random_key_search.is_some() => (cursor, u64::MAX),
+        0 => (0, server.scan_coverage.compute_start_revision(revisions, server.now)),
+        _ => decode_cursor(cursor, server.replicator.get_map().revision).unwrap_or((u64::MAX, 0)),
+    };
     let mut frame = Vec::new();
     encode_request(&mut frame, arguments);
     let scan = Scan {
         frame,
         sufficient_key_count,
+        start_revision,
         partition: 0,
+        position,
         page_count: 0,
         key_count: 0,
         encoded_keys: Vec::new(),
         random_key_search,
     };
     let origin = server.defer_reply(Origin::new_ordered(call.connection));
-    server.continue_scan(call.host, origin, scan, cursor);
+    server.continue_scan(call.host, origin, scan);
     Ok(())
+}
+
+/// Returns an error that no client retries by itself. A retry on this server alone would hide the change.
+fn describe_recent_change() -> String {
+    format!(
+        "UNCERTAIN a primary has moved in the last {BROADCAST_WINDOW:?}; repeat the command on all servers"
+    )
 }
 
 /// Returns the options of a request whose operation is [`Operation::ScanKeys`].
@@ -169,8 +197,9 @@ impl Server {
         let connection = self.clients.modify_connection(id).expect("the task has a connection");
         let Task { origin, kind } = *connection.task.take().expect("an internal request has a task");
         // A redirect is meaningless for a command without keys.
-        let reply_error = reply.as_error().map(|message| match message.starts_with(b"MOVED") {
-            true => "TRYAGAIN a partition moved to another server during the command".to_owned(),
+        let is_redirect = reply.as_error().is_some_and(|message| message.starts_with(b"MOVED"));
+        let reply_error = reply.as_error().map(|message| match is_redirect {
+            true => describe_recent_change(),
             false => String::from_utf8_lossy(message).into_owned(),
         });
         match (kind, reply.as_array()) {
@@ -182,18 +211,24 @@ impl Server {
             (TaskKind::Scan(scan), Some([cursor, keys])) => {
                 self.add_scan_page(host, origin, scan, cursor, keys)
             }
+            (TaskKind::Scan(scan), _) if is_redirect => self.continue_scan(host, origin, scan),
             (TaskKind::Scan(_), _) => {
                 self.send_error(host, origin, reply_error.expect("a reply is a page or an error"))
             }
             (TaskKind::Broadcast { operation, remaining_count, sum, error }, _) => {
                 let (sum, error) = (sum + reply.as_integer().unwrap_or(0) as u64, error.or(reply_error));
+                let error = error
+                    .or_else(|| self.scan_coverage.has_recent_change(self.now).then(describe_recent_change));
                 match (remaining_count - 1, operation, error) {
                     (0, Operation::Clear, None) => self.send_reply(host, origin, 0, b"+OK\r\n"),
                     (0, Operation::Clear, Some(error)) => {
                         self.send_error(
                             host,
                             origin,
-                            format!("UNCERTAIN only some partitions were flushed: {error}"),
+                            format!(
+                                "UNCERTAIN only some partitions were flushed: {}",
+                                error.trim_start_matches("UNCERTAIN ")
+                            ),
                         );
                     }
                     (0, _, None) => self.send_reply(host, origin, 0, format!(":{sum}\r\n").as_bytes()),
@@ -217,9 +252,12 @@ impl Server {
         cursor: &Reply<'_>,
         keys: &Reply<'_>,
     ) {
-        let keys = keys.as_array().expect("a page has an array of keys");
+        // The primary that supplied a forwarded page does not know the user.
+        let identity = self.get_identity(origin.connection);
+        let keys = keys.as_array().expect("a page has an array of keys").iter().filter_map(Reply::as_bytes);
+        let keys: Vec<_> = keys.filter(|key| self.check_key(identity, key).is_ok()).collect();
         let mut writer = ReplyWriter::new(&mut scan.encoded_keys, Protocol::Resp2);
-        keys.iter().filter_map(Reply::as_bytes).for_each(|key| writer.write_bulk(key));
+        keys.iter().for_each(|key| writer.write_bulk(key));
         (scan.key_count, scan.page_count) = (scan.key_count + keys.len(), scan.page_count + 1);
         let limit_bytes = MAX_REPLY_BYTES.min(self.settings.client_buffer_bytes / 4);
         if let Err(error) = check_limit("reply", scan.encoded_keys.len(), limit_bytes) {
@@ -227,45 +265,60 @@ impl Server {
         }
         let page_cursor = cursor.as_bytes().and_then(parse_integer).expect("a page has a cursor") as u64;
         let slots = get_slot_range(scan.partition, self.replicator.get_map().partitions.len() as u32);
-        let cursor = if page_cursor == 0 { u64::from(slots.end) << CURSOR_SLOT_SHIFT } else { page_cursor };
+        scan.position =
+            if page_cursor == 0 { u64::from(slots.end) << CURSOR_SLOT_SHIFT } else { page_cursor };
         if scan.random_key_search.is_some() {
-            let keys: Vec<_> = keys.iter().filter_map(Reply::as_bytes).collect();
-            return self.continue_random_key_search(host, origin, scan, &keys, cursor);
+            let position = scan.position;
+            return self.continue_random_key_search(host, origin, scan, &keys, position);
         }
         let is_sufficient = scan.sufficient_key_count.is_some_and(|key_count| {
             page_cursor != 0 || scan.key_count >= key_count || scan.page_count >= MAX_PARTITIONS_PER_SCAN
         });
-        if is_sufficient {
-            let cursor = if self.find_scan_partition(cursor).is_some() { cursor } else { 0 };
+        if is_sufficient && self.find_scan_partition(origin.connection, &scan).is_some() {
+            let cursor =
+                encode_cursor(scan.position, scan.start_revision, self.replicator.get_map().revision);
             return self.finish_scan(host, origin, &scan, cursor);
         }
-        self.continue_scan(host, origin, scan, cursor);
+        self.continue_scan(host, origin, scan);
     }
 
-    /// Returns the first partition at or after `cursor` that this server leads and that may have keys.
-    fn find_scan_partition(&self, cursor: u64) -> Option<PartitionId> {
-        let slot = Some(cursor >> CURSOR_SLOT_SHIFT).filter(|&slot| slot < SLOT_COUNT.into())?;
-        let first_partition = get_partition(slot as Slot, self.replicator.get_map().partitions.len() as u32);
-        self.iter_led_partitions(first_partition).find(|&partition| {
-            self.store.get_key_count(partition) != Some(0) || !self.replicator.has_lease(partition, self.now)
+    /// Returns the first partition at or after the position of `scan` that it covers and that may have keys.
+    fn find_scan_partition(&self, id: ConnectionId, scan: &Scan) -> Option<PartitionId> {
+        let (map, revisions) = (self.replicator.get_map(), self.clients.get_connection(id)?.revisions);
+        let slot = Some(scan.position >> CURSOR_SLOT_SHIFT).filter(|&slot| slot < SLOT_COUNT.into())?;
+        let partition_count = map.partitions.len() as u32;
+        (get_partition(slot as Slot, partition_count)..partition_count).find(|&partition| {
+            let is_empty = || {
+                self.store.get_key_count(partition) == Some(0)
+                    && self.replicator.has_lease(partition, self.now)
+            };
+            (self.is_map_primary(partition)
+                || self.scan_coverage.is_covered(map, partition, scan.start_revision, revisions))
+                && !is_empty()
         })
     }
 
-    fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan, cursor: u64) {
-        let Some(partition) = self.find_scan_partition(cursor) else {
-            return match scan.random_key_search {
-                Some(_) => self.continue_random_key_search(host, origin, scan, &[], 0),
-                None => self.finish_scan(host, origin, &scan, 0),
-            };
+    fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
+        let Some(partition) = self.find_scan_partition(origin.connection, &scan) else {
+            if scan.random_key_search.is_some() {
+                return self.continue_random_key_search(host, origin, scan, &[], 0);
+            }
+            let connection =
+                self.clients.modify_connection(origin.connection).expect("the task has a connection");
+            connection.revisions.scan = self.replicator.get_map().revision;
+            return self.finish_scan(host, origin, &scan, 0);
         };
         scan.partition = partition;
-        let frame = scan.frame.clone();
+        let (frame, position) = (scan.frame.clone(), scan.position);
         let origin = self.store_task(origin, TaskKind::Scan(scan));
+        if !self.is_map_primary(partition) {
+            return self.request_page(host, origin.connection, (partition, position), &frame);
+        }
         let submit = |commands: &[Command<'_>]| {
             self.submit_operation(
                 host,
                 partition,
-                Submission::new(origin, Operation::ScanKeys(cursor), &frame, commands),
+                Submission::new(origin, Operation::ScanKeys(position), &frame, commands),
             );
         };
         visit_commands(&frame, submit).expect("the SCAN command has been validated");
@@ -280,7 +333,7 @@ impl Server {
         cursor: u64,
     ) {
         match scan.random_key_search.as_mut().expect("the command is RANDOMKEY").add_page(keys, cursor) {
-            ControlFlow::Continue(cursor) => self.continue_scan(host, origin, scan, cursor),
+            ControlFlow::Continue(position) => self.continue_scan(host, origin, Scan { position, ..scan }),
             ControlFlow::Break(key) => {
                 let connection =
                     self.clients.get_connection(origin.connection).expect("the task has a connection");

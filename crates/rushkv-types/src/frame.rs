@@ -19,6 +19,8 @@ pub enum FrameKind {
     Consensus = 3,
     /// The map, between two servers that have no manager.
     MapRelay = 4,
+    /// A page of a key scan, between two servers.
+    KeyScan = 5,
 }
 
 /// The reason why a frame cannot be decoded.
@@ -93,6 +95,7 @@ pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
         [WIRE_VERSION, 2, body @ ..] => Ok((FrameKind::FromManager, body)),
         [WIRE_VERSION, 3, body @ ..] => Ok((FrameKind::Consensus, body)),
         [WIRE_VERSION, 4, body @ ..] => Ok((FrameKind::MapRelay, body)),
+        [WIRE_VERSION, 5, body @ ..] => Ok((FrameKind::KeyScan, body)),
         [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),
         _ => Err(FrameError::InvalidEnvelope),
     }

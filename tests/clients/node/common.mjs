@@ -12,11 +12,23 @@ export const seeds = process.argv[2].split(',').map((address) => {
   return { host, port: Number(port) };
 });
 
-export async function serveRequests(incrementOnce) {
+// `scanPages` returns an async iterator over arrays of keys.
+export async function serveRequests(incrementOnce, scanPages) {
+  let pages, firstPage;
+  const executeRequest = async (line) => {
+    if (line === 'scan start') {
+      pages = scanPages();
+      firstPage = (await pages.next()).value;
+      return firstPage.length;
+    }
+    if (line !== 'scan finish') return incrementOnce(...line.split(' '));
+    const keys = new Set(firstPage);
+    for await (const page of pages) page.forEach((key) => keys.add(key));
+    return keys.size;
+  };
   console.log('ready');
   for await (const line of createInterface({ input: process.stdin })) {
-    const [key, requestId] = line.split(' ');
-    console.log(await incrementOnce(key, requestId).then(String, (error) => `error ${error}`));
+    console.log(await executeRequest(line).then(String, (error) => `error ${error}`));
   }
   process.exit(0);
 }

@@ -18,6 +18,10 @@ const keys = Array.from({ length: 100 }, (_, index) => `io:session:${index}`);
 await Promise.all(keys.map((key) => client.set(key, key, 'EX', 600)));
 assert.deepEqual(await Promise.all(keys.map((key) => client.get(key))), keys);
 const scans = client.nodes('master').map((node) => node.scanStream({ match: 'io:session:*' }).toArray());
-assert.deepEqual((await Promise.all(scans)).flat(2).sort(), keys.sort());
+assert.deepEqual(new Set((await Promise.all(scans)).flat(2)), new Set(keys));
 
-await serveRequests((key, requestId) => client.call('RKV.ONCE', key, requestId, 'INCR', key));
+async function* scanPages() {
+  for (const node of client.nodes('master')) yield* node.scanStream();
+}
+
+await serveRequests((key, requestId) => client.call('RKV.ONCE', key, requestId, 'INCR', key), scanPages);

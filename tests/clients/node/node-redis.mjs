@@ -28,6 +28,7 @@ for (const master of client.masters) {
   const node = await client.nodeClient(master);
   for await (const page of node.scanIterator({ MATCH: 'node:session:*' })) scannedKeys.push(...page);
 }
-assert.deepEqual(scannedKeys.sort(), keys.sort());
+assert.deepEqual(new Set(scannedKeys), new Set(keys));
 
-await serveRequests((key, requestId) => client.sendCommand(key, false, ['RKV.ONCE', key, requestId, 'INCR', key]));
+const incrementOnce = (key, requestId) => client.sendCommand(key, false, ['RKV.ONCE', key, requestId, 'INCR', key]);
+await serveRequests(incrementOnce, () => client.scanIterator());

@@ -146,9 +146,9 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
     observations
 }
 
-/// Returns whether all of `slot` lies between two cursors of `SCAN`, which have a slot in their upper 32 bits.
+/// Returns whether all of `slot` lies between two cursors of `SCAN`, which have a slot in bits 32 to 45.
 fn is_slot_between(slot: Slot, cursor: &str, next_cursor: &str) -> bool {
-    let [start, end] = [cursor, next_cursor].map(|text| text.parse::<u64>().unwrap_or(0));
+    let [start, end] = [cursor, next_cursor].map(|text| text.parse::<u64>().unwrap_or(0) % (1 << 46));
     start <= u64::from(slot) << 32 && (end == 0 || u64::from(slot) < end >> 32)
 }
 

@@ -19,6 +19,9 @@ const MAX_ADMIN_REQUEST_BYTES: usize = 1 << 20;
 
 pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     let own_store = server.replicator.get_member().store;
+    if matches!(&*call.get_subcommand(), "slots" | "shards" | "nodes") {
+        server.get_caller(call).revisions.topology = server.replicator.get_map().revision;
+    }
     let mut write_topology = |writer: &mut ReplyWriter<'_>, kind| {
         server.topology.write_reply(writer, kind, server.replicator.get_map(), own_store)
     };

@@ -7,7 +7,7 @@ use rushkv_resp::limits::MAX_VALUE_BYTES;
 
 use super::{CommandResult, Invocation, parse_integer_argument};
 use crate::slow_log::SLOW_LOG_CAPACITY;
-use crate::topology::{format_node_id, split_address};
+use crate::topology::split_address;
 use crate::{Server, ServerStatistics};
 
 /// The Redis version whose commands the server implements. Clients select features by it.
@@ -41,21 +41,21 @@ pub(super) fn run_info(server: &mut Server, call: &mut Invocation<'_>) -> Comman
 
 fn list_sections(server: &Server, statistics: &ServerStatistics) -> [(&'static str, Fields); 9] {
     let ServerStatistics { counters, store, .. } = statistics;
-    let settings = &server.settings;
+    let (settings, member) = (&server.settings, server.replicator.get_member());
     let server_fields = list_fields! {
         "redis_version": REDIS_VERSION,
         "server_name": "rushkv",
         "rushkv_version": env!("CARGO_PKG_VERSION"),
         "redis_mode": "cluster",
         "process_id": settings.process_id,
-        "run_id": format_node_id(server.replicator.get_member().store),
+        "run_id": format!("{}{:024x}", member.store, member.incarnation),
         "tcp_port": split_address(&settings.replication.info.client_address).1,
         "uptime_in_seconds": server.started_at.map_or(0, |start| (server.now - start).as_secs()),
     };
     let client_fields = list_fields! {
         "connected_clients": statistics.connection_count,
         "maxclients": settings.max_connections,
-        "blocked_clients": 0,
+        "blocked_clients": server.waiting.blocked.get_request_count(),
     };
     let memory_fields = list_fields! {
         "used_memory": store.used_bytes + statistics.client_buffer_bytes,
@@ -71,8 +71,13 @@ fn list_sections(server: &Server, statistics: &ServerStatistics) -> [(&'static s
         "expired_keys": store.swept_key_count,
         "evicted_keys": 0,
     };
-    let mut keyspace_fields =
-        list_fields! { "db0": format!("keys={},expires=0,avg_ttl=0", statistics.key_count) };
+    let expiring_counts = server
+        .promoted_partitions
+        .iter()
+        .filter_map(|&partition| server.store.get_expiring_key_count(partition));
+    let keyspace =
+        format!("keys={},expires={},avg_ttl=0", statistics.key_count, expiring_counts.sum::<u64>());
+    let mut keyspace_fields = list_fields! { "db0": keyspace };
     keyspace_fields.retain(|_| statistics.key_count > 0);
     let metrics = statistics.list_metrics().into_iter().map(|metric| (metric.name, metric.value.to_string()));
     let is_new = |(name, _): &(&str, String)| !statistics_fields.iter().any(|field| field.0 == *name);

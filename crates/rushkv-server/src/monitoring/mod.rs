@@ -116,7 +116,9 @@ impl Monitor {
         partition: PartitionId,
     ) -> Option<RequestTiming> {
         let command_index = match (submission.operation, submission.commands) {
-            _ if submission.origin.destination == Destination::Task => return None,
+            _ if matches!(submission.origin.destination, Destination::Task | Destination::Peer(_)) => {
+                return None;
+            }
             (Operation::Command, [command]) if command.get_blocking_condition().is_some() => return None,
             (Operation::Command | Operation::Batch(_), [command]) => command.spec.index,
             (Operation::Batch(_), _) => get_commands().len(),

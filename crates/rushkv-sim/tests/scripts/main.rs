@@ -7,6 +7,8 @@
 mod catch_up;
 mod clients;
 mod clocks;
+mod cluster_scans;
+mod cluster_status;
 mod disks;
 mod harness;
 mod large_writes;

@@ -252,6 +252,12 @@ impl Store {
         partition.is_open.then_some(partition.cache.state.key_count)
     }
 
+    /// Returns how many of the keys that [`Self::get_key_count`] counts have an expiry.
+    pub fn get_expiring_key_count(&self, partition_id: PartitionId) -> Option<u64> {
+        let partition = self.partitions.get(partition_id as usize)?.as_ref()?;
+        partition.is_open.then_some(partition.cache.state.expiring_key_count)
+    }
+
     /// Returns whether a job or an exclusive write keeps the writes of a partition waiting.
     pub fn is_partition_occupied(&self, partition_id: PartitionId) -> bool {
         let partition = self.partitions.get(partition_id as usize).and_then(Option::as_ref);

@@ -1,5 +1,6 @@
 //! The redis-rs program. test_clients.py describes its arguments and its protocol.
 
+use std::collections::HashSet;
 use std::error::Error;
 use std::path::Path;
 use std::time::Duration;
@@ -35,7 +36,7 @@ async fn check_commands(connection: &mut ClusterConnection) -> RedisResult<()> {
         let () = connection.set_ex(key, key, 600).await?;
     }
     assert_eq!(connection.mget::<_, Vec<String>>(&keys).await?, keys);
-    assert_eq!(connection.keys::<_, Vec<String>>("rs:session:*").await?.len(), keys.len());
+    assert_eq!(connection.keys::<_, HashSet<String>>("rs:session:*").await?.len(), keys.len());
     Ok(())
 }
 
@@ -48,6 +49,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     println!("ready");
     for line in std::io::stdin().lines() {
         let line = line?;
+        // redis-rs has no scan of all servers, but sends KEYS to all.
+        if line.starts_with("scan ") {
+            println!("{}", connection.keys::<_, HashSet<String>>("*").await?.len());
+            continue;
+        }
         let (key, request_id) = line.split_once(' ').ok_or("expected a key and a request id")?;
         let mut command = redis::cmd("RKV.ONCE");
         match command.arg(&[key, request_id, "INCR", key]).query_async::<i64>(&mut connection).await {
