@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_types::control::{FromManager, Heartbeat, ManagerReply, ManagerRequest, Proposal, ToManager};
 use rushkv_types::driver::{FrameLane, Host, JobLane};
 use rushkv_types::frame::{FrameKind, encode_frame};
-use rushkv_types::{
-    Address, Configuration, Duration, Epoch, Instant, Member, PartitionId, StoreId, StoreInfo,
-};
+use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, StoreId, StoreInfo};
 
 use crate::ManagerSettings;
 use crate::admin::{ClusterStatus, PendingRequests, ServiceTimes, build_status};
@@ -121,6 +119,7 @@ impl Leader {
             let reply = ManagerReply::Heartbeat {
                 store: sender.store,
                 sent_at,
+                suspects: self.liveness.list_suspects(&state.map, now),
                 wall_time: host.read_wall_clock(),
                 group: consensus.describe_group(now),
             };
@@ -159,9 +158,7 @@ impl Leader {
                     }
                 }
             }
-            ManagerRequest::Propose(proposals) => {
-                self.handle_proposals(host, consensus, sender, proposals, now)
-            }
+            ManagerRequest::Propose(proposals) => self.handle_proposals(host, consensus, sender, proposals),
             ManagerRequest::Release { .. } | ManagerRequest::SurveyReport(_) => {}
             ManagerRequest::Admin { request_id, body } => {
                 self.handle_admin_request(host, consensus, request_id, reply_address, body, now);
@@ -282,10 +279,10 @@ impl Leader {
         ClusterView {
             stores: self.liveness.build_views(&state.map, now),
             loads: self.liveness.loads.publish_loads(now),
-            stalled_partitions: self.liveness.stalls.list_stalled_partitions(),
             overdue_reports: self
                 .service_times
                 .list_overdue_reports(self.liveness.get_listening_duration(now), now),
+            failed_stores: self.liveness.accusations.list_failed_stores(now),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
         }
@@ -382,22 +379,13 @@ impl Leader {
         consensus: &mut Consensus,
         proposer: Member,
         mut proposals: Vec<Proposal>,
-        now: Instant,
     ) {
         let applied_index = consensus.get_applied_index();
         proposals.retain(|proposal| {
             let earlier = self.proposed_epochs.get(&proposal.partition);
-            let state = consensus.get_state();
-            let Some(&Configuration { primary, .. }) = state.get_proposal_base(proposer, proposal) else {
-                return false;
-            };
-            let keeps_working_primary = proposer != primary
-                && proposal.backups.contains(&primary)
-                && state.map.is_current(primary)
-                && !self.liveness.is_unfit(primary.store)
-                && self.liveness.get_silence(primary.store, now) < self.absence_timeout;
-            earlier.is_none_or(|&(epoch, index)| epoch != proposal.base_epoch || index <= applied_index)
-                && (!keeps_working_primary || self.liveness.stalls.permits_failover(proposal.partition, now))
+            consensus.get_state().get_proposal_base(proposer, proposal).is_some()
+                && earlier
+                    .is_none_or(|&(epoch, index)| epoch != proposal.base_epoch || index <= applied_index)
         });
         if proposals.is_empty() {
             return;

@@ -17,6 +17,7 @@
 //!
 //! Timeouts affect only when a command is proposed. Each command is checked against the state when applied.
 
+mod accusations;
 pub mod admin;
 mod commit_reports;
 mod consensus;
@@ -29,7 +30,6 @@ mod reach;
 mod rebuild;
 mod recovery;
 mod settings;
-mod stalls;
 mod state;
 mod supervisor;
 mod view;

@@ -8,8 +8,9 @@ use rushkv_types::control::{Heartbeat, ReplicaPosition, StoreReport};
 use rushkv_types::{ClusterMap, Duration, Instant, Member, PartitionId, StoreId};
 
 use crate::ManagerSettings;
+use crate::accusations::Accusations;
+use crate::leader::HEARTBEAT_WINDOW;
 use crate::load::LoadTable;
-use crate::stalls::StallDetector;
 
 /// Reports that follow the previous one sooner than this are not load samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
@@ -17,6 +18,7 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
 const SATURATION_HOLD_PERIOD: Duration = Duration::from_secs(2);
 /// A longer saturation may be the result of imbalance, so reports count again.
 const MAX_SATURATION_PERIOD: Duration = Duration::from_secs(45);
+const SUSPECT_LIST_LIFETIME: Duration = Duration::from_millis(25);
 /// Faults within this time of the previous one count as the same fault.
 const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// One fault is forgotten for each period of this length without a fault.
@@ -43,6 +45,8 @@ struct StoreActivity {
     /// A map revision that the store lacks, and the time since which the leader has been sending it.
     missing_revision: Option<(u64, Instant)>,
     is_unfit: bool,
+    /// Some primary of the store has no working backup.
+    is_blocked: bool,
     report: Arc<StoreReport>,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
@@ -95,7 +99,9 @@ pub struct Liveness {
     stores: BTreeMap<StoreId, StoreActivity>,
     pub loads: LoadTable,
     saturated_since: Instant,
-    pub stalls: StallDetector,
+    pub accusations: Accusations,
+    /// The stores that their peers should check, and the time at which that list is outdated.
+    suspects: (Vec<StoreId>, Instant),
     saturated_until: Instant,
     /// No store counts as lost before this time.
     replacement_start: Instant,
@@ -113,7 +119,8 @@ impl Liveness {
             stores: BTreeMap::new(),
             loads: LoadTable::default(),
             saturated_since: Instant::ZERO,
-            stalls: StallDetector::default(),
+            accusations: Accusations::default(),
+            suspects: Default::default(),
             saturated_until: Instant::ZERO,
             replacement_start: Instant::ZERO,
             listening_since: now,
@@ -147,7 +154,7 @@ impl Liveness {
         self.get_activity(store).process_heard_at = Some(now);
     }
 
-    /// Records a heartbeat of the latest incarnation of a store. Returns whether it may enable a recovery.
+    /// Records a heartbeat of the latest incarnation of a store. Returns whether it may call for a recovery or a repair.
     pub fn record_heartbeat(
         &mut self,
         map: &ClusterMap,
@@ -175,12 +182,14 @@ impl Liveness {
         }
         let mut positions = heartbeat.positions;
         positions.sort_by_key(|position| position.partition);
-        let has_positions = !positions.is_empty();
+        let mut is_urgent = !positions.is_empty();
         activity.positions = positions.into();
         activity.positions_revision = heartbeat.positions_revision;
         activity.unsynced_partitions = heartbeat.unsynced_partitions.into();
         if let Some(mut report) = heartbeat.report {
             report.primaries.sort_by_key(|primary| primary.partition);
+            activity.is_blocked = report.primaries.iter().any(|primary| !primary.failed_stores.is_empty());
+            is_urgent |= activity.is_blocked;
             let is_full_interval = heartbeat.sent_at - activity.report_sent_at >= MIN_SAMPLE_INTERVAL;
             let report = Arc::new(report);
             activity.report_sent_at = heartbeat.sent_at;
@@ -193,14 +202,14 @@ impl Liveness {
                     .is_some_and(|current| current.primary == sender)
                 {
                     self.loads.record_report(primary, is_sample);
-                    self.stalls.record_report(primary, now);
+                    self.accusations.record_report(primary, now);
                 }
             }
         }
         if is_fault {
             self.record_fault(sender.store, now);
         }
-        has_positions
+        is_urgent
     }
 
     /// Returns whether the cluster is overloaded. The rates then show capacities, not the demand. Only the
@@ -265,9 +274,18 @@ impl Liveness {
         now - heard_at.unwrap_or(Instant::ZERO).max(self.listening_since)
     }
 
-    /// Returns whether the last heartbeat of `store` showed it as unfit.
-    pub fn is_unfit(&self, store: StoreId) -> bool {
-        self.stores.get(&store).is_some_and(|activity| activity.is_unfit)
+    /// Returns the stores that have missed a heartbeat, are unfit, or cannot reach their backups. An idle pair of servers
+    /// would not notice that by itself.
+    pub fn list_suspects(&mut self, map: &ClusterMap, now: Instant) -> Vec<StoreId> {
+        if now >= self.suspects.1 {
+            let is_suspect = |store: &StoreId| {
+                self.get_silence(*store, now) >= HEARTBEAT_WINDOW
+                    || self.stores.get(store).is_some_and(|activity| activity.is_unfit || activity.is_blocked)
+            };
+            let stores = map.stores.keys().copied().filter(|&store| map.get_current_member(store).is_some());
+            self.suspects = (stores.filter(is_suspect).collect(), now + SUSPECT_LIST_LIFETIME);
+        }
+        self.suspects.0.clone()
     }
 
     /// Returns whether `store` has sent a heartbeat or has registered within `period`.

@@ -20,6 +20,9 @@ use crate::view::ClusterView;
 const ABSENT_WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 const STARTING_WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long two witnesses wait for a verified member that works.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The state of one partition, with respect to recovery.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Assessment {
@@ -42,19 +45,42 @@ pub struct Evidence {
     pub gone_stores: Vec<StoreId>,
     /// Members whose logs are damaged.
     pub damaged_stores: Vec<StoreId>,
+    /// The primary, if it works but has no snapshot.
+    pub log_replica: Option<StoreId>,
 }
 
 /// Decides whether and how `partition` can be recovered without data loss.
 pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessment {
-    let assessment = assess_witnesses(view, partition, StoreView::find_position);
-    // An unfit store may be unable to serve, so its log counts only if the partition would otherwise wait.
-    if matches!(assessment, Assessment::Blocked(_))
-        && let Assessment::Possible { recovery, .. } =
-            assess_witnesses(view, partition, StoreView::find_reported_position)
+    let configuration = &view.state.map.partitions[partition as usize];
+    // A log replica takes over by itself too, but then needs a store that has the earlier data.
+    let has_log_primary = configuration.log_replicas.contains(&configuration.primary.store)
+        && view.is_working_member(configuration.primary);
+    let can_serve = |member: Member| {
+        view.is_working_member(member)
+            && !(has_log_primary && configuration.log_replicas.contains(&member.store))
+    };
+    let has_working_member = configuration.iter_members().any(can_serve);
+    if has_working_member
+        && configuration.iter_members().filter(|&member| !view.state.map.is_current(member)).count() < 2
     {
-        return Assessment::Possible { recovery, delay: STARTING_WITNESS_TIMEOUT };
+        return Assessment::NotNeeded;
     }
-    assessment
+    let assessment = assess_witnesses(view, partition, StoreView::find_position);
+    match assessment {
+        // The verified member should admit the restarted ones at once. Its link may prevent that.
+        Assessment::Possible { recovery, .. } if has_working_member => {
+            Assessment::Possible { recovery, delay: ADMISSION_TIMEOUT }
+        }
+        _ if has_working_member => Assessment::NotNeeded,
+        // An unfit store may be unable to serve, so its log counts only if the partition would otherwise wait.
+        Assessment::Blocked(_)
+            if let Assessment::Possible { recovery, .. } =
+                assess_witnesses(view, partition, StoreView::find_reported_position) =>
+        {
+            Assessment::Possible { recovery, delay: STARTING_WITNESS_TIMEOUT }
+        }
+        _ => assessment,
+    }
 }
 
 fn assess_witnesses(
@@ -64,9 +90,6 @@ fn assess_witnesses(
 ) -> Assessment {
     let map = &view.state.map;
     let configuration = &map.partitions[partition as usize];
-    if configuration.iter_members().any(|member| view.is_working_member(member)) {
-        return Assessment::NotNeeded;
-    }
     let (mut witnesses, mut evidence) = (Vec::new(), Evidence::default());
     for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
         let Some(current) = map.get_current_member(member.store) else {
@@ -78,6 +101,7 @@ fn assess_witnesses(
                 witnesses.push((current, position));
                 evidence.damaged_stores.extend(position.is_damaged.then_some(member.store));
             }
+            _ if view.is_working_member(member) => evidence.log_replica = Some(member.store),
             _ => evidence.silent_stores.push(member.store),
         }
     }
@@ -116,10 +140,11 @@ pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<Rec
         let positions = assigned_counts
             .keys()
             .filter_map(|member| Some((*member, view.stores[&member.store].find_position(partition)?)));
-        let best =
-            positions.max_by_key(|(member, position)| rank_position(view, configuration, *member, position));
+        let best = positions.max_by_key(|(member, position)| {
+            (position.get_last_usable_entry(), rank_position(view, configuration, *member, position))
+        });
         let (primary, last_entry) = match best {
-            Some((member, position)) => (member, position.last_entry),
+            Some((member, position)) => (member, position.get_last_usable_entry()),
             None => (*assigned_counts.iter().min_by_key(|(_, count)| **count)?.0, EntryId::default()),
         };
         *assigned_counts.get_mut(&primary)? += 1;
@@ -142,7 +167,7 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
         }
         if store
             .find_reported_position(partition)
-            .is_some_and(|position| position.last_entry > recovery.last_entry)
+            .is_some_and(|position| position.get_last_usable_entry() > recovery.last_entry)
         {
             return Err(format!(
                 "server {address} has a later log of partition {partition} but is unfit; repair it, or stop it to \
@@ -153,7 +178,7 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
     Ok(())
 }
 
-/// Ranks logs by their last entry. Ties go to a fit store, and then to the former primary, which keeps the cluster
+/// Ranks logs by their last entry. Ties go to a full replica, to a fit store, and then to the former primary, which keeps the cluster
 /// balanced.
 fn rank_position(
     view: &ClusterView,
@@ -162,5 +187,11 @@ fn rank_position(
     position: &ReplicaPosition,
 ) -> impl Ord {
     let is_fit = !view.stores[&member.store].is_unfit;
-    (position.last_entry, !position.is_damaged, is_fit, member.store == configuration.primary.store)
+    (
+        position.last_entry,
+        !position.is_damaged,
+        position.stored_entry.is_none(),
+        is_fit,
+        member.store == configuration.primary.store,
+    )
 }

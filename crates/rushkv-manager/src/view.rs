@@ -20,9 +20,10 @@ pub struct ClusterView {
     /// One element for every store in the map.
     pub stores: BTreeMap<StoreId, StoreView>,
     pub loads: Vec<PartitionLoad>,
-    pub stalled_partitions: BTreeMap<PartitionId, usize>,
     /// For each partition, whether it has not been reported as serving for some seconds.
     pub overdue_reports: Vec<bool>,
+    /// See [`PlanInput::failed_stores`].
+    pub failed_stores: BTreeMap<PartitionId, Vec<StoreId>>,
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
 }
@@ -58,11 +59,9 @@ impl ClusterView {
             .into_iter()
             .chain(stores)
             .chain(loads)
-            .chain(
-                self.stalled_partitions
-                    .iter()
-                    .flat_map(|(&partition, &count)| [partition.into(), count as u64]),
-            )
+            .chain(self.failed_stores.iter().flat_map(|(&partition, stores)| {
+                stores.iter().map(move |store| store.0 ^ u64::from(partition))
+            }))
             .fold(0, |hash, value| Random::new(hash ^ value).draw_u64())
     }
 
@@ -72,7 +71,7 @@ impl ClusterView {
             map: &self.state.map,
             availability: &self.stores.iter().map(|(store, view)| (*store, view.availability)).collect(),
             loads: &self.loads,
-            stalled_partitions: &self.stalled_partitions,
+            failed_stores: &self.failed_stores,
             former_members: &self.state.former_members,
             is_balance_paused,
         })

@@ -23,7 +23,7 @@ pub fn place_partitions(stores: &[StoreRecord], partition_count: u32) -> Vec<Vec
         availability: &availability,
         loads: &[],
         former_members: &former_members,
-        stalled_partitions: &Default::default(),
+        failed_stores: &Default::default(),
         is_balance_paused: false,
     };
     let mut placement =
@@ -71,6 +71,7 @@ pub fn build_first_configuration(map: &ClusterMap, stores: &[StoreId]) -> Config
         primary: map.stores[&stores[0]].member,
         backups: stores[1..].iter().map(|store| map.stores[store].member).collect(),
         targets: stores.to_vec(),
+        log_replicas: Vec::new(),
         preferred_primary: None,
         committed: EntryId::default(),
     }

@@ -30,7 +30,7 @@ use rushkv_types::{ClusterMap, Epoch, PartitionId, StoreId};
 use serde::{Deserialize, Serialize};
 
 pub use initial::{build_first_configuration, place_partitions};
-use model::Model;
+use model::{Model, Partition};
 
 /// How far the manager relies on a store, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,8 +72,8 @@ pub struct PlanInput<'a> {
     pub loads: &'a [PartitionLoad],
     /// Evicted stores that still hold a partition's data.
     pub former_members: &'a BTreeMap<PartitionId, Vec<StoreId>>,
-    /// Partitions that do not serve although two targets work, each with the number of further ones that it needs.
-    pub stalled_partitions: &'a BTreeMap<PartitionId, usize>,
+    /// The stores that do not work for the primary of a partition, although the manager may reach them.
+    pub failed_stores: &'a BTreeMap<PartitionId, Vec<StoreId>>,
     /// Plan only repairs and drains.
     pub is_balance_paused: bool,
 }
@@ -149,7 +149,8 @@ pub struct Plan {
 pub fn plan_moves(input: PlanInput<'_>) -> Plan {
     let mut model = Model::new(input);
     repair::repair_partitions(&mut model);
-    if !input.is_balance_paused {
+    // The copy to a log replica restores redundancy, so nothing competes with it.
+    if !input.is_balance_paused && !model.partitions.iter().any(Partition::is_filling_log_replica) {
         replicas::spread_replicas(&mut model);
         primaries::balance_primaries(&mut model);
         replicas::balance_replica_counts(&mut model);

@@ -86,13 +86,22 @@ pub struct Partition {
     pub size_bytes: u64,
     /// The primary works, and no move is in progress or planned.
     pub is_settled: bool,
-    /// See [`PlanInput::stalled_partitions`].
-    pub extra_target_count: usize,
+    /// See [`PlanInput::failed_stores`].
+    pub failed_stores: StoreList,
+    /// The members that have no snapshot yet.
+    pub log_replicas: StoreList,
 }
 
 impl Partition {
     pub fn get_planned_primary(&self) -> usize {
         self.preferred.unwrap_or(self.primary)
+    }
+
+    /// Returns whether a working primary is copying its data to a working log replica.
+    pub fn is_filling_log_replica(&self) -> bool {
+        self.members.contains(&self.primary)
+            && self.log_replicas.iter().any(|store| self.members.contains(store))
+            && !self.log_replicas.contains(&self.primary)
     }
 }
 
@@ -199,7 +208,10 @@ impl Model {
         let partition = self.partitions.get(index).unwrap_or(&unplaced);
         let mut tie_breaker = Random::new(index as u64);
         let candidates = self.stores.iter().enumerate().filter(|(candidate, store)| {
-            store.accepts_repairs() && !others.contains(candidate) && filter(*candidate, store)
+            store.accepts_repairs()
+                && !others.contains(candidate)
+                && !partition.failed_stores.contains(candidate)
+                && filter(*candidate, store)
         });
         let best = candidates.min_by_key(|&(candidate, store)| {
             let (host_cost, zone_cost) = self.compute_domain_cost(candidate, others.iter().copied());
@@ -289,7 +301,13 @@ impl Model {
             preferred: configuration.preferred_primary.map(find_store),
             load: load.operation_rate,
             size_bytes: load.size_bytes,
-            extra_target_count: input.stalled_partitions.get(&(index as u32)).copied().unwrap_or(0),
+            failed_stores: (input.failed_stores.get(&(index as PartitionId)).into_iter().flatten())
+                .filter(|&&store| {
+                    store != configuration.primary.store && input.map.stores.contains_key(&store)
+                })
+                .map(|&store| find_store(store))
+                .collect(),
+            log_replicas: configuration.log_replicas.iter().copied().map(find_store).collect(),
             ..Partition::default()
         };
         for member in configuration.iter_members() {
@@ -303,6 +321,7 @@ impl Model {
         partition.holders.extend(former_members.into_iter().flatten().copied().map(find_store));
         let Partition { targets, members, .. } = &partition;
         let is_moving = partition.preferred.is_some()
+            || partition.is_filling_log_replica()
             || members.iter().any(|store| !targets.contains(store))
             || targets.iter().any(|store| self.stores[*store].is_working() && !members.contains(store));
         partition.is_settled = !is_moving && members.contains(&partition.primary);
@@ -313,7 +332,8 @@ impl Model {
     fn charge_copies(&mut self, index: usize, charged_targets: &[usize]) {
         let partition = &self.partitions[index];
         for &store in &partition.targets {
-            let is_copy = !partition.holders.contains(&store) && !charged_targets.contains(&store);
+            let is_copy = (!partition.holders.contains(&store) || partition.log_replicas.contains(&store))
+                && !charged_targets.contains(&store);
             if is_copy && self.stores[store].is_working() && partition.members.contains(&partition.primary) {
                 self.stores[store].copies.add_copy(partition.size_bytes);
                 self.stores[partition.primary].copies.add_copy(partition.size_bytes);

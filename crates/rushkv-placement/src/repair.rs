@@ -12,6 +12,8 @@ use crate::model::{Model, StoreList};
 use crate::{Availability, MoveReason};
 
 const MAX_TARGET_COUNT: usize = 5;
+/// The number of working targets without which a partition does not serve.
+const MIN_WORKING_COUNT: usize = 2;
 
 /// Absent stores count as a mass failure when they are at least this many, and this share of all.
 const MASS_FAILURE_COUNT: usize = 3;
@@ -23,6 +25,7 @@ pub fn repair_partitions(model: &mut Model) {
     let is_intact = |index: usize| {
         let partition = &model.partitions[index];
         partition.is_settled
+            && partition.failed_stores.is_empty()
             && partition.targets.len() == REPLICA_COUNT
             && partition.targets.iter().all(|store| model.stores[*store].accepts_repairs())
     };
@@ -57,7 +60,7 @@ fn repair_partition(model: &mut Model, index: usize) {
     trim_targets(model, index, &mut targets);
     let mut reason = MoveReason::Cancellation;
     let mut is_ready = true;
-    if select_working(model, &targets).len() < get_min_working_count(model, index) {
+    if select_working(model, index, &targets).len() < MIN_WORKING_COUNT {
         reason = MoveReason::UrgentRepair;
         replace_targets(model, index, &mut targets, MoveReason::Repair);
         add_urgent_target(model, index, &mut targets);
@@ -82,13 +85,12 @@ fn repair_partition(model: &mut Model, index: usize) {
     model.record_move(index, targets, preferred, reason, is_ready);
 }
 
-/// Returns the number of working targets without which the partition does not serve.
-fn get_min_working_count(model: &Model, index: usize) -> usize {
-    2 + model.partitions[index].extra_target_count
+fn is_usable(model: &Model, index: usize, store: usize) -> bool {
+    model.stores[store].is_working() && !model.partitions[index].failed_stores.contains(&store)
 }
 
-fn select_working(model: &Model, targets: &[usize]) -> StoreList {
-    targets.iter().copied().filter(|store| model.stores[*store].is_working()).collect()
+fn select_working(model: &Model, index: usize, targets: &[usize]) -> StoreList {
+    targets.iter().copied().filter(|&store| is_usable(model, index, store)).collect()
 }
 
 fn is_lost(model: &Model, store: usize) -> bool {
@@ -101,6 +103,14 @@ fn reinstate_holders(model: &Model, index: usize, targets: &mut StoreList) {
     let partition = &model.partitions[index];
     for &holder in &partition.holders {
         if targets.contains(&holder) || !model.stores[holder].accepts_repairs() {
+            continue;
+        }
+        // If the primary fails, only such a store can complete a log replica.
+        if !partition.log_replicas.is_empty() && targets.len() < MAX_TARGET_COUNT {
+            targets.push(holder);
+            continue;
+        }
+        if !is_usable(model, index, holder) {
             continue;
         }
         // A working member that is not a target is the donor of a move, which should continue.
@@ -118,18 +128,23 @@ fn reinstate_holders(model: &Model, index: usize, targets: &mut StoreList) {
 fn trim_targets(model: &Model, index: usize, targets: &mut StoreList) {
     let partition = &model.partitions[index];
     while targets.len() > REPLICA_COUNT {
-        let working = select_working(model, targets);
+        let working = select_working(model, index, targets);
         let holder_count = working.iter().filter(|store| partition.holders.contains(store)).count();
         let member_count = working.iter().filter(|store| partition.members.contains(store)).count();
         let is_surplus = |store: &usize| {
             is_lost(model, *store)
-                || !partition.holders.contains(store) && holder_count >= get_min_working_count(model, index)
-                || member_count >= REPLICA_COUNT && *store != partition.primary
+                || !partition.holders.contains(store) && holder_count >= MIN_WORKING_COUNT
+                || member_count >= REPLICA_COUNT
+                    && *store != partition.primary
+                    && (partition.log_replicas.is_empty()
+                        || member_count > REPLICA_COUNT
+                        || !partition.holders.contains(store))
         };
         let surplus = targets.iter().copied().filter(is_surplus).max_by_key(|&store| {
             (
                 is_lost(model, store),
                 !partition.members.contains(&store),
+                partition.log_replicas.contains(&store),
                 model.stores[store].state != StoreState::Active,
                 model.compute_domain_cost(store, targets.iter().copied()),
                 model.stores[store].partitions.len(),
@@ -163,15 +178,15 @@ fn replace_targets(model: &mut Model, index: usize, targets: &mut StoreList, rea
 }
 
 fn add_urgent_target(model: &mut Model, index: usize, targets: &mut StoreList) {
-    let working = select_working(model, targets);
-    if working.len() >= get_min_working_count(model, index) {
+    let working = select_working(model, index, targets);
+    if working.len() >= MIN_WORKING_COUNT {
         return;
     }
     let receiver = model.choose_receiver(index, &working, true, |_, _| true);
     let holders = &model.partitions[index].holders;
     // A draining store is the last resort, preferably one that still has the data.
-    let is_usable = |store: &usize| model.stores[*store].is_working() && !working.contains(store);
-    let find_draining = || holders.iter().copied().chain(0..model.stores.len()).find(is_usable);
+    let is_candidate = |store: &usize| is_usable(model, index, *store) && !working.contains(store);
+    let find_draining = || holders.iter().copied().chain(0..model.stores.len()).find(is_candidate);
     let Some(receiver) = receiver.or_else(find_draining) else { return };
     let absent = targets.iter().copied().filter(|store| !working.contains(store));
     if let Some(least_useful) =

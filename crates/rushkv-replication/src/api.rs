@@ -1,13 +1,13 @@
 //! The values that a [`crate::Replicator`] exchanges with the server around it.
 
-use rushkv_types::{EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
+use rushkv_types::{EntryId, Epoch, Instant, PartitionId, ReplicaId, StoreId, Version};
 
 use crate::EntryRange;
 
 /// What to do with a request for a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
-    /// Execute it. A reply that logs nothing also needs [`crate::Replicator::has_lease`] afterwards.
+    /// Execute it. A reply that logs nothing also needs [`crate::Replicator::confirm_read`].
     Serve,
     /// Keep it until [`Notification::RouteChanged`] or [`Notification::MapChanged`].
     Hold,
@@ -139,8 +139,12 @@ pub struct ReplicaStatus {
     pub applied_version: Version,
     /// The latest recovery with data loss that the replica's history includes.
     pub recovery_epoch: Epoch,
-    /// The latest epoch for which the replica has confirmed that a proposal was withdrawn, or 0.
-    pub withdrawn_epoch: Epoch,
+    /// The replica has the log from `applied_version` on, but no snapshot.
+    pub is_log_replica: bool,
+    /// The replica is a primary whose first entry has committed.
+    pub is_reconciled: bool,
+    /// The latest arrival time of a read that this process has answered from the replica.
+    pub last_read_arrival: Instant,
     /// The reads that this process has answered from the replica.
     pub read_count: u64,
 }

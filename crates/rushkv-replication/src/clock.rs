@@ -1,4 +1,4 @@
-//! The clocks of one server, and a decaying maximum of latency samples.
+//! The clocks of one server.
 
 use rushkv_types::{Duration, Instant};
 
@@ -9,8 +9,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(25);
 
 /// A reading of the run clock, which stops while the process is frozen or starved.
 ///
-/// All accusations use this clock, so a server does not blame its peers for its own pause. It never runs
-/// faster than the monotonic clock, so a grace period measured on it is also safe.
+/// All accusations use this clock, so a server does not blame its peers for its own pause.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RunTime(Duration);
 
@@ -55,72 +54,9 @@ impl Clock {
     }
 }
 
-/// The largest recent latency. It halves every two seconds.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct LatencyPeak {
-    latency: Duration,
-    recorded_at: RunTime,
-}
-
-impl LatencyPeak {
-    pub fn get_latency(&self, now: RunTime) -> Duration {
-        self.latency / (1 << ((now - self.recorded_at).as_secs() / 2).min(31))
-    }
-
-    pub fn record_latency(&mut self, latency: Duration, now: RunTime) {
-        if latency >= self.get_latency(now) {
-            *self = Self { latency, recorded_at: now };
-        }
-    }
-}
-
-/// A lower bound of the eviction timeout, learned from evictions that proved needless.
-///
-/// A [`LatencyPeak`] concerns one peer and fades in seconds. It cannot anticipate a network or hypervisor
-/// that stalls a different machine each time. See `journal/fleet.md`.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct TimeoutFloor {
-    timeout: Duration,
-    next_increase_at: RunTime,
-}
-
-impl TimeoutFloor {
-    /// The peers on one stalled machine recover together, and count once.
-    const INCREASE_INTERVAL: Duration = Duration::from_millis(250);
-
-    pub fn get_timeout(&self) -> Duration {
-        self.timeout
-    }
-
-    /// Records that a peer exceeded `timeout` and then caught up by itself.
-    pub fn record_needless_eviction(&mut self, timeout: Duration, now: RunTime) {
-        if now >= self.next_increase_at {
-            self.next_increase_at = now + Self::INCREASE_INTERVAL;
-            self.timeout = self.timeout.max(timeout * 5 / 4);
-        }
-    }
-
-    /// Call it once per second. One increase is undone after about a minute.
-    pub fn decay_timeout(&mut self) {
-        self.timeout -= self.timeout / 256;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn timeout_floor_rises_once_per_stall_and_decays() {
-        let (mut floor, now) = (TimeoutFloor::default(), RunTime::default());
-        floor.record_needless_eviction(Duration::from_millis(32), now);
-        floor.record_needless_eviction(floor.get_timeout(), now + Duration::from_millis(10));
-        assert_eq!(floor.get_timeout(), Duration::from_millis(40));
-        floor.record_needless_eviction(floor.get_timeout(), now + Duration::from_secs(1));
-        assert_eq!(floor.get_timeout(), Duration::from_millis(50));
-        (0..60).for_each(|_| floor.decay_timeout());
-        assert_eq!(floor.get_timeout().as_millis(), 39);
-    }
 
     #[test]
     fn run_time_excludes_a_freeze() {

@@ -6,17 +6,19 @@ use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
 use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId};
 
-use crate::catalog::UNKNOWN_INCARNATION;
 use crate::clock::RunTime;
+use crate::cluster::map_relay::MapRelay;
+use crate::cluster::survey::Promise;
 use crate::context::Context;
+use crate::health::classifier::Health;
 use crate::jobs::Completion;
-use crate::map_relay::MapRelay;
-use crate::messages::{Envelope, FrameHeader};
-use crate::peers::LocalState;
-use crate::quarantine::write_store_marker;
-use crate::replica::{Replica, Replicas, Role};
-use crate::shared_log::SharedLog;
-use crate::survey::Promise;
+use crate::protocol::messages::{Envelope, FrameHeader};
+use crate::protocol::peers::Sender;
+use crate::protocol::replica::{Replica, Replicas, Role};
+use crate::settings::TICK_INTERVAL;
+use crate::storage::catalog::UNKNOWN_INCARNATION;
+use crate::storage::quarantine::write_store_marker;
+use crate::storage::shared_log::SharedLog;
 use crate::{ReplicationSettings, mark_damage, read_store};
 
 /// Readings of two clocks that are closer than this count as simultaneous.
@@ -35,11 +37,10 @@ pub struct Replicator {
     pub(crate) map_relay: MapRelay,
     pub(crate) promise: Promise,
     pub(crate) ticked_at: Instant,
-    /// When the links were last checked for overdue answers.
-    pub(crate) links_checked_at: RunTime,
+
     pub(crate) next_tick_at: Instant,
     pub(crate) next_housekeeping_at: RunTime,
-    pub(crate) announced_unfit: bool,
+
     /// The time and the partition of the last background comparison.
     pub(crate) compared_at: RunTime,
     pub(crate) compared_partition: PartitionId,
@@ -81,10 +82,10 @@ impl Replicator {
             promise: Promise::read_from(storage.disk)?,
             apply_payloads,
             ticked_at: Instant::ZERO,
-            links_checked_at: RunTime::default(),
+
             next_tick_at: Instant::ZERO,
             next_housekeeping_at: RunTime::default(),
-            announced_unfit: false,
+
             compared_at: RunTime::default(),
             compared_partition: 0,
         };
@@ -95,12 +96,14 @@ impl Replicator {
         context.last_replica_id = ids.max().unwrap_or_default();
         recovered.retired.into_iter().for_each(|replica| context.checkpoint.retire_replica(replica));
         for (partition, state) in recovered.replicas {
-            let replica = replicator.replicas.create_replica(partition);
+            let replica = &mut replicator.replicas.create_replica(partition).state;
+            replica.log_start = state.log_start;
             replica.id = state.id;
             replica.log_generation = context.log.start_generation();
             replica.durable_version = state.log.get_last().version;
             replica.commit_version = state.commit_version;
             replica.applied_version = state.log.get_base().version;
+            replica.applying_version = replica.applied_version;
             replica.recovery_epoch = state.recovery_epoch;
             replica.log = state.log;
             replica.is_dirty = true;
@@ -114,8 +117,7 @@ impl Replicator {
 
     #[inline]
     pub(crate) fn read_clock(&mut self, host: &mut dyn Host) {
-        let tolerance = self.context.settings.get_tick_interval();
-        if self.context.clock.advance_to(host.read_clock(), self.next_tick_at, tolerance) {
+        if self.context.clock.advance_to(host.read_clock(), self.next_tick_at, TICK_INTERVAL) {
             // The monotonic clock may have drifted during the pause.
             self.read_wall_clock(host);
         }
@@ -127,16 +129,40 @@ impl Replicator {
         for _ in 0..MAX_WALL_CLOCK_ATTEMPTS {
             let (wall_time, now) = (host.read_wall_clock(), host.read_clock());
             if now - std::mem::replace(&mut previous, now) < MAX_READING_GAP {
+                if self.context.clock.wall.is_ahead(wall_time, now) {
+                    self.drop_leases();
+                }
                 return self.context.clock.wall.set_local_time(wall_time, now);
             }
         }
+    }
+
+    /// Drops all leases if the wall clock shows that the monotonic clock may have stopped. Call it with a fresh reading
+    /// of the monotonic clock whenever requests have arrived.
+    #[inline]
+    pub fn check_clocks(&mut self, host: &mut dyn Host, now: Instant) {
+        if self.context.clock.wall.is_ahead(host.read_wall_clock(), now) {
+            self.drop_leases();
+            self.request_immediate_tick(false);
+        }
+    }
+
+    #[cold]
+    fn drop_leases(&mut self) {
+        self.context.count_event("replication_leases_dropped");
+        self.context.peers.drop_leases();
+        self.replicas.visit_all(|replica| {
+            if let Role::Primary(primary) = &mut replica.role {
+                primary.lease_deadline = Instant::ZERO;
+            }
+        });
     }
 
     /// Processes a frame from a server or a manager.
     pub fn handle_frame(&mut self, host: &mut dyn Host, frame: &[u8]) {
         self.read_clock(host);
         let result = split_frame(frame).and_then(|(kind, mut body)| match kind {
-            FrameKind::Peer => self.handle_peer_frame(body),
+            FrameKind::Peer => self.handle_peer_frame(host, body),
             FrameKind::FromManager => {
                 take_value(&mut body).map(|message| self.handle_manager_message(host, message))
             }
@@ -149,52 +175,71 @@ impl Replicator {
         }
     }
 
-    fn handle_peer_frame(&mut self, mut body: &[u8]) -> Result<(), FrameError> {
+    fn handle_peer_frame(&mut self, host: &mut dyn Host, mut body: &[u8]) -> Result<(), FrameError> {
         let header: FrameHeader = take_value(&mut body)?;
         let context = &mut self.context;
         if header.receiver != context.member {
             return Ok(());
         }
-        let Some(peer) = context.peers.resolve_sender(header.sender, &context.map, context.clock.run_time)
-        else {
+        let revision = context.map.revision;
+        let Some(peer) = context.peers.resolve_sender(header.sender, &context.map) else {
+            self.fetch_map(host, &header);
             return Ok(());
         };
-        let changes = context.peers[peer].handle_header(
-            &header,
-            &context.clock,
-            &context.health.link,
-            &context.settings,
-        );
+        let changes = context.peers[peer].handle_header(&header, &context.clock, revision);
+        context.health.has_watched_peer |= header.echo.is_active;
+        if header.echo.is_probe {
+            context.peers.queue_frame(peer);
+        }
+        let mut needs_map = header.grant.get_min_revision() > revision || !context.is_manager_responsive();
+        if changes.has_local_clock_stopped {
+            self.drop_leases();
+        }
         if changes.needs_wall_clock_vote {
             self.update_wall_clock();
         }
-        if changes.has_new_generation || changes.has_become_unfit {
+        if changes.has_health_change {
             self.request_immediate_tick(true);
         }
         while !body.is_empty() {
             let Envelope { partition, primary_epoch, message } = take_value(&mut body)?;
-            let replica = self.replicas.get_mut(partition);
-            let Some(replica) = replica.filter(|replica| replica.primary_epoch == primary_epoch) else {
-                continue;
-            };
-            if !replica.check_message(&mut self.context, &message) {
-                return Err(FrameError::InvalidValue);
-            }
-            match replica.role {
-                Role::Primary(_) => {
-                    replica.handle_primary_message(&mut self.context, peer, header.generation, message)
+            match self.replicas.get_mut(partition) {
+                Some(replica) if replica.state.primary_epoch == primary_epoch => {
+                    if !replica.check_message(&mut self.context, &message) {
+                        return Err(FrameError::InvalidValue);
+                    }
+                    replica.handle_message(&mut self.context, peer, message);
                 }
-                Role::Follower(_) => replica.handle_follower_message(&mut self.context, peer, message),
-                Role::Detached => {}
+                replica => {
+                    needs_map |= replica.is_none_or(|replica| replica.state.primary_epoch < primary_epoch)
+                }
             }
+        }
+        if changes.has_progress && !self.context.header_waiters.is_empty() {
+            self.resume_header_waiters();
+        }
+        if needs_map {
+            self.fetch_map(host, &header);
         }
         Ok(())
     }
 
-    /// Treats the peers at `address` as suspects until they are heard from again.
+    fn resume_header_waiters(&mut self) {
+        let context = &mut self.context;
+        for partition in std::mem::take(&mut context.header_waiters) {
+            let Some(Replica { state, role }) = self.replicas.get_mut(partition) else { continue };
+            state.is_awaiting_header = false;
+            if let Role::Primary(primary) = role {
+                primary.advance_commit(state, context);
+                primary.release_held_requests(state, context);
+            }
+        }
+    }
+
+    /// Ranks the peers at `address` as slow until they are heard from again.
     pub fn handle_peer_unreachable(&mut self, host: &mut dyn Host, address: &str) {
         self.read_clock(host);
-        if self.context.peers.mark_unreachable(address) {
+        if self.context.peers.mark_reset(address) {
             self.request_immediate_tick(false);
         }
     }
@@ -225,8 +270,7 @@ impl Replicator {
                 .health
                 .disk
                 .record_latency(latency / context.health.saturation.get_tolerance_factor(now), now);
-            if latency <= context.settings.max_eviction_timeout {
-                context.log.latency_peak.record_latency(latency, now);
+            if latency <= context.settings.timeouts.max_failure_timeout {
                 context.copies.record_log_latency(latency);
             }
         }
@@ -248,28 +292,29 @@ impl Replicator {
             }
             Completion::PiecesWritten(pieces, result) => self.handle_pieces_written(pieces, result),
             Completion::SnapshotOpened { partition, attempt, snapshot, size_bytes, segments } => {
-                let replica = self.replicas.get_mut(partition);
-                if !replica.is_some_and(|replica| {
-                    replica.handle_snapshot_opened(context, attempt, snapshot, size_bytes, segments)
+                if !self.replicas.find_primary(partition).is_some_and(|(primary, state)| {
+                    primary.handle_snapshot_opened(state, context, attempt, snapshot, size_bytes, segments)
                 }) {
                     context.close_snapshot(snapshot);
                 }
             }
             Completion::SegmentRead { partition, attempt, result } => {
-                if let Some(replica) = self.replicas.get_mut(partition) {
-                    replica.handle_segment_read(context, attempt, result);
+                if let Some((primary, state)) = self.replicas.find_primary(partition) {
+                    primary.handle_segment_read(state, context, attempt, result);
                 }
             }
             Completion::DigestComputed { result: Err(error), .. } => context.fail_store(error),
             Completion::DigestComputed { partition, replica: id, version, result: Ok(digest) } => {
-                if let Some(replica) = self.replicas.get_mut(partition).filter(|replica| replica.id == id) {
+                if let Some(replica) =
+                    self.replicas.get_mut(partition).filter(|replica| replica.state.id == id)
+                {
                     replica.handle_local_digest(context, version, digest);
                 }
             }
             Completion::SizesEstimated(sizes) => {
                 for (partition, size_bytes) in sizes {
                     if let Some(replica) = self.replicas.get_mut(partition) {
-                        replica.size_bytes = size_bytes;
+                        replica.state.size_bytes = size_bytes;
                     }
                 }
             }
@@ -283,6 +328,10 @@ impl Replicator {
     pub fn flush_output(&mut self, host: &mut dyn Host) -> Instant {
         self.advance_checkpoint(host);
         self.submit_pieces();
+        // A lease of length zero covers only the reads that arrived before its frame's send time.
+        if self.context.peers.has_output() {
+            self.read_clock(host);
+        }
         let context = &mut self.context;
         let now = context.get_run_time();
         let mut deadline = Instant::NEVER;
@@ -290,27 +339,19 @@ impl Replicator {
             context.log.file.flush_batch(host);
             deadline = context.log.file.get_deadline();
         }
-        let local = LocalState {
-            member: context.member,
-            is_unfit: context.health.unfit_since.is_some(),
-            disk_latency_ms: context.health.disk.get_announced_latency_ms(),
-            is_saturated: context.health.saturation.is_saturated(now),
-            is_backlogged: context.checkpoint.is_backlogged(&context.settings),
-            network_slack: context.health.link.get_announced_slack(context.member.incarnation > 1),
-            is_idle: context.health.link.is_idle(),
-            is_impaired: context.health.link.is_impaired,
-            is_isolated: context.is_cut_off() || context.health.link.is_degraded,
-        };
-        context.peers.flush_output(host, &context.clock, local);
+        if context.peers.has_output() {
+            let (member, map_revision, report) =
+                (context.member, context.map.revision, context.build_self_report());
+            let sender =
+                Sender { member, map_revision, report, clock: &context.clock, settings: &context.settings };
+            context.peers.flush_output(host, &sender);
+        }
         context.jobs.drain(..).for_each(|(lane, job)| host.submit_job(lane, job));
         context.events.drain(..).for_each(|name| host.count_event(name));
-        if !context.watched.is_empty() {
-            self.next_tick_at = self.next_tick_at.min(self.ticked_at + context.settings.get_tick_interval());
-        }
         for (request, is_broadcast) in context.manager.take_requests(now) {
             self.send_to_manager(host, request, is_broadcast);
         }
-        deadline.min(self.next_tick_at)
+        deadline.min(self.schedule_tick())
     }
 
     /// Takes the store out of service: it hands over its partitions, and then stops the node.
@@ -330,14 +371,13 @@ impl Replicator {
     pub fn is_shutdown_complete(&self) -> bool {
         let context = &self.context;
         let is_released = |replica: &Replica| match &replica.role {
-            Role::Primary(primary) => {
-                let mut backups = primary.followers.iter().filter(|follower| follower.is_required());
-                replica.proposal.is_none() && backups.all(|backup| context.peers[backup.peer].is_suspect)
-            }
+            Role::Primary(primary) => primary.iter_required().all(|backup| {
+                !backup.get_health(context).is_working() || backup.is_log_replica(&replica.state, context)
+            }),
             Role::Follower(follower) => {
                 follower.succession_index.is_none()
-                    || context.peers[follower.primary].is_suspect
-                    || context.map.partitions[replica.partition as usize].backups.len() == 1
+                    || context.peers[follower.primary].health >= Health::Slow
+                    || replica.state.get_configuration(context).backups.len() == 1
             }
             Role::Detached => true,
         };

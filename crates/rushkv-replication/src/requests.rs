@@ -1,11 +1,15 @@
 //! The calls that the server makes on behalf of client requests.
 
 use rushkv_types::{
-    ClusterMap, EntryId, Instant, Member, PartitionId, ReplicaId, Version, WallTime, prefetch_value,
+    ClusterMap, Duration, EntryId, Instant, Member, PartitionId, ReplicaId, Version, WallTime, prefetch_value,
 };
 
-use crate::replica::Role;
+use crate::protocol::replica::{Replica, Role};
 use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
+
+/// A write needs no lease. It still waits if the last one ended this long before it arrived, because a primary that has
+/// been replaced could not say for a long time whether the write was applied.
+const WRITE_LEASE_MARGIN: Duration = Duration::from_millis(40);
 
 impl Replicator {
     /// Returns the next notification. The server drains them before it runs a request, and in every turn.
@@ -49,51 +53,64 @@ impl Replicator {
         self.replicas.get(partition).inspect(|replica| prefetch_value(*replica));
     }
 
-    /// Decides what to do with a request. `partition` must be in the map.
+    /// Decides what to do with a request that arrived before the clock reading `arrival`. `partition` must be in the map.
     #[inline]
-    pub fn get_route(&mut self, partition: PartitionId, now: Instant) -> Route {
+    pub fn get_route(&mut self, partition: PartitionId, arrival: Instant, is_write: bool) -> Route {
         let context = &mut self.context;
-        if let Some(replica) = self.replicas.get_mut(partition) {
-            if replica.refresh_lease(context, now) {
-                return Route::Serve;
+        match self.replicas.get_mut(partition).map(|replica| (&mut replica.role, &mut replica.state)) {
+            Some((Role::Primary(primary), state)) => {
+                let margin = if is_write { WRITE_LEASE_MARGIN.as_nanos() as u64 } else { 0 };
+                let is_covered =
+                    primary.require_lease(state, context, Instant(arrival.0.saturating_sub(margin)));
+                return if is_covered { Route::Serve } else { Route::Hold };
             }
-            if matches!(replica.role, Role::Primary(_)) || replica.is_primary_silent(context) {
-                replica.register_waiter(context);
-                return Route::Hold;
+            Some((Role::Follower(follower), state)) => {
+                // The client may have come here because the primary does not answer it.
+                context.watch_peer(follower.primary);
+                if follower.expects_failover(context) {
+                    follower.has_held_request = true;
+                    state.request_tick(context);
+                    return Route::Hold;
+                }
             }
+            _ => {}
         }
         let primary = context.map.partitions[partition as usize].primary.store;
         if primary == context.member.store { Route::Hold } else { Route::Redirect(primary) }
     }
 
-    /// Returns whether a value obtained before the clock reading `now` may be returned to a client.
+    /// Returns whether the committed state may answer a request that arrived before the clock reading `arrival`.
     #[inline]
-    pub fn has_lease(&self, partition: PartitionId, now: Instant) -> bool {
-        self.replicas.get(partition).is_some_and(|replica| replica.has_lease(&self.context, now))
+    pub fn has_lease(&self, partition: PartitionId, arrival: Instant) -> bool {
+        let primary = self.replicas.get(partition).and_then(Replica::as_primary);
+        primary.is_some_and(|primary| primary.is_covered(&self.context, arrival))
     }
 
-    /// Returns whether `partition` is reported to the managers as serving and able to commit. For monitoring.
+    /// Returns whether this server is the primary of `partition`, and a request waits for at most a renewal of its lease.
     pub fn is_serving(&self, partition: PartitionId) -> bool {
-        self.replicas.get(partition).is_some_and(|replica| {
-            replica.has_lease(&self.context, self.context.clock.now) && !replica.is_copy_urgent(&self.context)
-        })
+        self.replicas
+            .get(partition)
+            .and_then(Replica::as_primary)
+            .is_some_and(|primary| primary.is_available(&self.context))
     }
 
-    /// Returns how long `member` has been silent while a frame from it was expected. For monitoring.
-    pub fn get_peer_silence(&self, member: Member) -> Option<rushkv_types::Duration> {
-        Some(
-            self.context.peers[self.context.peers.find_peer(member)?]
-                .get_silence(self.context.get_run_time()),
-        )
+    /// Returns how long `member` has left a probe unanswered. For monitoring.
+    pub fn get_peer_silence(&self, member: Member) -> Option<Duration> {
+        let peer = &self.context.peers[self.context.peers.find_peer(member)?];
+        Some(peer.monitor.window.get_pending_duration(self.context.get_run_time()))
     }
 
-    /// Counts one read toward the partition's load report.
+    /// Like [`Self::has_lease`], but counts the read. If it returns false, [`Notification::RouteChanged`] or
+    /// [`Notification::MapChanged`] follows.
     #[inline]
-    pub fn record_read(&mut self, partition: PartitionId) {
-        if let Some(replica) = self.replicas.get_mut(partition) {
-            replica.read_count += 1;
-            self.context.health.link.record_activity();
+    pub fn confirm_read(&mut self, partition: PartitionId, arrival: Instant) -> bool {
+        let Some((primary, state)) = self.replicas.find_primary(partition) else { return false };
+        let is_covered = primary.require_lease(state, &mut self.context, arrival);
+        if is_covered {
+            state.read_count += 1;
+            state.last_read_arrival = state.last_read_arrival.max(arrival);
         }
+        is_covered
     }
 
     /// Records the end of a turn, whether it left client requests for the next one, and whether any request waits
@@ -109,20 +126,23 @@ impl Replicator {
     /// `None` under backpressure, and [`Notification::RouteChanged`] follows when that ends.
     #[inline]
     pub fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
-        let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
-        if replica.has_write_capacity(&self.context) {
-            return Some(replica.log.get_last().version + 1);
+        let (primary, state) =
+            self.replicas.find_primary(partition).expect("a served partition has a primary");
+        if primary.has_write_capacity(state, &self.context) {
+            return Some(state.log.get_last().version + 1);
         }
         self.context.count_event("replication_write_backpressure");
-        replica.register_waiter(&mut self.context);
+        primary.has_held_write = true;
+        state.request_tick(&mut self.context);
         None
     }
 
     /// Logs and replicates `payload` at the version that [`Self::get_next_version`] returned.
     #[inline]
     pub fn append_entry(&mut self, partition: PartitionId, payload: &[u8]) -> EntryId {
-        let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
-        replica.append_as_primary(&mut self.context, payload)
+        let (primary, state) =
+            self.replicas.find_primary(partition).expect("a served partition has a primary");
+        primary.append_entry(state, &mut self.context, payload)
     }
 
     /// Starts a checkpoint as soon as possible, if anything has committed since the last one.
@@ -134,7 +154,7 @@ impl Replicator {
     /// Returns the fate of an entry that was uncommitted at [`Notification::Demoted`].
     pub fn get_write_outcome(&self, partition: PartitionId, entry: EntryId) -> WriteOutcome {
         let Some(replica) = self.replicas.get(partition) else { return WriteOutcome::Unknown };
-        match replica.log.get_id(entry.version.min(replica.commit_version)) {
+        match replica.state.log.get_id(entry.version.min(replica.state.commit_version)) {
             None => WriteOutcome::Unknown,
             Some(committed) if committed == entry => WriteOutcome::Committed,
             Some(committed) if committed.version == entry.version || committed.epoch > entry.epoch => {
@@ -159,20 +179,21 @@ impl Replicator {
     /// Starts or joins a digest comparison of a partition whose route is [`Route::Serve`].
     /// [`Notification::Verified`] follows.
     pub fn start_verification(&mut self, partition: PartitionId) {
-        let replica = self.replicas.get_mut(partition).expect("a served partition has a replica");
-        replica.start_comparison(&mut self.context);
+        let (primary, state) =
+            self.replicas.find_primary(partition).expect("a served partition has a primary");
+        primary.start_comparison(state, &mut self.context);
     }
 
     /// Returns the version of `replica` in a snapshot whose job on the engine-write lane has just completed, or
     /// `None` if the snapshot must not be used.
     pub fn get_snapshot_version(&self, partition: PartitionId, replica: ReplicaId) -> Option<Version> {
-        let replica = self.replicas.get(partition).filter(|current| current.id == replica)?;
-        Some(replica.get_snapshot_entry(&self.context)?.version)
+        let replica = self.replicas.get(partition).filter(|current| current.state.id == replica)?;
+        Some(replica.state.get_snapshot_entry(&self.context)?.version)
     }
 
     /// Iterates over the partitions of which this server holds a replica.
     pub fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> + '_ {
-        self.replicas.iter().map(|replica| replica.partition)
+        self.replicas.iter().map(|replica| replica.state.partition)
     }
 
     /// Returns a summary of the local replica of `partition`.
@@ -186,23 +207,28 @@ impl Replicator {
             Role::Detached => ReplicaRole::Detached,
         };
         Some(ReplicaStatus {
-            replica: replica.id,
+            replica: replica.state.id,
             role,
             epoch: configuration.map_or(0, |configuration| configuration.epoch),
-            last_entry: replica.log.get_last(),
-            durable_version: replica.durable_version,
-            commit_version: replica.commit_version,
-            applied_version: replica.applied_version,
-            recovery_epoch: replica.recovery_epoch,
-            withdrawn_epoch: replica.withdrawn_epoch,
-            read_count: replica.read_count,
+            last_entry: replica.state.log.get_last(),
+            durable_version: replica.state.durable_version,
+            commit_version: replica.state.commit_version,
+            applied_version: replica.state.applied_version,
+            recovery_epoch: replica.state.recovery_epoch,
+            is_log_replica: replica.state.log_start.is_some(),
+            is_reconciled: replica.as_primary().is_some_and(|primary| primary.is_reconciled),
+            last_read_arrival: replica.state.last_read_arrival,
+            read_count: replica.state.read_count,
         })
     }
 
     /// Returns the entries after `version` that the local replica of `partition` has in memory.
     pub fn inspect_entries(&self, partition: PartitionId, version: Version) -> EntryRange {
         self.replicas.get(partition).map_or_else(EntryRange::default, |replica| {
-            replica.log.get_range(version.max(replica.log.get_base().version), replica.log.get_last().version)
+            replica.state.log.get_range(
+                version.max(replica.state.log.get_base().version),
+                replica.state.log.get_last().version,
+            )
         })
     }
 }

@@ -3,6 +3,46 @@
 use rushkv_log::LogSettings;
 use rushkv_types::{Address, Duration, StoreInfo};
 
+/// The timer resolution while any peer is watched or any partition has work in progress, and otherwise.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(4);
+pub(crate) const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The timeouts of failure detection. They decide how long an outage lasts, and any values are safe.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    /// The shortest time for which a peer may leave a probe unanswered. Probes are two thirds of the timeout apart.
+    pub min_failure_timeout: Duration,
+    /// The bound up to which that timeout follows the latency of one peer. Only a slow network or overload exceeds it.
+    pub max_failure_timeout: Duration,
+    /// How long a primary that answers, but does not work, may keep its role.
+    pub takeover_delay: Duration,
+    /// How long a pair of servers exchanges probes after its last read or entry.
+    pub idle_timeout: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            min_failure_timeout: Duration::from_millis(24),
+            max_failure_timeout: Duration::from_millis(120),
+            takeover_delay: Duration::from_secs(1),
+            idle_timeout: Duration::from_secs(2),
+        }
+    }
+}
+
+impl Timeouts {
+    /// Returns the additional timeout of a peer that may have to receive its map and to connect.
+    pub(crate) fn get_first_contact_timeout(&self) -> Duration {
+        self.max_failure_timeout * 2
+    }
+
+    /// Returns how long a partition waits for any of its backups before it asks for a log replica.
+    pub(crate) fn get_replacement_delay(&self) -> Duration {
+        self.takeover_delay / 4
+    }
+}
+
 /// How a server limits the rate of snapshot copies. Copies that restore service are never limited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyPacing {
@@ -13,7 +53,7 @@ pub enum CopyPacing {
     Fixed,
 }
 
-/// The settings of a [`crate::Replicator`]. `lease_period` and `grace_period` must be equal on all servers.
+/// The settings of a [`crate::Replicator`]. They may differ between servers.
 #[derive(Clone, Debug)]
 pub struct ReplicationSettings {
     /// This server's addresses and failure domains.
@@ -22,16 +62,11 @@ pub struct ReplicationSettings {
     pub managers: Vec<Address>,
     /// The shared log.
     pub log: LogSettings,
-    /// The longest interval between two frames to a linked peer.
-    pub beacon_interval: Duration,
-    /// How long a lease lasts, from the send time of the echoed frame.
+    /// The length of a lease on a fast network, at most [`crate::MAX_LEASE`]. Zero confirms every batch of reads with all
+    /// backups, which needs no clock but adds a round trip; see `journal/leases.md`.
     pub lease_period: Duration,
-    /// How long a backup waits after its last grant before it proposes itself.
-    pub grace_period: Duration,
-    /// The shortest time for which a backup may lag behind all other members.
-    pub min_eviction_timeout: Duration,
-    /// The upper bound of the adaptive eviction timeout. Set it to the lower bound for a fixed timeout.
-    pub max_eviction_timeout: Duration,
+    /// The timeouts of failure detection.
+    pub timeouts: Timeouts,
     /// The interval between heartbeats to the manager.
     pub heartbeat_interval: Duration,
     /// A checkpoint starts when this many bytes have been logged since the previous one.
@@ -59,11 +94,8 @@ impl ReplicationSettings {
             info,
             managers,
             log: LogSettings::default(),
-            beacon_interval: Duration::from_millis(25),
-            lease_period: Duration::from_millis(150),
-            grace_period: Duration::from_millis(200),
-            min_eviction_timeout: Duration::from_millis(30),
-            max_eviction_timeout: Duration::from_millis(120),
+            lease_period: Duration::from_millis(40),
+            timeouts: Timeouts::default(),
             heartbeat_interval: Duration::from_millis(200),
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(20),
@@ -76,31 +108,25 @@ impl ReplicationSettings {
         }
     }
 
-    /// Panics unless the lease ends before the grace period on clocks whose rates are within 10% of true.
     pub(crate) fn assert_valid(&self) {
         assert!(
-            self.grace_period * 9 >= self.lease_period * 11,
-            "grace_period {:?} must be at least 11/9 of lease_period {:?}",
-            self.grace_period,
-            self.lease_period
+            self.timeouts.min_failure_timeout <= self.timeouts.max_failure_timeout,
+            "min_failure_timeout exceeds max_failure_timeout in {:?}",
+            self.timeouts
         );
-        assert!(
-            self.lease_period >= self.beacon_interval * 5,
-            "lease_period {:?} must be at least five times beacon_interval {:?}",
-            self.lease_period,
-            self.beacon_interval
-        );
-        assert!(self.min_eviction_timeout <= self.max_eviction_timeout, "eviction bounds are reversed");
         assert!(self.min_copy_rate <= self.max_copy_rate, "copy rate bounds are reversed");
     }
 
-    /// Returns the timer resolution while any partition has work in progress.
-    pub(crate) fn get_tick_interval(&self) -> Duration {
-        self.beacon_interval / 5
+    /// Returns the lease to request from a peer that has `timeout`. It grows with the time that the eviction of that peer
+    /// would take, so that reads continue meanwhile.
+    #[inline]
+    pub(crate) fn compute_lease_length(&self, timeout: Duration) -> Duration {
+        let extension = timeout.saturating_sub(self.timeouts.min_failure_timeout) * 5 / 3;
+        if self.lease_period.is_zero() { Duration::ZERO } else { self.lease_period + extension }
     }
 
-    /// Returns the silence after which a peer is a suspect. Its lease then still covers the eviction.
-    pub(crate) fn get_silence_timeout(&self) -> Duration {
-        self.lease_period - self.beacon_interval * 2
+    /// Returns the size of the entries at which a log replica makes its partition hold new writes.
+    pub(crate) fn get_max_log_replica_bytes(&self) -> u64 {
+        self.checkpoint_bytes * 2
     }
 }

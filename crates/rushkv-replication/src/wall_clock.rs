@@ -96,6 +96,19 @@ impl WallClock {
         }
     }
 
+    /// Returns whether the local wall clock, which shows `wall_time` at `now`, has stepped ahead since the last reading.
+    #[inline]
+    pub fn is_ahead(&self, wall_time: WallTime, now: Instant) -> bool {
+        let change = compute_offset(wall_time, now) - self.local_offset;
+        change > ROUNDING_ERROR_MS
+            && self.unstepped_offset.is_some()
+            && change > ROUNDING_ERROR_MS + compute_max_drift(now - self.read_at)
+    }
+
+    pub fn has_voted(&self) -> bool {
+        self.range.is_some()
+    }
+
     pub fn is_vote_due(&self, now: Instant) -> bool {
         now >= self.next_vote_at
     }

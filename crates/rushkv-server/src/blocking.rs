@@ -127,7 +127,7 @@ impl WaitingRequests {
     /// The time spent blocked does not count against the hold timeout.
     fn wake_blocked_request(&mut self, order: BlockingOrder, now: Instant) {
         let mut request = self.blocked.remove_request(order);
-        (request.held_since, request.progressed_at) = (now, now);
+        (request.held_since, request.progressed_at, request.header.ready_at) = (now, now, now);
         self.runnable.push_back(request);
     }
 }

@@ -143,6 +143,7 @@ impl Server {
             protocol,
             envelope,
             received_at: self.now,
+            ready_at: self.now,
             ticket: None,
             has_passed_long_queue: false,
         };
@@ -190,7 +191,7 @@ impl Server {
         {
             return wait;
         }
-        match self.replicator.get_route(*partition, self.now) {
+        match self.replicator.get_route(*partition, header.ready_at, request.is_write()) {
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::Redirect(_) => {
@@ -311,7 +312,7 @@ impl Server {
                 }
             }
         };
-        if !self.confirm_read(host, partition) {
+        if !self.confirm_read(host, header) {
             return Some(Wait::Route(partition));
         }
         if reply.is_empty() {
@@ -327,7 +328,7 @@ impl Server {
                 self.send_large_reply(host, header.origin, reported_version, std::mem::take(reply))
             }
             None => self.send_reply(host, header.origin, reported_version, reply),
-            // The lease just confirmed shows that no other primary has written, so the reply is correct as
+            // The lease just confirmed shows that no other primary had written when the request arrived, so the reply is correct as
             // soon as the entries that it depends on commit.
             Some(version) => {
                 self.await_commit(original, Dependency::OtherEntry(version), reported_version, reply)
@@ -336,16 +337,14 @@ impl Server {
         None
     }
 
-    /// Returns whether a value that has just been obtained from `partition` may be sent to a client. The
-    /// clock is read after the value, because the process may have been frozen since any earlier reading.
+    /// Returns whether a value that has just been obtained for the request of `header` may be sent to its client.
     #[inline]
-    pub(crate) fn confirm_read(&mut self, host: &mut dyn Host, partition: PartitionId) -> bool {
+    pub(crate) fn confirm_read(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
         self.now = host.read_clock();
-        if !self.replicator.has_lease(partition, self.now) {
+        if !self.replicator.confirm_read(header.partition, header.ready_at) {
             host.count_event("server_read_outlived_lease");
             return false;
         }
-        self.replicator.record_read(partition);
         self.counters.reads += 1;
         true
     }
@@ -382,7 +381,7 @@ impl Server {
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
         let key_count =
-            self.store.get_key_count(header.partition).filter(|_| self.confirm_read(host, header.partition));
+            self.store.get_key_count(header.partition).filter(|_| self.confirm_read(host, header));
         let Some(key_count) = key_count else { return Some(Wait::Route(header.partition)) };
         ReplyWriter::new(reply, header.protocol).write_unsigned(key_count);
         self.send_reply(host, header.origin, 0, reply);
@@ -446,7 +445,7 @@ impl Server {
                 self.store.cancel_fragmented_write(partition, ticket);
             }
             while byte_count < FRAGMENT_BYTES_PER_TURN
-                && self.replicator.get_route(partition, self.now) == Route::Serve
+                && self.replicator.is_serving(partition)
                 && let Some(version) = self.get_next_version(partition)
                 && let Some(fragment) = self.store.take_fragment(partition, version, age.unwrap_or_default())
             {
@@ -460,7 +459,7 @@ impl Server {
 
     /// Logs the deletions that the expiry sweep has found. If that is not possible now, a later sweep does.
     pub(crate) fn delete_expired_keys(&mut self, partition: PartitionId) {
-        if self.replicator.get_route(partition, self.now) != Route::Serve {
+        if !self.replicator.is_serving(partition) {
             return;
         }
         let Some(next_version) = self.get_next_version(partition) else { return };

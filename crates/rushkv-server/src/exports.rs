@@ -130,7 +130,7 @@ impl Server {
         header: &RequestHeader,
     ) -> Option<Wait> {
         let status = self.replicator.inspect_replica(header.partition).expect("the partition is served");
-        if !self.confirm_read(host, header.partition) {
+        if !self.confirm_read(host, header) {
             return Some(Wait::Route(header.partition));
         }
         self.send_reply(host, header.origin, 0, format!(":{}\r\n", status.commit_version).as_bytes());

@@ -8,7 +8,7 @@
 //! 1. `input` frames it in the received bytes, as a RESP command or a native call, and checks permissions.
 //!    Commands without keys are answered by `local`.
 //! 2. `execution` asks the replicator for the route, and runs the request against the store. A read is
-//!    answered if the lease is valid at a clock reading taken afterwards. A write is appended to the log.
+//!    answered if the lease covers the time of its arrival. A write is appended to the log.
 //! 3. A request that cannot run yet is copied and parked in `waiting`. A reply that depends on an
 //!    uncommitted entry is kept in `commits`.
 //! 4. `replies` puts the reply into the connection's queue, and `clients` writes each connection once per turn.

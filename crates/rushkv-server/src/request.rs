@@ -76,6 +76,8 @@ pub(crate) struct RequestHeader {
     pub protocol: Protocol,
     pub envelope: Option<Envelope>,
     pub received_at: Instant,
+    /// The time that the lease must cover: the receipt, or the end of the latest period in which the request was blocked.
+    pub ready_at: Instant,
     /// The load that the previous attempt waited for.
     pub ticket: Option<Ticket>,
     /// The request has passed the queue of [`crate::long_requests`].

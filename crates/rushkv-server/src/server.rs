@@ -139,6 +139,11 @@ impl Server {
         &self.replicator
     }
 
+    /// Returns whether any request has arrived and not executed yet.
+    pub fn has_waiting_request(&self) -> bool {
+        self.waiting.get_request_count() > 0
+    }
+
     /// Returns whether the server has joined an initialized cluster and is not stopping.
     pub fn is_ready(&self) -> bool {
         let map = self.replicator.get_map();
@@ -399,6 +404,7 @@ impl Node for Server {
         self.arrival_clock.record_reading(self.now);
         match event {
             Event::ClientData(id, bytes) => {
+                self.replicator.check_clocks(host, self.now);
                 // Notifications wait until a request could observe them, so that commits form larger batches.
                 self.process_notifications(host);
                 // Held requests run before any new input, so that they get the write capacity that was just freed.

@@ -234,6 +234,7 @@ mod tests {
             state: StoreState::Active,
         };
         let create_configuration = |&store: &u64| Configuration {
+            log_replicas: Vec::new(),
             epoch: 1,
             primary_epoch: 1,
             recovery_epoch: 0,

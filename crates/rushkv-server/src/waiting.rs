@@ -318,7 +318,8 @@ impl Server {
             (request.header.origin, request.header.partition, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
         let is_held = match wait {
-            Wait::Route(_) | Wait::WriteCapacity(_) | Wait::Keys => true,
+            Wait::Route(_) => !self.replicator.is_serving(partition),
+            Wait::WriteCapacity(_) | Wait::Keys => true,
             Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
             _ => false,
         };
@@ -358,7 +359,7 @@ impl Server {
     /// depends on an uncommitted time.
     pub(crate) fn finish_key_scan(&mut self, host: &mut dyn Host, ticket: Ticket, page: KeyPage) {
         let Some(mut request) = self.waiting.loading.remove(&ticket) else { return };
-        if !self.confirm_read(host, request.header.partition) {
+        if !self.confirm_read(host, &request.header) {
             return self.waiting.runnable.push_back(request);
         }
         if page.needs_time_commit {
@@ -515,6 +516,7 @@ mod tests {
             protocol: rushkv_resp::Protocol::Resp2,
             envelope: None,
             received_at: Instant(arrival),
+            ready_at: Instant(arrival),
             ticket: None,
             has_passed_long_queue: false,
         };

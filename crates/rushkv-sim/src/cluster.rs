@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use rushkv_log::LogSettings;
 use rushkv_manager::{Manager, ManagerSettings};
-use rushkv_replication::{DAMAGED_MARKER, Quarantine, ReplicationSettings, Replicator, has_marker};
+use rushkv_replication::{DAMAGED_MARKER, Quarantine, ReplicationSettings, Replicator, Timeouts, has_marker};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::driver::Node;
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{Address, ClusterMap, Duration, Member, StoreId, StoreInfo};
+use rushkv_types::{Address, ClusterMap, Duration, Member, PartitionId, StoreId, StoreInfo};
 
 use crate::driver::{Endpoint, Padding, World};
 use crate::plan::{Plan, Topology, Tuning};
@@ -110,12 +110,27 @@ impl Cluster {
         }
     }
 
-    /// Returns the replicator of the server that runs on `machine`.
-    pub fn get_replicator(&self, machine: Endpoint) -> Option<&Replicator> {
+    /// Returns the server that runs on `machine`.
+    pub fn get_server(&self, machine: Endpoint) -> Option<&Server> {
         match &self.nodes[machine] {
-            Some(ClusterNode::Server(server)) => Some(server.get_replicator()),
+            Some(ClusterNode::Server(server)) => Some(server),
             _ => None,
         }
+    }
+
+    /// Returns the replicator of the server that runs on `machine`.
+    pub fn get_replicator(&self, machine: Endpoint) -> Option<&Replicator> {
+        self.get_server(machine).map(Server::get_replicator)
+    }
+
+    /// Returns whether the log replica of `partition` on `machine` and the full replica on `other` together hold every entry.
+    pub fn completes_log_replica(&self, partition: PartitionId, machine: Endpoint, other: Endpoint) -> bool {
+        let inspect_replica = |machine| self.get_replicator(machine)?.inspect_replica(partition);
+        inspect_replica(machine).zip(inspect_replica(other)).is_some_and(|(log, full)| {
+            !full.is_log_replica
+                && full.recovery_epoch == log.recovery_epoch
+                && full.commit_version >= log.applied_version
+        })
     }
 
     /// Returns the largest amount of memory that one server uses for its clients' buffers.
@@ -212,11 +227,13 @@ impl Cluster {
         let tuning = &self.tuning;
         let mut settings = ServerSettings::new(ReplicationSettings {
             log: self.build_log_settings(),
-            beacon_interval: Duration::from_millis(tuning.beacon_interval_ms),
             lease_period: Duration::from_millis(tuning.lease_period_ms),
-            grace_period: Duration::from_millis(tuning.grace_period_ms),
-            min_eviction_timeout: Duration::from_millis(tuning.min_eviction_timeout_ms),
-            max_eviction_timeout: Duration::from_millis(tuning.max_eviction_timeout_ms),
+            timeouts: Timeouts {
+                min_failure_timeout: Duration::from_millis(tuning.min_failure_timeout_ms),
+                max_failure_timeout: Duration::from_millis(tuning.max_failure_timeout_ms),
+                takeover_delay: Duration::from_millis(tuning.takeover_delay_ms),
+                idle_timeout: Duration::from_millis(tuning.idle_timeout_ms),
+            },
             heartbeat_interval: Duration::from_millis(tuning.heartbeat_interval_ms),
             checkpoint_bytes: tuning.checkpoint_bytes,
             checkpoint_interval: Duration::from_millis(tuning.checkpoint_interval_ms),

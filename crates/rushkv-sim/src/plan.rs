@@ -71,11 +71,11 @@ fn get_default_servers_per_host() -> usize {
 #[serde(deny_unknown_fields)]
 #[expect(missing_docs, reason = "the product's settings document these fields")]
 pub struct Tuning {
-    pub beacon_interval_ms: u64,
     pub lease_period_ms: u64,
-    pub grace_period_ms: u64,
-    pub min_eviction_timeout_ms: u64,
-    pub max_eviction_timeout_ms: u64,
+    pub min_failure_timeout_ms: u64,
+    pub max_failure_timeout_ms: u64,
+    pub takeover_delay_ms: u64,
+    pub idle_timeout_ms: u64,
     pub heartbeat_interval_ms: u64,
     pub checkpoint_bytes: u64,
     pub checkpoint_interval_ms: u64,
@@ -98,6 +98,13 @@ pub struct Tuning {
     pub stability_period_ms: u64,
     pub manager_checkpoint_bytes: usize,
     pub manager_retained_entry_count: usize,
+}
+
+impl Tuning {
+    /// Returns the time within which a silent primary is replaced, without the manager's decision.
+    pub fn compute_failover_ms(&self) -> u64 {
+        (self.lease_period_ms * 11).div_ceil(9).max(2 * self.min_failure_timeout_ms).max(40)
+    }
 }
 
 /// The clients and their requests.

@@ -89,7 +89,7 @@ impl Simulation {
 
     fn has_intact_member(&self, partition: PartitionId) -> bool {
         let (world, cluster) = (&self.world, &self.cluster);
-        cluster.map.partitions[partition as usize].iter_members().any(|member| {
+        cluster.map.partitions[partition as usize].iter_full_members().any(|member| {
             cluster.map.get_current_member(member.store).is_some()
                 && cluster.find_intact_member(world, member).and_then(|m| cluster.get_replicator(m)).is_some()
         })

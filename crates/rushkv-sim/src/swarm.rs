@@ -188,16 +188,14 @@ fn draw_hardware(random: &mut Random) -> Hardware {
 }
 
 fn draw_tuning(random: &mut Random) -> Tuning {
-    let beacon_interval_ms = choose_value(random, &[20, 25, 25, 40, 60]);
-    let lease_period_ms = beacon_interval_ms * random.draw_between(5, 8);
-    let min_eviction_timeout_ms = random.draw_between(10, 60);
+    let min_failure_timeout_ms = random.draw_between(10, 60);
     Tuning {
-        beacon_interval_ms,
-        lease_period_ms,
-        // Half of the seeds use the shortest grace period that the drift bound allows.
-        grace_period_ms: (lease_period_ms * 11).div_ceil(9) + choose_value(random, &[0, 0, 15, 100]),
-        min_eviction_timeout_ms,
-        max_eviction_timeout_ms: min_eviction_timeout_ms.max(choose_value(random, &[50, 120, 120, 400])),
+        // A lease that outlasts the detection of a failure leaves safety to the fence alone.
+        lease_period_ms: choose_value(random, &[0, 10, 40, 40, 40, 150, 150, 400]),
+        min_failure_timeout_ms,
+        max_failure_timeout_ms: min_failure_timeout_ms.max(choose_value(random, &[50, 120, 120, 400])),
+        takeover_delay_ms: choose_value(random, &[200, 1_000, 1_000]),
+        idle_timeout_ms: choose_value(random, &[20, 300, 2_000]),
         heartbeat_interval_ms: choose_value(random, &[100, 200]),
         checkpoint_bytes: draw_magnitude(random, 2 << 10, 1 << 20),
         checkpoint_interval_ms: draw_magnitude(random, 100, 20_000),
@@ -301,7 +299,7 @@ impl FaultGenerator<'_> {
             let is_triggered = index > 0 && self.random.draw_chance(trigger_percent, 100);
             let trigger = is_triggered.then(|| self.draw_trigger());
             if index > 0 && !is_triggered {
-                at_ms += draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.grace_period_ms) - 1;
+                at_ms += draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.compute_failover_ms()) - 1;
             }
             let class = choose_value(&mut self.random, classes);
             let (target, kind) = (self.draw_target(manager_percent, is_triggered), self.draw_kind(class));
@@ -315,7 +313,7 @@ impl FaultGenerator<'_> {
     /// Draws a damaged table. It is added to a burst, so it does not reduce the share of any [`FaultClass`].
     fn draw_table_damage(&mut self, burst_start_ms: u64) -> Fault {
         let at_ms =
-            burst_start_ms + draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.grace_period_ms);
+            burst_start_ms + draw_magnitude(&mut self.random, 1, 2 * self.plan.tuning.compute_failover_ms());
         let trigger = self.random.draw_chance(1, 4).then(|| self.draw_trigger());
         let target = self.draw_target(0, trigger.is_some());
         Fault { at_ms, trigger, target, kind: FaultKind::DamageTable, duration_ms: 0 }
@@ -368,13 +366,13 @@ impl FaultGenerator<'_> {
     /// one server. Independent faults rarely lead to a proposal that commits after its withdrawal.
     fn draw_undecided_proposal(&mut self) -> [Fault; 3] {
         use FaultClass::{Crash, Freeze, StalledDisk};
-        let (at_ms, grace_period_ms) =
-            (self.random.draw_below(self.plan.fault_phase_ms / 2), self.plan.tuning.grace_period_ms);
+        let (at_ms, failover_ms) =
+            (self.random.draw_below(self.plan.fault_phase_ms / 2), self.plan.tuning.compute_failover_ms());
         let (cause, probe) = self.draw_proposal_cause(at_ms, Target::Primary(self.partition));
         let probe_prefix = probe.to_owned();
         let trigger = Some(Trigger { probe_prefix, skip_count: 0, ..self.draw_trigger() });
         let class = choose_value(&mut self.random, &[Crash, Freeze, StalledDisk, StalledDisk]);
-        let outage_ms = self.random.draw_between(grace_period_ms, 3 * grace_period_ms);
+        let outage_ms = self.random.draw_between(failover_ms, 3 * failover_ms);
         let delay = LinkEffect::DelayMs(draw_magnitude(&mut self.random, 5, 100));
         let (peers, effect) = choose_value(
             &mut self.random,
@@ -435,11 +433,11 @@ impl FaultGenerator<'_> {
     }
 
     fn draw_duration_ms(&mut self) -> u64 {
-        let Tuning { lease_period_ms, grace_period_ms, .. } = self.plan.tuning;
+        let failover_ms = self.plan.tuning.compute_failover_ms();
         match self.random.draw_below(8) {
-            0 | 1 => draw_magnitude(&mut self.random, 1, lease_period_ms),
-            2..=4 => self.random.draw_between(lease_period_ms * 3 / 4, 2 * grace_period_ms),
-            _ => draw_magnitude(&mut self.random, grace_period_ms, 3_500),
+            0 | 1 => draw_magnitude(&mut self.random, 1, failover_ms),
+            2..=4 => self.random.draw_between(failover_ms / 2, 2 * failover_ms),
+            _ => draw_magnitude(&mut self.random, failover_ms, 3_500),
         }
     }
 

@@ -47,7 +47,7 @@ fn saved_plan_and_recorded_run_have_the_trace_of_their_seed() {
 #[test]
 fn panic_in_a_node_is_reported_with_its_seed() {
     let mut plan = rushkv_sim::swarm::draw_plan(5);
-    plan.tuning.grace_period_ms = plan.tuning.lease_period_ms;
+    plan.tuning.min_failure_timeout_ms = plan.tuning.max_failure_timeout_ms + 1;
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("plan.json");
     std::fs::write(&path, plan.format_json()).unwrap();
@@ -57,7 +57,7 @@ fn panic_in_a_node_is_reported_with_its_seed() {
     assert!(!is_successful);
     let violation = &summary["violations"][2];
     assert_eq!((&violation["seed"], &violation["kind"]), (&7.into(), &"panic".into()));
-    assert!(violation["message"].as_str().unwrap().contains("grace_period"), "{violation}");
+    assert!(violation["message"].as_str().unwrap().contains("min_failure_timeout"), "{violation}");
 }
 
 #[test]

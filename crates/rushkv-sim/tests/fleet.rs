@@ -35,23 +35,23 @@ macro_rules! define_scenario_tests {
 
 define_scenario_tests! {
     frozen_backup_is_evicted_and_returns: FrozenBackup, "backup_write_outage_ms" > 25.0;
-    frozen_primary_is_replaced: FrozenPrimary, "primary_outage_ms" > 150.0;
-    primary_with_a_stalled_disk_hands_over: StalledDisk, "primary_outage_ms" > 50.0;
+    frozen_primary_is_replaced: FrozenPrimary, "primary_outage_ms" > 25.0;
+    primary_with_a_stalled_disk_hands_over: StalledDisk, "primary_outage_ms" > 25.0;
     lost_server_is_replaced: ServerLoss, "repair_copy_count" > 15.0;
     restarts_and_a_drain_cause_no_pause: Maintenance, "drain_copy_count" > 15.0;
     partitions_serve_without_managers: ManagersDown, "outage_ms" > 0.0;
     failover_survives_the_loss_of_the_manager_leader: LeaderLoss, "primary_outage_ms" > 150.0;
-    partition_with_one_member_is_copied_urgently: DoubleFailure, "copy_count" > 2.0;
+    partition_with_one_member_serves_through_a_log_replica: DoubleFailure, "copy_count" > 2.0;
     copy_is_fast_and_leaves_latency_low: PartitionCopy, "copy_count_of_the_sender" > 1.0;
     new_servers_receive_few_copies: ScaleOut, "copy_count" > 50.0;
     swaps_even_out_the_primaries: Rebalance, "role_swap_count" > 20.0;
     balancer_follows_a_shift_and_then_settles: ShiftingLoad, "skewed_role_swap_count" > 0.0;
     steady_load_causes_no_failover: Endurance, "write_p99_ms" > 0.0;
     unreliable_server_stops_causing_stalls: FlappingServer, "flapping_stalled_seconds_of_40" > 0.0;
-    zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 150.0;
+    zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 25.0;
     backlog_of_a_power_loss_is_served: PowerLoss, "write_outage_ms" > 2_000.0;
     overlapping_restarts_fail_no_request: OverlappingRestarts, "eviction_count" > 0.0;
-    larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 150.0;
+    larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 25.0;
 }
 
 #[test]

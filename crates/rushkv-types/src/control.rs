@@ -100,10 +100,10 @@ pub struct PrimaryReport {
     pub epoch: Epoch,
     /// The last committed entry.
     pub committed: EntryId,
-    /// The primary has reconciled and holds its lease.
+    /// The primary has reconciled and reaches all backups.
     pub is_serving: bool,
-    /// No backup responds, so nothing commits.
-    pub is_blocked: bool,
+    /// The members and targets that do not work for this primary. It is empty unless the partition needs another target.
+    pub failed_stores: Vec<StoreId>,
     /// Reads per second since the previous report.
     pub read_rate: u32,
     /// Writes per second since the previous report.
@@ -125,8 +125,17 @@ pub struct ReplicaPosition {
     pub epoch: Epoch,
     /// The last entry, or the default value if the store has no data for the partition.
     pub last_entry: EntryId,
+    /// On a log replica, the last entry of the outdated data in its engine.
+    pub stored_entry: Option<EntryId>,
     /// Recovery found damage in synced data, so the log may lack committed entries.
     pub is_damaged: bool,
+}
+
+impl ReplicaPosition {
+    /// Returns the last entry of the state that the store can serve without any other.
+    pub fn get_last_usable_entry(&self) -> EntryId {
+        self.stored_entry.unwrap_or(self.last_entry)
+    }
 }
 
 /// Why a server proposes a configuration.
@@ -138,12 +147,14 @@ pub enum ChangeReason {
     Admission,
     /// The primary removes a member that is no longer a target.
     Retirement,
-    /// A backup replaces a primary whose grace period has ended.
+    /// A backup replaces a primary that does not answer or does not work.
     Failover,
     /// The primary passes its role to the preferred primary.
     RoleSwap,
     /// The primary passes its role on because it is stopping or its disk is unfit.
     Handover,
+    /// A log replica has received its snapshot.
+    SnapshotInstalled,
 }
 
 /// A compare-and-swap on one partition's configuration.
@@ -161,6 +172,8 @@ pub struct Proposal {
     pub primary: Member,
     /// The proposed backups. There is at least one, even if it is known to be down.
     pub backups: Vec<Member>,
+    /// The proposed members that have no snapshot.
+    pub log_replicas: Vec<StoreId>,
     /// The proposer's last committed entry.
     pub committed: EntryId,
     /// The cause.
@@ -187,6 +200,8 @@ pub enum ManagerReply {
         store: StoreId,
         /// The heartbeat's `sent_at`.
         sent_at: Instant,
+        /// The stores that are silent, unfit or blocked. Their idle peers check them.
+        suspects: Vec<StoreId>,
         /// The manager's wall clock.
         wall_time: WallTime,
         /// The manager group.

@@ -64,6 +64,8 @@ pub struct Configuration {
     pub primary: Member,
     /// At least one backup, in succession order.
     pub backups: Vec<Member>,
+    /// The members that have the log but no snapshot yet, and so are no full copy.
+    pub log_replicas: Vec<StoreId>,
     /// The stores that should hold the partition. The primary adds missing ones as learners, and then
     /// removes members that are not listed.
     pub targets: Vec<StoreId>,
@@ -77,6 +79,11 @@ impl Configuration {
     /// Iterates over the primary and the backups.
     pub fn iter_members(&self) -> impl Iterator<Item = Member> + '_ {
         std::iter::once(self.primary).chain(self.backups.iter().copied())
+    }
+
+    /// Iterates over the members that are no log replicas.
+    pub fn iter_full_members(&self) -> impl Iterator<Item = Member> + '_ {
+        self.iter_members().filter(|member| !self.log_replicas.contains(&member.store))
     }
 
     /// Returns whether this configuration can be `earlier` or follow it.

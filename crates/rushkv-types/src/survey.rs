@@ -49,4 +49,6 @@ pub struct ReplicaSummary {
     pub last_entry: EntryId,
     /// The last entry that the replica knows to be committed.
     pub committed: EntryId,
+    /// The replica has no snapshot.
+    pub is_log_replica: bool,
 }

@@ -117,7 +117,7 @@ impl ClusterStatus {
 /// Returns the number of working members that hold all the data of `partition`. Every figure of redundancy comes from here.
 fn count_full_copies(view: &ClusterView, partition: PartitionId) -> usize {
     let configuration = &view.state.map.partitions[partition as usize];
-    configuration.iter_members().filter(|member| view.is_working_member(*member)).count()
+    configuration.iter_full_members().filter(|member| view.is_working_member(*member)).count()
 }
 
 /// Completes `status`, which was built from `view` and `plan`.

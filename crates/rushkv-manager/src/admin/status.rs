@@ -182,7 +182,8 @@ fn diagnose_partition(
             "the replicas differ: run `rushkv admin verify`, then replace the server that differs".to_owned(),
         );
     }
-    let member_count = configuration.iter_members().filter(|member| view.is_working_member(*member)).count();
+    let member_count =
+        configuration.iter_full_members().filter(|member| view.is_working_member(*member)).count();
     if is_serving && member_count >= REPLICA_COUNT {
         return None;
     }
@@ -191,7 +192,9 @@ fn diagnose_partition(
     };
     let (mut joining, absent): (Vec<_>, Vec<_>) = configuration.targets.iter().copied().partition(is_working);
     joining.retain(|store| {
-        !configuration.iter_members().any(|member| member.store == *store && view.is_working_member(member))
+        !configuration
+            .iter_full_members()
+            .any(|member| member.store == *store && view.is_working_member(member))
     });
     let action = if !joining.is_empty() {
         format!("{} is catching up; no action needed", join_addresses(view, &joining))
@@ -208,6 +211,12 @@ fn diagnose_partition(
         )
     };
     let condition = if is_serving { "degraded" } else { "not serving" };
+    if !configuration.log_replicas.is_empty() {
+        let addresses = join_addresses(view, &configuration.log_replicas);
+        return Some(format!(
+            "{condition}, {member_count} of {REPLICA_COUNT} full copies work, and {addresses} has only the log: {action}"
+        ));
+    }
     Some(format!("{condition}, {member_count} of {REPLICA_COUNT} members work: {action}"))
 }
 
@@ -215,6 +224,13 @@ fn diagnose_partition(
 /// no version, so that partitions with the same servers share it.
 fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, evidence: &Evidence) -> String {
     let (cause, risk) = match evidence.latest_log {
+        _ if let Some(store) = evidence.log_replica => (
+            format!(
+                "{} has only the recent log, and no running server has the data before it",
+                view.state.get_address(store)
+            ),
+            "loses every write that no running server has in a full copy".to_owned(),
+        ),
         None => (
             "no member has reported a usable log".to_owned(),
             "loses every write that no running server has".to_owned(),

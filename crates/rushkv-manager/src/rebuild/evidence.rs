@@ -185,6 +185,12 @@ impl Evidence {
             recovery_epoch,
             primary,
             backups: backups.to_vec(),
+            log_replicas: logs
+                .iter()
+                .take(REPLICA_COUNT)
+                .filter(|(_, replica)| replica.is_log_replica)
+                .map(|(store, _)| *store)
+                .collect(),
             targets: members.iter().map(|member| member.store).collect(),
             preferred_primary: None,
             committed,

@@ -56,6 +56,7 @@ impl ClusterState {
             Ok(()) => {
                 next.primary = proposal.primary;
                 next.backups = proposal.backups;
+                next.log_replicas = proposal.log_replicas;
                 self.account_change(partition, &current, &next, proposal.reason, effects)
             }
             Err(cause) => {
@@ -101,6 +102,7 @@ impl ClusterState {
         next.backups.iter_mut().for_each(|backup| backup.incarnation = 0);
         next.recovery_epoch = next.epoch + 1;
         next.committed = EntryId::default();
+        next.log_replicas.clear();
         if !next.targets.contains(&next.primary.store) {
             next.targets.push(next.primary.store);
         }
@@ -172,7 +174,7 @@ impl ClusterState {
         self.counters.copies += added_stores.iter().filter(is_copy).count() as u64;
         holders.extend(&removed_stores);
         let is_complete =
-            next.iter_members().filter(|member| self.map.is_current(*member)).count() >= REPLICA_COUNT;
+            next.iter_full_members().filter(|member| self.map.is_current(*member)).count() >= REPLICA_COUNT;
         holders
             .retain(|store| !next.contains_store(*store) && (!is_complete || next.targets.contains(store)));
         if !holders.is_empty() {
@@ -182,8 +184,12 @@ impl ClusterState {
         let old_primary = [current.primary.store];
         let (prefix, stores): (_, &[StoreId]) = match reason {
             ChangeReason::Eviction => ("eviction of late or restarted backup", &removed_stores),
+            ChangeReason::Admission if added_stores.iter().any(|store| next.log_replicas.contains(store)) => {
+                ("admission of log replica", &added_stores)
+            }
             ChangeReason::Admission => ("admission of", &added_stores),
             ChangeReason::Retirement => ("retirement of", &removed_stores),
+            ChangeReason::SnapshotInstalled => ("snapshot installed on log replica", &current.log_replicas),
             ChangeReason::Failover => ("failover from silent primary", &old_primary),
             ChangeReason::RoleSwap => ("role swap from", &old_primary),
             ChangeReason::Handover => ("handover from stopping or unfit primary", &old_primary),
@@ -192,12 +198,12 @@ impl ClusterState {
             ChangeReason::Eviction => self.counters.evictions += stores.len() as u64,
             ChangeReason::Failover => self.counters.failovers += 1,
             ChangeReason::RoleSwap | ChangeReason::Handover => self.counters.role_swaps += 1,
-            ChangeReason::Admission | ChangeReason::Retirement => {}
+            ChangeReason::Admission | ChangeReason::Retirement | ChangeReason::SnapshotInstalled => {}
         }
         match reason {
             ChangeReason::Eviction => effects.evicted_stores.extend(stores),
             ChangeReason::Failover | ChangeReason::Handover => effects.faulty_stores.extend(stores),
-            ChangeReason::Admission | ChangeReason::Retirement | ChangeReason::RoleSwap => {}
+            _ => {}
         }
         effects.has_unannounced_primary |= matches!(reason, ChangeReason::Failover | ChangeReason::Handover);
         let addresses: Vec<_> = stores.iter().map(|store| self.get_address(*store)).collect();
@@ -237,13 +243,18 @@ impl ClusterState {
         self.map.partitions[partition as usize] = next;
     }
 
-    /// Orders the backups so that the first is the verified target that succeeds this primary in the fewest
+    /// Orders the backups so that the first is the full, verified target that succeeds this primary in the fewest
     /// partitions. The primaries of a failed server then spread over its peers.
     fn assign_succession(&mut self, configuration: &mut Configuration) {
         let primary = configuration.primary.store;
         configuration.backups.sort_by_key(|backup| {
             let count = self.succession_counts.get(&(primary, backup.store)).copied().unwrap_or(0);
-            (!self.map.is_current(*backup), !configuration.targets.contains(&backup.store), count)
+            (
+                !self.map.is_current(*backup),
+                configuration.log_replicas.contains(&backup.store),
+                !configuration.targets.contains(&backup.store),
+                count,
+            )
         });
         *self.succession_counts.entry((primary, configuration.backups[0].store)).or_default() += 1;
     }

@@ -34,6 +34,7 @@ impl From<Configuration> for rushkv_types::Configuration {
             recovery_epoch: old.recovery_epoch,
             primary: old.primary,
             backups: old.backups,
+            log_replicas: Vec::new(),
             targets: old.targets,
             preferred_primary: old.preferred_primary,
             committed: old.committed,
@@ -58,6 +59,7 @@ impl From<Proposal> for rushkv_types::control::Proposal {
             base_epoch: old.base_epoch,
             primary: old.primary,
             backups: old.backups,
+            log_replicas: Vec::new(),
             committed: old.committed,
             reason: old.reason,
         }

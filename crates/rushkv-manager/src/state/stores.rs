@@ -69,14 +69,14 @@ impl ClusterState {
     }
 
     /// Returns whether the data of a store may be deleted: it belongs to this cluster, it neither works nor is a member,
-    /// and every partition has two verified members that work. A store may hold a replica of a partition that no longer
+    /// and every partition has two full, verified members that work. A store may hold a replica of a partition that no longer
     /// targets it.
     pub fn permits_release(&self, release: &Release) -> bool {
         let is_working =
             |member: &Member| self.map.is_current(*member) && release.working_members.contains(member);
         let is_needed = |configuration: &Configuration| {
             configuration.contains_store(release.store)
-                || configuration.iter_members().filter(is_working).count() < 2
+                || configuration.iter_full_members().filter(is_working).count() < 2
         };
         self.map.stores.get(&release.store).is_some_and(|record| !is_working(&record.member))
             && !self.map.partitions.iter().any(is_needed)

@@ -209,8 +209,15 @@ impl Cluster {
         let base_epoch = self.servers[proposer].map.partitions[partition as usize].epoch;
         let (primary, backups) = (members[0], members[1..].to_vec());
         let committed = EntryId { epoch: 1, version: 10 };
-        let proposal =
-            Proposal { partition, base_epoch, primary, backups, committed, reason: ChangeReason::Eviction };
+        let proposal = Proposal {
+            partition,
+            base_epoch,
+            primary,
+            backups,
+            log_replicas: Vec::new(),
+            committed,
+            reason: ChangeReason::Eviction,
+        };
         self.send_request(proposer, ManagerRequest::Propose(vec![proposal]));
         base_epoch
     }
@@ -399,7 +406,13 @@ impl Cluster {
         server.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL + STEP * self.random.draw_below(40) as u32;
         let positions = server.map.partitions.iter().zip(0..).filter_map(|(configuration, partition)| {
             let (last_entry, is_damaged) = server.position?;
-            Some(ReplicaPosition { partition, epoch: configuration.epoch, last_entry, is_damaged })
+            Some(ReplicaPosition {
+                partition,
+                epoch: configuration.epoch,
+                last_entry,
+                stored_entry: None,
+                is_damaged,
+            })
         });
         let report = server.committed.filter(|_| self.now >= server.next_report_at).map(|committed| {
             server.next_report_at = self.now + REPORT_INTERVAL;

@@ -88,11 +88,15 @@ fn recovery_needs_two_witnesses_and_takes_the_latest_log() {
 }
 
 #[test]
-fn verified_member_is_left_to_take_over_by_itself() {
+fn verified_member_has_two_seconds_to_admit_two_restarted_ones() {
     let (mut cluster, [primary, first, ..]) = create_cluster(4);
     restart_at_version(&mut cluster, primary, 5, false);
-    restart_at_version(&mut cluster, first, 5, false);
     assert_no_recovery(&mut cluster);
+    let epoch = cluster.get_configuration(0).primary_epoch;
+    restart_at_version(&mut cluster, first, 6, false);
+    cluster.run_for(1_900);
+    assert_eq!(cluster.get_configuration(0).primary_epoch, epoch);
+    wait_for_primary(&mut cluster, first);
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl Fleet {
 
     pub fn compute_plan(&self) -> Plan {
         plan_moves(PlanInput {
-            stalled_partitions: &Default::default(),
+            failed_stores: &Default::default(),
             map: &self.map,
             availability: &self.availability,
             loads: &self.loads,

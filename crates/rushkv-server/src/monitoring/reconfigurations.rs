@@ -1,6 +1,6 @@
 //! Measures the outage of each reconfiguration, at the primary of the new configuration.
 //!
-//! After a change of primary, the outage lasts from the last frame of the former primary until the new one has
+//! After a change of primary, the outage lasts from the first probe that the former primary left unanswered until the new one has
 //! reconciled. After either kind of change, it is at least the longest wait of a request for a commit or a lease.
 
 use std::collections::BTreeMap;

@@ -73,7 +73,7 @@ pub struct Network {
     frames_in_flight: Vec<Vec<(Endpoint, FrameLane, Time)>>,
     /// The active rules. [`Network::remove_ended_rules`] removes the others.
     pub rules: Vec<LinkRule>,
-    /// Applies to every frame, if a script has set it.
+    /// Applies to every frame, if a script has set it. A frame that it empties is lost.
     pub frame_filter: Option<FrameFilter>,
 }
 

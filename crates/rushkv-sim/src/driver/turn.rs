@@ -160,6 +160,9 @@ impl World {
             Effect::SendFrame { destination, accounted_bytes, mut frame } => {
                 if let Some(filter_frame) = &self.network.frame_filter {
                     filter_frame(destination, &mut frame.bytes);
+                    if frame.bytes.is_empty() {
+                        return;
+                    }
                 }
                 let run = self.machines[index].get_run();
                 let create_action = |frame| Action::DeliverFrame {

@@ -77,8 +77,9 @@ impl Injector {
         let old_store =
             losses.chain([new_loss]).find(|loss| loss.kind == DataLoss::OldDisk).and_then(|loss| loss.store);
         let keeps_log = |configuration: &Configuration| {
-            let mut intact_machines =
-                configuration.iter_members().filter_map(|member| cluster.find_intact_member(world, member));
+            let mut intact_machines = configuration
+                .iter_full_members()
+                .filter_map(|member| cluster.find_intact_member(world, member));
             intact_machines.any(|other| other != machine && self.machines[other].removed_store.is_none())
                 || old_store.is_some_and(|store| configuration.contains_store(store))
         };
@@ -148,6 +149,19 @@ impl Injector {
                 has_verified_member |=
                     cluster.get_replicator(machine).is_some_and(|run| run.get_member() == member);
             }
+        }
+        let has_full_member = configuration.iter_full_members().any(|member| {
+            cluster.find_intact_member(world, member).is_some_and(|machine| is_available(&machine))
+        });
+        let is_completed = |&machine: &Endpoint| {
+            cluster
+                .get_servers()
+                .filter(is_available)
+                .any(|other| cluster.completes_log_replica(partition, machine, other))
+        };
+        // A log replica serves only through a store that has the earlier data.
+        if !has_full_member && !intact_machines.iter().any(is_completed) {
+            return false;
         }
         let active_stores = cluster.map.stores.values().filter(|record| record.state == StoreState::Active);
         let active_machines: Vec<_> = active_stores

@@ -9,6 +9,8 @@ use crate::plan::{FaultKind, StopKind, Target};
 pub(super) const POWER_LOSS: FaultKind = FaultKind::Stop(StopKind::PowerLoss);
 /// A wait that is shorter than this is ordinary latency, not a pause.
 const PAUSE_THRESHOLD_MS: f64 = 10.0;
+/// The outage that the failure of one server may cause.
+const MAX_FAILOVER_MS: f64 = 80.0;
 /// The outage that a reconfiguration may cause under promise P5.
 pub(super) const MAX_OUTAGE_MS: f64 = 10_000.0;
 
@@ -53,7 +55,7 @@ impl Fleet<'_> {
                 .all(|configuration| !configuration.contains_store(store) && fleet.is_complete(configuration))
         })?;
         let (result, counters) = (self.close_window(window)?, self.take_counters()?);
-        self.require_at_most("permanent_loss_outage_ms", result.get_longest_outage_ms(), 300.0);
+        self.require_at_most("permanent_loss_outage_ms", result.get_longest_outage_ms(), MAX_FAILOVER_MS);
         self.add_figure("repair_time_s", convert_to_seconds(repair_time), None);
         self.require_at_most(
             "repair_copy_count",
@@ -102,12 +104,16 @@ impl Fleet<'_> {
     pub(super) fn run_double_failure(&mut self) -> ScriptResult {
         self.lower_rate(10, "the whole run");
         self.start_load(240 * SECOND)?;
-        // The members stay down for longer than the target, so only a copy can meet it.
+        // The members stay down for longer than the target, so only a log replica can meet it.
         let plan = self.plan_trials(Victims::TwoMembers, POWER_LOSS);
         let results = self.run_trials(&TrialPlan { duration: 11 * SECOND, interval: SECOND, ..plan })?;
         let counters = self.take_counters()?;
-        self.require_at_most("outage_ms", results.lost_two_members.get_longest_outage_ms(), MAX_OUTAGE_MS);
-        self.require_at_most("single_failure_outage_ms", results.lost_primary.get_longest_outage_ms(), 300.0);
+        self.require_at_most("outage_ms", results.lost_two_members.get_longest_outage_ms(), 1_000.0);
+        self.require_at_most(
+            "single_failure_outage_ms",
+            results.lost_primary.get_longest_outage_ms(),
+            MAX_FAILOVER_MS,
+        );
         self.add_figure("copy_count", counters.copies as f64, None);
         Ok(())
     }
@@ -191,7 +197,11 @@ impl Fleet<'_> {
     }
 
     fn require_short_failover(&mut self, results: &TrialResults) {
-        self.require_at_most("primary_outage_ms", results.lost_primary.get_longest_outage_ms(), 300.0);
+        self.require_at_most(
+            "primary_outage_ms",
+            results.lost_primary.get_longest_outage_ms(),
+            MAX_FAILOVER_MS,
+        );
         let topology = &self.plan.topology;
         let primary_count = (topology.partition_count as usize).div_ceil(topology.server_count);
         let limit = primary_count.div_ceil(2) as f64;

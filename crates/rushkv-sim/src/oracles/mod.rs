@@ -5,14 +5,14 @@
 mod durability;
 mod reference;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 pub use reference::CommittedEntry;
 use reference::ReferenceLog;
 use rushkv_manager::Manager;
 use rushkv_replication::{ReplicaRole, ReplicaStatus, Replicator};
 use rushkv_types::frame::append_value;
-use rushkv_types::{ClusterMap, Configuration, Epoch, Member, PartitionId, ReplicaId, Version};
+use rushkv_types::{ClusterMap, Configuration, Epoch, Instant, Member, PartitionId, ReplicaId, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
@@ -34,7 +34,8 @@ struct Observation {
     read_count: u64,
     /// The epoch of the last entry, which on a primary is the epoch of its appointment.
     entry_epoch: Epoch,
-    configuration_epoch: Epoch,
+    /// The server held requests at the end of its previous turn.
+    had_waiting_request: bool,
 }
 
 /// What the oracles remember about one partition.
@@ -49,8 +50,8 @@ struct PartitionRecord {
     observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
-    /// The epochs at which a backup has confirmed the withdrawal of a proposal.
-    withdrawn_epochs: BTreeSet<Epoch>,
+    /// The first commit of each primary: its epoch, and the clock reading of each past primary at that time.
+    first_commits: Vec<(Epoch, Vec<(Endpoint, Instant)>)>,
     recovery_sample_interval: Version,
 }
 
@@ -104,7 +105,7 @@ impl Oracles {
             abandoned_machines: BTreeMap::new(),
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
-            withdrawn_epochs: BTreeSet::new(),
+            first_commits: Vec::new(),
             recovery_sample_interval,
         };
         Self {
@@ -211,6 +212,20 @@ impl Oracles {
             for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
                 if old.is_some_and(|old| old.iter_members().all(|other| other != member)) {
                     durability::check_by_recovery(world, cluster, member, partition, last_commit)?;
+                    // A new member has no fence, and may become the primary at once.
+                    if let Some(other) = record.find_lease_holder(
+                        world,
+                        cluster,
+                        machine,
+                        partition,
+                        configuration.primary_epoch,
+                    ) {
+                        let message = format!(
+                            "{member:?} became a member while {} holds a lease",
+                            world.get_name(other)
+                        );
+                        return Err(Violation::new(ViolationKind::DualPrimary, Some(partition), message));
+                    }
                 }
             }
         }
@@ -289,34 +304,33 @@ impl PartitionRecord {
         status.recovery_epoch == self.recovery_epoch
     }
 
-    /// Checks that a primary answered no read in a turn that began after the appointment of its successor.
+    /// Checks that a primary answered no read that arrived after the first commit of a successor.
     ///
     /// A client notices such a read only if the successor has changed that very key. A server cannot be appointed
     /// and serve within one turn, so its previous turn shows in which epoch it served.
-    ///
-    /// After a withdrawal, a primary may outlast that appointment, but not the first commit of a successor.
     #[inline]
     fn check_reads(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
-        let InspectedReplica { cluster, partition, status, .. } = *replica;
-        let observation = self.observations.entry(replica.machine).or_default();
+        let InspectedReplica { cluster, machine, status, .. } = *replica;
+        let observation = self.observations.entry(machine).or_default();
         let epoch = std::mem::replace(&mut observation.entry_epoch, status.last_entry.epoch);
-        let configuration_epoch = std::mem::replace(&mut observation.configuration_epoch, status.epoch);
-        if status.withdrawn_epoch >= configuration_epoch {
-            self.withdrawn_epochs.insert(status.withdrawn_epoch);
-        }
+        let has_waiting_request =
+            cluster.get_server(machine).is_some_and(|server| server.has_waiting_request());
+        let had_waiting_request =
+            std::mem::replace(&mut observation.had_waiting_request, has_waiting_request);
         if std::mem::replace(&mut observation.read_count, status.read_count) >= status.read_count {
             return Ok(());
         }
-        let primary_epoch = if self.withdrawn_epochs.contains(&configuration_epoch) {
-            self.reference.get_last_entry().epoch
-        } else {
-            cluster.map.partitions[partition as usize].primary_epoch
+        let Some((later_epoch, readings)) = self.first_commits.iter().find(|commit| commit.0 > epoch) else {
+            return Ok(());
         };
-        if epoch >= primary_epoch {
+        // The server's own record of the arrival counts only for a request that it can have received in an earlier turn.
+        let is_earlier =
+            |&(other, reading): &(Endpoint, Instant)| other == machine && status.last_read_arrival <= reading;
+        if had_waiting_request && readings.iter().any(is_earlier) {
             return Ok(());
         }
         let message = format!(
-            "answered a read as the primary of epoch {epoch} after the appointment at epoch {primary_epoch}"
+            "answered a read as the primary of epoch {epoch} that arrived after the first commit of epoch {later_epoch}"
         );
         Err(replica.create_violation(ViolationKind::DualPrimary, &message))
     }
@@ -346,6 +360,15 @@ impl PartitionRecord {
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
             }
+            if self.first_commits.last().is_none_or(|commit| commit.0 < entry.epoch) {
+                let read_clock = |&other: &Endpoint| {
+                    let time = world.machines[replica.machine]
+                        .get_turn_end()
+                        .max(world.machines[other].get_turn_end());
+                    (other, world.clocks[other].read_monotonic(time))
+                };
+                self.first_commits.push((entry.epoch, self.past_primaries.iter().map(read_clock).collect()));
+            }
             let is_sampled = entry.version.is_multiple_of(self.recovery_sample_interval);
             for member in cluster.map.partitions[partition as usize].iter_members() {
                 if is_sampled
@@ -368,7 +391,9 @@ impl PartitionRecord {
     fn check_checkpoint(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
         let ReplicaStatus { replica: id, applied_version, .. } = replica.status;
         let observation = self.observations.entry(replica.machine).or_default();
-        if std::mem::replace(&mut observation.applied_version, applied_version) == applied_version {
+        if replica.status.is_log_replica
+            || std::mem::replace(&mut observation.applied_version, applied_version) == applied_version
+        {
             return Ok(());
         }
         let engine = replica.world.machines[replica.machine].device.get_engine();
@@ -379,29 +404,43 @@ impl PartitionRecord {
             .create_violation(ViolationKind::State, "has engine data that its applied entries do not yield"))
     }
 
-    /// Checks that no other server would answer a read at the same time.
-    ///
-    /// Both are asked for the first instant at which neither is inside a turn. Suspending both until then is
-    /// a legal execution, so a correct protocol never lets both say yes.
+    /// Checks that no earlier primary would answer a read while this one can commit.
     #[inline]
     fn check_exclusive_lease(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
-        let InspectedReplica { world, cluster, machine, partition, .. } = *replica;
+        let InspectedReplica { world, cluster, machine, partition, status, .. } = *replica;
         if !self.past_primaries.contains(&machine) {
             self.past_primaries.push(machine);
         }
-        for &other in self.past_primaries.iter().filter(|&&other| other != machine) {
-            let time = world.machines[machine].get_turn_end().max(world.machines[other].get_turn_end());
-            let can_serve = |server: Endpoint| {
-                let reading = world.clocks[server].read_monotonic(time);
-                cluster
-                    .get_replicator(server)
-                    .is_some_and(|replicator| replicator.has_lease(partition, reading))
-            };
-            if can_serve(other) && can_serve(machine) {
-                let message = format!("and {} both hold a lease", world.get_name(other));
-                return Err(replica.create_violation(ViolationKind::DualPrimary, &message));
+        match self
+            .find_lease_holder(world, cluster, machine, partition, status.last_entry.epoch)
+            .filter(|_| status.is_reconciled)
+        {
+            Some(other) => {
+                let message = format!("has reconciled while {} holds a lease", world.get_name(other));
+                Err(replica.create_violation(ViolationKind::DualPrimary, &message))
             }
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Returns a primary from before `epoch` that would answer a read that arrives after the turn of `machine`.
+    ///
+    /// It is asked for the first instant at which neither is inside a turn. Suspending both until then is a legal execution.
+    #[inline]
+    fn find_lease_holder(
+        &self,
+        world: &World,
+        cluster: &Cluster,
+        machine: Endpoint,
+        partition: PartitionId,
+        epoch: Epoch,
+    ) -> Option<Endpoint> {
+        self.past_primaries.iter().copied().filter(|&other| other != machine).find(|&other| {
+            let time = world.machines[machine].get_turn_end().max(world.machines[other].get_turn_end());
+            cluster.get_replicator(other).is_some_and(|server| {
+                server.has_lease(partition, world.clocks[other].read_monotonic(time))
+                    && server.inspect_replica(partition).is_some_and(|status| status.last_entry.epoch < epoch)
+            })
+        })
     }
 }

@@ -118,7 +118,7 @@ impl FaultGenerator<'_> {
 
     /// Returns the silence after which a backup proposes itself. The sequences scale with it.
     fn get_failover_timeout_ms(&self) -> u64 {
-        self.plan.tuning.grace_period_ms
+        self.plan.tuning.compute_failover_ms()
     }
 
     fn create_polling(&self, at_ms: u64, roles: &Roles, duration_ms: u64) -> Fault {

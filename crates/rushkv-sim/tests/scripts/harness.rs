@@ -30,11 +30,11 @@ pub struct Script {
 /// Returns a plan with three servers, the product's default timeouts and no faults.
 fn create_plan(seed: u64) -> Plan {
     let tuning = Tuning {
-        beacon_interval_ms: 25,
-        lease_period_ms: 150,
-        grace_period_ms: 200,
-        min_eviction_timeout_ms: 30,
-        max_eviction_timeout_ms: 120,
+        lease_period_ms: 40,
+        min_failure_timeout_ms: 24,
+        max_failure_timeout_ms: 120,
+        takeover_delay_ms: 1_000,
+        idle_timeout_ms: 2_000,
         heartbeat_interval_ms: 200,
         checkpoint_bytes: 1 << 20,
         checkpoint_interval_ms: 20_000,
@@ -99,6 +99,11 @@ fn create_plan(seed: u64) -> Plan {
         outages: Vec::new(),
         ..draw_plan(seed)
     }
+}
+
+/// Makes a lease outlast the detection of a failure, so that only the fence separates two primaries.
+pub fn use_long_lease(plan: &mut Plan) {
+    plan.tuning.lease_period_ms = 300;
 }
 
 #[track_caller]

@@ -11,9 +11,10 @@ const HOLD_TIMEOUT_MS: u64 = 150;
 const ROUND_TRIP_MS: u64 = 60;
 const QUEUED_WRITE_COUNT: usize = 12;
 
-/// Gives a write `FRAGMENT_COUNT` fragments, of which one is in flight.
+/// Gives a write `FRAGMENT_COUNT` fragments, of which one is in flight. The round trips cause no failover.
 fn adjust_plan(plan: &mut Plan) {
     (plan.tuning.page_elements, plan.tuning.hold_timeout_ms) = (4, HOLD_TIMEOUT_MS);
+    (plan.tuning.min_failure_timeout_ms, plan.tuning.lease_period_ms) = (120, 200);
 }
 
 fn get_last_version(script: &Script) -> Version {

@@ -4,7 +4,7 @@ use rushkv_replication::ReplicaRole;
 use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::FaultKind;
 
-use crate::harness::{CRASH, MANAGERS, Script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
 
 #[test]
 fn lease_ends_while_the_primary_is_frozen() {
@@ -13,8 +13,11 @@ fn lease_ends_while_the_primary_is_frozen() {
         script.set_load_enabled(true);
         script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
         let lease_ms = script.wait_until(|script| !script.has_lease(primary));
-        let grace_ms = lease_ms + script.wait_for_probe("replication_failover_proposed");
-        assert!(lease_ms <= 150 && grace_ms >= 170, "lease {lease_ms} ms, grace period {grace_ms} ms");
+        let fence_ms = lease_ms + script.wait_until(|script| script.get_replica(successor).is_reconciled);
+        assert!(
+            lease_ms <= 40 && (lease_ms * 11 / 9..=60).contains(&fence_ms),
+            "lease {lease_ms} ms, fence {fence_ms} ms"
+        );
         script.execute_command("SET {s}:a 1");
         assert!(script.has_lease(successor));
         assert_eq!(script.get_replica(primary).role, ReplicaRole::Primary);
@@ -22,22 +25,56 @@ fn lease_ends_while_the_primary_is_frozen() {
 }
 
 #[test]
-fn read_is_not_answered_if_the_lease_ends_after_the_value_was_obtained() {
-    run_script(|script| {
-        let primary = script.get_primary();
-        script.execute_command("SET {s}:a old");
-        script.run_for(10);
-        // The first reading of the turn routes the request, and the second confirms the read.
-        let freeze = FaultKind::FreezeAtClockRead {
-            skip_count: 1,
-            requires_client_data: true,
-            is_after_reading: false,
-        };
-        script.inject_fault(&[primary], freeze, 1_000);
-        script.submit_command("GET {s}:a");
-        script.wait_for_probe("server_read_outlived_lease");
-        script.execute_command("SET {s}:a new");
-        assert_ne!(script.get_primary(), primary);
+fn read_is_answered_after_a_freeze_only_if_it_arrived_during_the_lease() {
+    for (skip_count, is_answered) in [(0, false), (1, true)] {
+        run_script(|script| {
+            let primary = script.get_primary();
+            script.execute_command("SET {s}:a old");
+            script.run_for(10);
+            let read_count = script.get_replica(primary).read_count;
+            // The first reading of the turn is the arrival time of the request.
+            let freeze = FaultKind::FreezeAtClockRead {
+                skip_count,
+                requires_client_data: true,
+                is_after_reading: false,
+            };
+            script.inject_fault(&[primary], freeze, 1_000);
+            script.submit_command("GET {s}:a");
+            script.wait_until(|script| script.get_primary() != primary);
+            script.execute_command("SET {s}:a new");
+            script.run_for(1_100);
+            assert_eq!(script.get_replica(primary).read_count, read_count + u64::from(is_answered));
+        });
+    }
+}
+
+#[test]
+fn lease_of_length_zero_confirms_every_read_with_the_backups() {
+    run_adjusted_script(
+        |plan| plan.tuning.lease_period_ms = 0,
+        |script| {
+            let [primary, _, backup] = script.get_members();
+            script.execute_command("SET {s}:a 1");
+            script.impair_link(&[backup], &[primary], LinkEffect::Hold, 15);
+            let read = script.submit_command("GET {s}:a");
+            script.assert_throughout(14, |script| !script.is_finished(read) && !script.has_lease(primary));
+            assert_eq!(script.wait_for_reply(read), "1");
+        },
+    );
+}
+
+#[test]
+fn step_of_the_wall_clock_ends_the_lease() {
+    run_adjusted_script(use_long_lease, |script| {
+        let [primary, backups @ ..] = script.get_members();
+        script.execute_command("SET {s}:a 1");
+        script.impair_link(&backups, &[primary], LinkEffect::Hold, 15);
+        // The server cannot tell this from a pause during which its monotonic clock has stopped.
+        script.inject_fault(&[primary], FaultKind::ShiftWallClockMs(50), 100);
+        let read = script.submit_command("GET {s}:a");
+        script.assert_throughout(14, |script| !script.is_finished(read));
+        assert!(script.count_probe("replication_leases_dropped") > 0);
+        assert_eq!(script.wait_for_reply(read), "1");
     });
 }
 
@@ -58,16 +95,16 @@ fn new_primary_reads_nothing_until_its_tail_has_committed() {
 }
 
 #[test]
-fn handover_ends_the_lease_first_and_needs_no_grace_period() {
-    run_script(|script| {
+fn handover_ends_the_lease_before_the_successor_serves_and_waits_for_no_expiry() {
+    run_adjusted_script(use_long_lease, |script| {
         let [primary, successor, _] = script.get_members();
         script.set_load_enabled(true);
+        // The primary learns of the handover only from its successor.
         script.impair_link(&MANAGERS, &[primary], LinkEffect::Hold, 100);
         script.inject_fault(&[primary], FaultKind::Shutdown, 2_000);
         script.wait_for_probe("replication_handover_proposed");
-        script.assert_throughout(50, |script| !script.has_lease(primary));
-        assert!(script.has_lease(successor));
-        assert_eq!(script.get_replica(primary).role, ReplicaRole::Primary);
+        assert!(script.wait_until(|script| script.get_replica(successor).is_reconciled) <= 30);
+        assert_ne!(script.get_replica(primary).role, ReplicaRole::Primary);
     });
 }
 
@@ -84,31 +121,16 @@ fn only_the_granting_backup_renews_its_lease() {
 }
 
 #[test]
-fn resumed_beacons_revive_no_lease_after_a_backup_has_proposed_itself() {
+fn partition_serves_without_managers_and_no_proposal_outlives_its_cause() {
     run_script(|script| {
-        let [primary, backup, _] = script.get_members();
-        let epoch = script.get_configuration().epoch;
-        script.impair_link(&[primary], &MANAGERS, LinkEffect::Drop, 900);
-        script.impair_link(&[backup], &MANAGERS, LinkEffect::DelayMs(60), 900);
-        script.cut_link(&[primary], &[backup], 215);
-        script.wait_for_probe("replication_failover_proposed");
-        script.impair_link(&MANAGERS, &[primary], LinkEffect::Drop, 500);
-        script.assert_throughout(400, |script| !script.has_lease(primary));
-        assert_eq!((script.get_replica(primary).epoch, script.get_primary()), (epoch, backup));
-    });
-}
-
-#[test]
-fn partition_serves_without_managers_and_no_backup_proposes() {
-    run_script(|script| {
-        let primary = script.get_primary();
+        let (primary, epoch) = (script.get_primary(), script.get_configuration().epoch);
         script.inject_fault(&MANAGERS, CRASH, 12_000);
         script.set_load_enabled(true);
         script.assert_throughout(8_000, |script| script.has_lease(primary));
         script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
         script.run_for(1_100);
-        assert_eq!(script.count_probe("replication_failover_proposed"), 0);
-        assert!(script.has_lease(primary));
+        script.assert_throughout(6_000, |script| script.has_lease(primary));
+        assert_eq!(script.get_configuration().epoch, epoch);
     });
 }
 
@@ -129,7 +151,7 @@ fn read_ignores_an_uncommitted_write_and_a_failed_condition_waits_for_it() {
 }
 
 #[test]
-fn primary_that_beacons_but_cannot_serve_is_replaced() {
+fn primary_that_sends_frames_but_cannot_serve_is_replaced() {
     let stall_disk =
         |script: &mut Script| script.inject_fault(&[script.get_primary()], FaultKind::StallDisk, 15_000);
     let drop_inbound_frames = |script: &mut Script| {

@@ -1,7 +1,11 @@
 //! Slow and lossy networks.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
+use rushkv_types::frame::{FrameKind, split_frame};
 
 use crate::harness::{MANAGERS, Script, run_script};
 
@@ -44,44 +48,48 @@ fn network_that_is_lossy_everywhere_makes_no_server_unfit() {
         let machines = list_machines(script);
         script.impair_link(&machines, &machines, LinkEffect::LosePercent(60), 12_000);
         script.run_load(10_000);
-        assert_eq!(script.count_probe("replication_link_degraded"), 0);
+        assert_eq!(script.count_probe("replication_handover_proposed"), 0);
     });
 }
 
 #[test]
-fn idle_servers_extend_their_lease_until_the_next_request() {
+fn idle_servers_exchange_no_frame_until_the_next_request() {
     run_script(|script| {
-        let [primary, _, _] = script.get_members();
-        let measure_lease_ms = |script: &mut Script| {
-            let (world, cluster) = (&script.simulation.world, &script.simulation.cluster);
-            let now = world.clocks[primary].read_monotonic(world.now);
-            let has_lease = |&offset_ms: &u64| {
-                cluster
-                    .get_replicator(primary)
-                    .unwrap()
-                    .has_lease(0, now + std::time::Duration::from_millis(offset_ms))
-            };
-            (0..1_000).take_while(has_lease).count()
-        };
-        script.run_for(4_000);
-        assert!((151..=300).contains(&measure_lease_ms(script)));
-        script.execute_command("GET {s}:a");
-        script.run_for(300);
-        assert!((1..=150).contains(&measure_lease_ms(script)));
+        let primary = script.get_primary();
+        script.run_for(3_000);
+        let frame_count = Rc::new(Cell::new(0));
+        let counter = frame_count.clone();
+        script.simulation.world.network.frame_filter = Some(Box::new(move |_, frame| {
+            counter.set(counter.get() + u32::from(matches!(split_frame(frame), Ok((FrameKind::Peer, _)))));
+        }));
+        script.assert_throughout(5_000, |script| !script.has_lease(primary));
+        assert_eq!(frame_count.get(), 0);
+        let read = script.submit_command("GET {s}:a");
+        assert!(script.wait_until(|script| script.is_finished(read)) <= 2);
+        assert!(script.has_lease(primary) && frame_count.get() >= 4);
     });
 }
 
 #[test]
-fn first_frame_of_a_new_primary_has_the_slack_of_the_network() {
+fn idle_primary_is_replaced_after_it_misses_its_heartbeats() {
     run_script(|script| {
-        let machines = list_machines(script);
-        script.impair_link(&machines, &machines, LinkEffect::DelayMs(30), 9_000);
-        script.run_load(5_000);
+        let primary = script.get_primary();
+        script.run_for(3_000);
+        script.inject_fault(&[primary], FaultKind::Freeze, 2_000);
+        let outage_ms = script.wait_until(|script| script.get_primary() != primary);
+        assert!(outage_ms <= 560, "the failover took {outage_ms} ms");
+    });
+}
+
+#[test]
+fn new_primary_has_time_for_its_first_frame() {
+    run_script(|script| {
+        script.set_load_enabled(true);
         let [primary, first, second] = script.get_members();
         let failover_count = script.count_probe("replication_failover_proposed");
         script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
         script.wait_until(|script| script.get_primary() != primary);
-        script.cut_link(&[first], &[second], 400);
+        script.cut_link(&[first], &[second], 200);
         script.run_for(1_500);
         assert_eq!(script.count_probe("replication_failover_proposed"), failover_count);
     });

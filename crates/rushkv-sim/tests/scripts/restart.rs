@@ -136,17 +136,15 @@ fn recovery_with_data_loss_waits_for_an_unsynced_log_of_its_partition() {
 }
 
 #[test]
-fn servers_that_restart_together_have_slack_until_they_have_measured_the_network() {
+fn servers_that_restart_together_keep_their_roles_and_detect_a_failure() {
     run_script(|script| {
         let members = script.get_members();
         script.inject_fault(&members, POWER_LOSS, 500);
         script.set_load_enabled(true);
         script.wait_until(|script| members.iter().all(|&server| script.is_verified_member(server)));
         script.run_for(500);
-        script.inject_fault(&[script.get_primary()], FaultKind::Freeze, 500);
-        script.run_for(6_000);
         assert_eq!(script.count_probe("replication_failover_proposed"), 0);
         script.inject_fault(&[script.get_primary()], FaultKind::Freeze, 500);
-        assert!(script.wait_for_probe("replication_failover_proposed") < 250);
+        assert!(script.wait_for_probe("replication_failover_proposed") < 80);
     });
 }

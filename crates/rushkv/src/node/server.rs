@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use rushkv_replication::{
-    CopyPacing, DAMAGED_MARKER, Quarantine, ReplicationSettings, has_marker, mark_damage,
+    CopyPacing, DAMAGED_MARKER, MAX_LEASE, Quarantine, ReplicationSettings, has_marker, mark_damage,
 };
 use rushkv_runtime::{AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine};
 use rushkv_server::{Server, ServerSettings};
@@ -62,12 +62,17 @@ struct TuningOptions {
     /// below their timeouts [default: 700].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     late_write_timeout: Option<u32>,
-    /// The lower bound of the adaptive timeout after which a late backup is evicted.
+    /// The lower bound of the adaptive timeout after which a late backup is evicted or a silent primary is replaced.
     #[arg(long, value_name = "MILLISECONDS")]
     min_eviction_timeout: Option<u32>,
     /// The upper bound of that timeout.
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     max_eviction_timeout: Option<u32>,
+    /// The length of a read lease. With 0, no read depends on a clock, and each batch of reads waits for the backups.
+    // Zero is off by default, because it adds a round trip to every read. Use it where a hypervisor can stop the monotonic
+    // clock. See `journal/leases.md`.
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=MAX_LEASE.as_millis() as i64))]
+    lease_period: Option<u32>,
     /// The rate below which snapshot copies do not slow down, in bytes per second.
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     min_copy_rate: Option<u64>,
@@ -96,16 +101,17 @@ impl TuningOptions {
         let replication = &mut settings.replication;
         for (option, setting) in [
             (self.late_write_timeout, &mut settings.late_write_timeout),
-            (self.min_eviction_timeout, &mut replication.min_eviction_timeout),
-            (self.max_eviction_timeout, &mut replication.max_eviction_timeout),
+            (self.lease_period, &mut replication.lease_period),
+            (self.min_eviction_timeout, &mut replication.timeouts.min_failure_timeout),
+            (self.max_eviction_timeout, &mut replication.timeouts.max_failure_timeout),
         ] {
             *setting = option.map_or(*setting, |milliseconds| Duration::from_millis(milliseconds.into()));
         }
         ensure!(
-            replication.min_eviction_timeout <= replication.max_eviction_timeout,
+            replication.timeouts.min_failure_timeout <= replication.timeouts.max_failure_timeout,
             "min-eviction-timeout {:?} exceeds max-eviction-timeout {:?}",
-            replication.min_eviction_timeout,
-            replication.max_eviction_timeout
+            replication.timeouts.min_failure_timeout,
+            replication.timeouts.max_failure_timeout
         );
         replication.max_copy_rate = self.max_copy_rate.unwrap_or(replication.max_copy_rate);
         if let Some(min_rate) = self.min_copy_rate.filter(|rate| *rate > replication.max_copy_rate) {

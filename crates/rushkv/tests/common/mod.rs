@@ -32,8 +32,12 @@ impl TestCluster {
         Self::start_with_settings(ClusterSettings { server_count, ..ClusterSettings::default() })
     }
 
-    /// Starts a cluster, and returns once it is healthy.
-    pub fn start_with_settings(settings: ClusterSettings) -> Self {
+    /// Starts a cluster, and returns once it is healthy. Tests share their cores, so a primary is replaced only after
+    /// 220 ms of silence. `rushkv chaos` runs with the default timeouts.
+    pub fn start_with_settings(mut settings: ClusterSettings) -> Self {
+        if !settings.extra_arguments.iter().any(|argument| argument.contains("eviction-timeout")) {
+            settings.extra_arguments.push("--server-option=min-eviction-timeout=120".to_owned());
+        }
         let directory = TempDir::with_prefix("rushkv-test-").expect("cannot create a temporary directory");
         let cluster =
             Cluster::start(Path::new(BINARY), directory.path(), settings).expect("cannot start a cluster");

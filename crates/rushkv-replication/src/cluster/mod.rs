@@ -1,0 +1,6 @@
+//! A server's exchange with the managers, and its copy of the cluster map.
+
+pub(crate) mod manager_link;
+pub(crate) mod map_relay;
+mod registration;
+pub(crate) mod survey;

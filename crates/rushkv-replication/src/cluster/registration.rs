@@ -1,0 +1,268 @@
+//! Joining the cluster, following the map, and reporting to the manager.
+//!
+//! A server first stores the cluster id, then asks for a new incarnation. It takes part in replication
+//! only once its map shows that incarnation, so its map is at least as new as anything that its previous
+//! run can have seen.
+
+use rushkv_types::control::{
+    FromManager, Heartbeat, ManagerReply, ManagerRequest, PrimaryReport, ReplicaPosition, StoreReport,
+    ToManager,
+};
+use rushkv_types::driver::Host;
+use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState};
+
+use crate::clock::RunTime;
+use crate::cluster::manager_link::compute_rate;
+use crate::context::Context;
+
+use crate::protocol::lease::{MAX_LEASE, add_max_drift};
+use crate::protocol::replica::{Replica, Role};
+use crate::storage::catalog::UNKNOWN_INCARNATION;
+use crate::wall_clock::WallSample;
+use crate::{Notification, Replicator};
+
+impl Replicator {
+    /// Returns the cluster that the store has joined.
+    pub fn get_cluster(&self) -> Option<ClusterId> {
+        self.context.checkpoint.cluster
+    }
+
+    pub(crate) fn is_registered(&self) -> bool {
+        self.context.member.incarnation != 0
+    }
+
+    pub(crate) fn handle_manager_message(&mut self, host: &mut dyn Host, message: FromManager) {
+        let own_store = self.context.member.store;
+        // A manager also sends to the addresses of its former servers, so only an answer to this store introduces it.
+        let is_answer = matches!(message.reply, ManagerReply::Heartbeat { store, .. } if store == own_store);
+        let checkpoint = &mut self.context.checkpoint;
+        match (checkpoint.cluster, message.cluster) {
+            (Some(local), Some(remote)) if local == remote => {}
+            (None, Some(remote)) if is_answer => {
+                checkpoint.cluster = Some(remote);
+                checkpoint.is_requested = true;
+            }
+            (Some(local), Some(remote)) if is_answer && !self.is_registered() => {
+                return host.stop_node(Err(format!(
+                    "the data directory belongs to cluster {local}, but manager {} serves cluster {remote}",
+                    message.sender
+                )));
+            }
+            // The random request id shows that the reply is meant for this process.
+            (None, _) | (_, None) if matches!(message.reply, ManagerReply::Admin { .. }) => {}
+            _ => return host.count_event("replication_foreign_manager_ignored"),
+        }
+        match message.reply {
+            ManagerReply::Heartbeat { sent_at, suspects, wall_time, group, .. } if is_answer => {
+                self.set_manager_addresses(group.addresses);
+                self.context.manager.needs_broadcast = group.needs_broadcast;
+                for store in suspects {
+                    self.context.peers.find_link(store).inspect(|&peer| self.context.watch_peer(peer));
+                }
+                let Context { manager, clock, .. } = &mut self.context;
+                manager.record_answer(message.sender, clock.now - sent_at, clock.run_time);
+                manager.wall_sample = Some(WallSample::new(wall_time, clock.now - sent_at, clock.now));
+            }
+            ManagerReply::StoreInUse { store, address } if store == own_store && !self.is_registered() => {
+                if self.context.manager.record_refusal(self.context.clock.run_time) {
+                    host.stop_node(Err(format!(
+                        "store {store} is running at {address}, so this data directory is a copy; start with an \
+                         empty data directory, or stop that server first"
+                    )));
+                }
+            }
+            ManagerReply::Heartbeat { .. }
+            | ManagerReply::StoreInUse { .. }
+            | ManagerReply::Release { .. } => {}
+            ManagerReply::Survey(request) => self.handle_survey(host, &message.sender, request),
+            ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {
+                host.count_event("replication_invalid_frame")
+            }
+            ManagerReply::Map(delta) => self.handle_map_delta(host, delta),
+            ManagerReply::Admin { request_id, body } => {
+                if self.context.manager.finish_admin_request(request_id) {
+                    self.context.notify_server(Notification::AdminReply { request_id, body: Some(body) });
+                }
+            }
+        }
+    }
+
+    pub(crate) fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
+        if delta.revision < self.promise.min_revision {
+            return host.count_event("replication_map_of_former_managers_ignored");
+        }
+        let context = &mut self.context;
+        let has_store_changes = !delta.stores.is_empty();
+        if delta.base_revision > context.map.revision {
+            context.count_event("replication_map_gap");
+            context.manager.request_contact();
+        }
+        let was_unplaced = context.map.partitions.is_empty();
+        let Some(partitions) = context.map.apply_delta(delta) else { return };
+        self.map_relay.record_changes(&context.map, &partitions, has_store_changes);
+        let was_registered = context.member.incarnation != 0;
+        if was_registered && was_unplaced {
+            context.health.placement_pending_until =
+                context.get_run_time() + context.map.estimate_distribution_time();
+        }
+        let store = context.member.store;
+        match context.map.stores.get(&store) {
+            Some(record) if record.state == StoreState::Removed => {
+                host.stop_node(Err(format!(
+                    "store {store} was removed from the cluster; start with an empty data directory"
+                )));
+            }
+            Some(record) if record.boot_id == self.boot_id && context.map.is_current(record.member) => {
+                context.member = record.member;
+                if context.checkpoint.first_intact_incarnation == UNKNOWN_INCARNATION {
+                    context.checkpoint.first_intact_incarnation = record.member.incarnation;
+                    context.checkpoint.is_requested = true;
+                    context.count_event("replication_damaged_log_registered");
+                }
+            }
+            _ if was_registered => {
+                host.stop_node(Err(format!(
+                    "another process has registered with the id or the address of store {store}"
+                )));
+            }
+            _ => {}
+        }
+        if was_registered && !has_store_changes {
+            self.apply_configurations(partitions.iter().copied());
+        } else if was_registered {
+            let held_partitions: Vec<PartitionId> = self.iter_partitions().collect();
+            self.apply_configurations(held_partitions.into_iter().chain(partitions.iter().copied()));
+        } else if self.is_registered() {
+            tracing::info!(member = ?self.context.member, "registered");
+            self.apply_configurations(0..self.context.map.partitions.len() as PartitionId);
+        }
+        self.context.notify_server(Notification::MapChanged { partitions, has_store_changes });
+        self.request_immediate_tick(has_store_changes);
+    }
+
+    pub(crate) fn send_heartbeat(&mut self, host: &mut dyn Host) {
+        if !self.is_registered() {
+            self.context.manager.request_contact();
+        }
+        let Some(has_report) =
+            self.context.manager.poll_heartbeat(&self.context.clock, &self.context.settings)
+        else {
+            return;
+        };
+        let collected = self.collect_positions();
+        let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
+        let (positions, unsynced_partitions) = collected.unwrap_or_default();
+        let heartbeat = Heartbeat {
+            sent_at: self.context.clock.now,
+            // The manager cannot otherwise tell that a server with a current map receives nothing.
+            is_unfit: self.context.health.unfit_since.is_some() || self.context.is_isolated(),
+            report: has_report.then(|| self.build_report()),
+            positions,
+            positions_revision,
+            unsynced_partitions,
+            min_revision: self.promise.min_revision,
+        };
+        self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
+        let context = &self.context;
+        if !self.is_registered() && context.checkpoint.stored_cluster.is_some() {
+            let record = context.map.stores.get(&context.member.store);
+            let request = ManagerRequest::Register {
+                info: context.settings.info.clone(),
+                boot_id: self.boot_id,
+                previous_incarnation: record.map_or(0, |record| record.member.incarnation),
+            };
+            self.send_to_manager(host, request, false);
+        }
+    }
+
+    pub(crate) fn send_to_manager(&self, host: &mut dyn Host, request: ManagerRequest, is_broadcast: bool) {
+        let context = &self.context;
+        let message = ToManager {
+            cluster: context.checkpoint.stored_cluster,
+            sender: context.member,
+            reply_address: context.settings.info.peer_address.clone(),
+            map_revision: context.map.revision,
+            request,
+        };
+        context.manager.send_message(
+            host,
+            &message,
+            is_broadcast,
+            &context.settings.managers,
+            context.get_run_time(),
+        );
+    }
+
+    fn build_report(&mut self) -> StoreReport {
+        let context = &mut self.context;
+        let interval = context.manager.record_report(&context.clock);
+        let mut primaries = Vec::new();
+        self.replicas.visit_all(|replica| {
+            let Replica { state: replica, role: Role::Primary(primary) } = replica else { return };
+            let copies = primary.followers.iter().filter_map(|follower| {
+                Some((context.peers[follower.peer].member.store, follower.copy.as_ref()?.sent_bytes))
+            });
+            primaries.push(PrimaryReport {
+                partition: replica.partition,
+                epoch: replica.epoch,
+                committed: replica.log.get_id(replica.commit_version).unwrap_or_default(),
+                is_serving: primary.is_available(context),
+                failed_stores: primary.list_failed_stores(context),
+                copies: copies.collect(),
+                read_rate: compute_rate(
+                    interval,
+                    replica.read_count
+                        - std::mem::replace(&mut primary.reported_read_count, replica.read_count),
+                ),
+                write_rate: compute_rate(interval, std::mem::take(&mut primary.write_count)),
+                size_bytes: replica.size_bytes,
+                has_digest_mismatch: primary.has_digest_mismatch,
+            });
+        });
+        StoreReport {
+            primaries,
+            replaced_replica_count: context.copies.replaced_replica_count,
+            is_saturated: context.health.saturation.is_saturated(context.get_run_time()),
+        }
+    }
+
+    /// Returns the positions of the synced logs and the partitions of the others, unless none may be reported yet.
+    fn collect_positions(&self) -> Option<(Vec<ReplicaPosition>, Vec<PartitionId>)> {
+        let context = &self.context;
+        // A lease that the previous run granted may outlast the start of this run.
+        if !self.is_registered()
+            || context.checkpoint.has_unbounded_damage
+            || context.get_run_time() - RunTime::default() < add_max_drift(MAX_LEASE)
+        {
+            return None;
+        }
+        let (mut positions, mut unsynced_partitions) = (Vec::new(), Vec::new());
+        for Replica { state: replica, .. } in self.replicas.iter() {
+            let Some(configuration) = context.map.partitions.get(replica.partition as usize) else {
+                continue;
+            };
+            if configuration.iter_members().any(|member| member == context.member) {
+                continue;
+            }
+            let earlier_run =
+                configuration.iter_members().find(|member| member.store == context.member.store);
+            let last_entry = replica.log.get_last();
+            if replica.durable_version != last_entry.version {
+                unsynced_partitions.push(replica.partition);
+            } else if earlier_run.is_some() || last_entry.version > 0 {
+                let is_damaged = replica.is_obsolete(context)
+                    || earlier_run.is_some_and(|member| {
+                        member.incarnation < context.checkpoint.first_intact_incarnation
+                    });
+                positions.push(ReplicaPosition {
+                    partition: replica.partition,
+                    epoch: replica.epoch,
+                    last_entry,
+                    stored_entry: replica.log_start.map(|start| start.stored_entry),
+                    is_damaged,
+                });
+            }
+        }
+        Some((positions, unsynced_partitions))
+    }
+}

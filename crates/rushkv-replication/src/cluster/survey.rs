@@ -1,0 +1,94 @@
+//! A server's part in the rebuild of the managers' state.
+//!
+//! The server reports its map and its logs, and promises to accept no map below the revision of the rebuilt one. Former
+//! managers can then change nothing that it acts on. Its heartbeats carry the promise, which stops them if they return.
+//! The name of an empty file keeps it across restarts.
+
+use rushkv_types::control::{ManagerRequest, ToManager};
+use rushkv_types::driver::{FrameLane, Host, JobLane};
+use rushkv_types::frame::{FrameKind, encode_frame};
+use rushkv_types::storage::{Disk, StorageResult};
+use rushkv_types::survey::{ReplicaSummary, SurveyReport, SurveyRequest};
+
+use crate::Replicator;
+use crate::jobs::Completion;
+use crate::storage::catalog::UNKNOWN_INCARNATION;
+
+/// Precedes the promised revision in a file name.
+const MARKER_PREFIX: &str = "min-revision-";
+
+/// The latest promise of this store.
+#[derive(Default)]
+pub(crate) struct Promise {
+    /// The server ignores maps with a lower revision.
+    pub min_revision: u64,
+    /// The survey that has received the promise from this process.
+    survey_id: Option<u64>,
+    stored_revision: u64,
+}
+
+impl Promise {
+    pub fn read_from(disk: &dyn Disk) -> StorageResult<Self> {
+        let files = disk.list_files()?;
+        let revisions = files.iter().filter_map(|(name, _)| name.strip_prefix(MARKER_PREFIX)?.parse().ok());
+        let min_revision = revisions.max().unwrap_or(0);
+        Ok(Self { min_revision, survey_id: None, stored_revision: min_revision })
+    }
+}
+
+impl Replicator {
+    pub(crate) fn handle_survey(&mut self, host: &mut dyn Host, manager: &str, request: SurveyRequest) {
+        let SurveyRequest { survey_id, map_revision, min_revision, managers } = request;
+        if let Some(revision) = min_revision.filter(|revision| *revision > self.promise.min_revision) {
+            (self.promise.min_revision, self.promise.survey_id) = (revision, Some(survey_id));
+            self.context.submit_job(JobLane::EngineWrite, move |storage| {
+                let result = storage.disk.write_at(&format!("{MARKER_PREFIX}{revision}"), 0, &[]);
+                Completion::PromiseStored(revision, result.and_then(|()| storage.disk.sync_directory()))
+            });
+        }
+        self.set_manager_addresses(managers);
+        let (context, promise) = (&self.context, &self.promise);
+        let replicas = self.replicas.iter().map(|replica| &replica.state).map(|replica| ReplicaSummary {
+            partition: replica.partition,
+            is_log_replica: replica.is_log_replica(),
+            recovery_epoch: replica.recovery_epoch,
+            last_entry: replica.log.get_id(replica.durable_version).unwrap_or(replica.log.get_base()),
+            committed: replica.log.get_id(replica.commit_version).unwrap_or_default(),
+        });
+        let incarnation =
+            Some(context.checkpoint.first_intact_incarnation).filter(|n| *n != UNKNOWN_INCARNATION);
+        let report = SurveyReport {
+            survey_id,
+            boot_id: self.boot_id,
+            info: context.settings.info.clone(),
+            has_promised: promise.survey_id == Some(survey_id)
+                && promise.stored_revision == promise.min_revision,
+            max_counter: promise.min_revision.max(incarnation.unwrap_or(0)),
+            has_manager: context.is_manager_responsive() && context.manager.window.get_latest().is_some(),
+            map: (context.map.revision > map_revision).then(|| context.map.clone()),
+            replicas: replicas.collect(),
+        };
+        let message = ToManager {
+            cluster: context.checkpoint.cluster,
+            sender: context.member,
+            reply_address: context.settings.info.peer_address.clone(),
+            map_revision: context.map.revision,
+            request: ManagerRequest::SurveyReport(Box::new(report)),
+        };
+        host.send_frame(manager, FrameLane::Control, &encode_frame(FrameKind::ToManager, &message));
+    }
+
+    pub(crate) fn handle_promise_stored(&mut self, revision: u64, result: StorageResult<()>) {
+        match result {
+            Ok(()) => self.promise.stored_revision = self.promise.stored_revision.max(revision),
+            // The rebuild fails and names this server. Its next attempt writes a higher revision.
+            Err(error) => tracing::error!(%error, "cannot store the promise to the new managers"),
+        }
+    }
+
+    /// Makes this server send to `addresses` as well as to the managers of its settings, until it learns others.
+    pub fn set_manager_addresses(&mut self, mut addresses: Vec<String>) {
+        addresses.retain(|address| !self.context.settings.managers.contains(address));
+        self.context.manager.learned_addresses = addresses;
+    }
+}

@@ -1,0 +1,213 @@
+//! Measures one peer, and decides when to probe it.
+//!
+//! Every frame echoes the latest send time received from the other side, so ordinary traffic measures the round trip. A
+//! *probe* is a frame that asks for an immediate answer. A primary is *active* toward its followers for a while after each
+//! read or entry, and probes them whenever its latest echo is getting old. A follower that expects those frames probes
+//! when they stop. An idle pair exchanges nothing.
+
+use rushkv_types::{Duration, Instant, PartitionId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::classifier::{Baseline, Health, HealthRecord, classify_resource};
+use super::window::LatencyWindow;
+use crate::clock::{Clock, RunTime};
+use crate::settings::{TICK_INTERVAL, Timeouts};
+
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The part of a frame's header that measures the link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    /// The latest send time that the sender has received from the receiver.
+    pub time: Instant,
+    /// The time since its receipt, which is not part of the round trip.
+    pub delay_us: u32,
+    pub is_probe: bool,
+    /// The sender will keep sending frames.
+    pub is_active: bool,
+}
+
+/// What a server says about itself in every frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SelfReport {
+    /// The server is stopping, or its disk is stalled, slow, full or failed.
+    pub is_unfit: bool,
+    /// The server needs a reconfiguration and reaches no manager.
+    pub is_isolated: bool,
+    /// The server is overloaded, so it is late now and then without being faulty.
+    pub is_saturated: bool,
+    /// The engine is so far behind the log that new writes must wait.
+    pub is_backlogged: bool,
+    /// The latest and the largest recent latency of log writes, rounded up, or 0 before the first write.
+    pub disk_latency_ms: u8,
+    pub disk_peak_ms: u8,
+}
+
+impl SelfReport {
+    #[inline]
+    pub fn has_other_fitness(self, other: Self) -> bool {
+        (self.is_unfit, self.is_isolated) != (other.is_unfit, other.is_isolated)
+    }
+}
+
+/// An entry that the peer alone has failed to sync in time.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LateEntry {
+    pub partition: PartitionId,
+    pub version: Version,
+    pub observed_at: RunTime,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PeerMonitor {
+    pub window: LatencyWindow,
+    pub report: SelfReport,
+    pub record: HealthRecord,
+    /// The time for which this peer may leave a probe unanswered.
+    pub timeout: Duration,
+    pub late_entry: Option<LateEntry>,
+    /// The connection was refused or reset after the latest frame.
+    pub is_reset: bool,
+
+    /// The latest send time received, on the peer's clock, and the local time of its receipt.
+    peer_sent_at: Instant,
+    received_at: Instant,
+    latest_echo: Instant,
+    is_probe_queued: bool,
+    /// When the oldest unanswered probe, and the latest one, were queued.
+    first_probe_at: Instant,
+    last_probe_at: Instant,
+
+    active_until: RunTime,
+    watched_until: RunTime,
+    is_peer_active: bool,
+}
+
+impl PeerMonitor {
+    /// Records a frame that the peer sent at `sent_at`. Returns whether it has a new echo.
+    #[inline]
+    pub fn record_frame(&mut self, sent_at: Instant, echo: Echo, report: SelfReport, clock: &Clock) -> bool {
+        self.is_reset = false;
+        if sent_at > self.peer_sent_at {
+            (self.peer_sent_at, self.received_at) = (sent_at, clock.now);
+            (self.report, self.is_peer_active) = (report, echo.is_active);
+        }
+        if echo.time <= self.latest_echo {
+            return false;
+        }
+        self.latest_echo = echo.time;
+        let answered_probe = self.window.pending_since.take_if(|_| echo.time >= self.first_probe_at);
+        // A pause of this process would distort the sample.
+        if echo.time >= clock.resumed_at {
+            let round_trip =
+                (clock.now - echo.time).saturating_sub(Duration::from_micros(echo.delay_us.into()));
+            // The first probe may have waited for a connection, or for the map of the peer.
+            let probe_age = answered_probe
+                .filter(|_| self.window.get_latest().is_some())
+                .map_or(Duration::ZERO, |since| clock.run_time - since);
+            self.window.record_sample(round_trip.max(probe_age), clock.run_time);
+        }
+        true
+    }
+
+    /// Returns the echo for a frame that is sent now.
+    #[inline]
+    pub fn take_echo(&mut self, clock: &Clock) -> Echo {
+        Echo {
+            time: self.peer_sent_at,
+            delay_us: u32::try_from((clock.now - self.received_at).as_micros()).unwrap_or(u32::MAX),
+            is_probe: std::mem::take(&mut self.is_probe_queued),
+            is_active: self.is_active(clock.run_time),
+        }
+    }
+
+    /// Makes the next frame a probe.
+    pub fn start_probe(&mut self, clock: &Clock) {
+        if self.window.pending_since.is_none() {
+            (self.window.pending_since, self.first_probe_at) = (Some(clock.run_time), clock.now);
+        }
+        (self.is_probe_queued, self.last_probe_at) = (true, clock.now);
+    }
+
+    /// Records that this server, as a primary, needs the peer until `time`.
+    #[inline]
+    pub fn extend_activity(&mut self, time: RunTime) {
+        self.active_until = time;
+    }
+
+    #[inline]
+    pub fn is_active(&self, now: RunTime) -> bool {
+        now <= self.active_until && self.active_until != RunTime::default()
+    }
+
+    /// Checks until `time` that the peer answers, although the pair may be idle.
+    pub fn extend_watch(&mut self, time: RunTime) {
+        self.watched_until = self.watched_until.max(time);
+    }
+
+    /// Returns whether a failure of the peer would be detected.
+    pub fn is_watched(&self, now: RunTime) -> bool {
+        self.is_peer_active
+            || now <= self.active_until.max(self.watched_until)
+            || self.window.pending_since.is_some()
+            || !self.record.health.is_working()
+            || self.report.is_isolated
+    }
+
+    /// Returns whether a watched peer should be probed now.
+    pub fn is_probe_due(&self, clock: &Clock) -> bool {
+        let mut interval = self.timeout * 2 / 3;
+        if let Some(duration) = self.record.get_failure_duration(clock.run_time) {
+            interval = interval.max((duration / 8).min(MAX_PROBE_INTERVAL));
+        }
+        // A probe that is due before the middle of the next tick interval goes out in this tick.
+        let now = clock.now + TICK_INTERVAL / 2;
+        if self.window.pending_since.is_some() {
+            now - self.last_probe_at >= (interval / 2).max(self.window.get_floor().min(MAX_PROBE_INTERVAL))
+        } else if self.is_active(clock.run_time) {
+            now - self.latest_echo >= interval
+        } else {
+            // The frames of an active peer echo this server's answer to the previous one.
+            clock.now - self.received_at >= interval * 5 / 4 || clock.now - self.latest_echo >= interval * 3
+        }
+    }
+
+    /// Returns whether no probe has been unanswered for long. A failure of the local link makes all peers late together.
+    pub fn is_prompt(&self, now: RunTime) -> bool {
+        self.window.get_pending_duration(now) <= self.window.get_floor() + self.timeout / 4
+    }
+
+    /// Returns whether any frame of this incarnation has arrived.
+    pub fn has_sent_frame(&self) -> bool {
+        self.peer_sent_at > Instant::ZERO
+    }
+
+    /// Notes that the peer has synced `partition` up to `version`.
+    #[inline]
+    pub fn record_progress(&mut self, partition: PartitionId, version: Version) {
+        self.late_entry.take_if(|entry| entry.partition == partition && entry.version <= version);
+    }
+
+    /// Forgets what was pending when the peer was last linked.
+    pub fn restart_watch(&mut self) {
+        (self.window.pending_since, self.late_entry, self.is_reset) = (None, None, false);
+        (self.report, self.is_peer_active, self.record.health) = Default::default();
+    }
+
+    /// Classifies the peer. If it has resumed working, returns how long it had failed.
+    pub fn update_health(
+        &mut self,
+        baseline: Baseline,
+        timeouts: &Timeouts,
+        now: RunTime,
+    ) -> Option<Duration> {
+        self.late_entry.take_if(|entry| now - entry.observed_at > timeouts.takeover_delay);
+        let is_impaired = self.report.is_unfit || self.is_reset || self.late_entry.is_some();
+        let observed = classify_resource(&self.window, baseline, now).max(if is_impaired {
+            Health::Slow
+        } else {
+            Health::Healthy
+        });
+        self.record.record_health(observed, timeouts.takeover_delay, now)
+    }
+}

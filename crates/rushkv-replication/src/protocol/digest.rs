@@ -1,0 +1,185 @@
+//! Comparing the members' data at one version.
+//!
+//! The primary names a version that no member has applied past. Each member ends its next checkpoint
+//! exactly there, opens an engine snapshot, and hashes its replica in the background.
+
+use rushkv_types::driver::JobLane;
+use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan, SnapshotId, get_replica_range};
+use rushkv_types::{Duration, Member, PartitionId, ReplicaId, StoreId, Version};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::clock::RunTime;
+use crate::context::Context;
+use crate::jobs::Completion;
+use crate::protocol::follower::Follower;
+use crate::protocol::messages::Message;
+use crate::protocol::primary::Primary;
+use crate::protocol::replica::{Replica, Role};
+use crate::protocol::state::ReplicaState;
+use crate::{Notification, Verification};
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+/// The time that a primary allows for a comparison of digests.
+pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A replica's own part in a comparison.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum DigestState {
+    #[default]
+    Idle,
+    Requested(Version),
+    Computing(Version),
+    Finished(Version, u64),
+}
+
+impl DigestState {
+    #[inline]
+    pub fn is_due(self, commit_version: Version) -> bool {
+        matches!(self, Self::Requested(version) if version <= commit_version)
+    }
+
+    /// Returns the version at which the next checkpoint must end.
+    pub fn take_due_version(&mut self, commit_version: Version) -> Option<Version> {
+        let Self::Requested(version) = *self else { return None };
+        (version <= commit_version).then(|| {
+            *self = Self::Computing(version);
+            version
+        })
+    }
+}
+
+/// The primary's record of a comparison in progress.
+pub(crate) struct Comparison {
+    version: Version,
+    digests: Vec<(StoreId, u64)>,
+    started_at: RunTime,
+    next_request_at: RunTime,
+}
+
+impl Context {
+    pub fn submit_digest_job(
+        &mut self,
+        partition: PartitionId,
+        replica: ReplicaId,
+        version: Version,
+        snapshot: SnapshotId,
+    ) {
+        self.submit_job(JobLane::Bulk, move |storage| {
+            let range = get_replica_range(replica);
+            let scan =
+                Scan { start: &range.start, end: &range.end, is_reverse: false, snapshot: Some(snapshot) };
+            let mut hasher = Xxh3Default::new();
+            let result = storage.engine.scan_range(scan, &mut |key, value| {
+                for field in [&key[REPLICA_PREFIX_BYTES..], value] {
+                    hasher.update(&(field.len() as u32).to_le_bytes());
+                    hasher.update(field);
+                }
+                true
+            });
+            storage.engine.close_snapshot(snapshot);
+            Completion::DigestComputed {
+                partition,
+                replica,
+                version,
+                result: result.map(|()| hasher.digest()),
+            }
+        });
+    }
+}
+
+impl Replica {
+    pub fn handle_local_digest(&mut self, context: &mut Context, version: Version, digest: u64) {
+        let state = &mut self.state;
+        if state.digest != DigestState::Computing(version) {
+            return;
+        }
+        state.digest = DigestState::Finished(version, digest);
+        match &mut self.role {
+            Role::Primary(primary) => {
+                primary.record_digest(state, context, context.member.store, version, Some(digest))
+            }
+            Role::Follower(follower) => follower.handle_digest_request(state, context, version),
+            Role::Detached => {}
+        }
+    }
+}
+
+impl Follower {
+    pub fn handle_digest_request(&self, state: &mut ReplicaState, context: &mut Context, version: Version) {
+        let digest = match state.digest {
+            DigestState::Finished(finished, digest) if finished == version => Some(digest),
+            DigestState::Requested(current) | DigestState::Computing(current) if current >= version => return,
+            _ if state.applying_version > version || state.is_log_replica() => None,
+            _ => {
+                state.digest = DigestState::Requested(version);
+                context.checkpoint.has_due_digest |= state.digest.is_due(state.commit_version);
+                return;
+            }
+        };
+        state.send_message(context, self.primary, Message::DigestReply { version, digest });
+    }
+}
+
+impl Primary {
+    pub fn start_comparison(&mut self, state: &mut ReplicaState, context: &mut Context) {
+        if self.comparison.is_some() {
+            return;
+        }
+        // An empty entry makes the version unique, so no member answers with an earlier result.
+        let (version, now) = (self.append_entry(state, context, &[]).version, context.get_run_time());
+        let comparison = Comparison { version, digests: Vec::new(), started_at: now, next_request_at: now };
+        self.comparison = Some(Box::new(comparison));
+        state.digest = DigestState::Requested(version);
+        self.drive_comparison(state, context);
+    }
+
+    /// Repeats the requests of a comparison, and returns whether one is in progress.
+    pub fn drive_comparison(&mut self, state: &ReplicaState, context: &mut Context) -> bool {
+        let Some(comparison) = &mut self.comparison else { return false };
+        let (version, now) = (comparison.version, context.get_run_time());
+        if now - comparison.started_at > COMPARISON_TIMEOUT {
+            self.record_digest(state, context, context.member.store, version, None);
+        } else if now >= comparison.next_request_at {
+            comparison.next_request_at = now + REQUEST_INTERVAL;
+            for follower in self.iter_required() {
+                state.send_message(context, follower.peer, Message::DigestRequest { version });
+            }
+        }
+        true
+    }
+
+    /// Adds one member's digest to the comparison. `None` abandons the comparison.
+    pub fn record_digest(
+        &mut self,
+        state: &ReplicaState,
+        context: &mut Context,
+        store: StoreId,
+        version: Version,
+        digest: Option<u64>,
+    ) {
+        let partition = state.partition;
+        let Some(mut comparison) = self.comparison.take_if(|comparison| comparison.version == version) else {
+            return;
+        };
+        let Some(digest) = digest else {
+            return context.notify_server(Notification::Verified { partition, verification: None });
+        };
+        comparison.digests.retain(|known| known.0 != store);
+        comparison.digests.push((store, digest));
+        let has_digest = |member: Member| comparison.digests.iter().any(|known| known.0 == member.store);
+        if !context.map.partitions[partition as usize].iter_members().all(has_digest) {
+            self.comparison = Some(comparison);
+            return;
+        }
+        let digests = comparison.digests;
+        self.has_digest_mismatch = digests.iter().any(|known| known.1 != digest);
+        if self.has_digest_mismatch {
+            tracing::error!(partition, version, ?digests, "the members of a partition hold different data");
+            context.count_event("replication_digest_mismatch");
+        }
+        context.notify_server(Notification::Verified {
+            partition,
+            verification: Some(Verification { version, digests }),
+        });
+    }
+}

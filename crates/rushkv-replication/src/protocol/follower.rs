@@ -1,0 +1,238 @@
+//! A backup or a learner: accepting entries, acknowledging them, and proposing itself as the primary.
+
+use rushkv_types::control::ChangeReason;
+use rushkv_types::{Duration, EntryId, Epoch, Member, Version};
+
+use super::messages::{Acknowledgement, Message, Position};
+use super::peers::PeerIndex;
+use super::state::ReplicaState;
+use crate::Notification;
+use crate::clock::RunTime;
+use crate::context::Context;
+use crate::health::backoff::BackoffRule;
+use crate::health::classifier::Health;
+use crate::health::policy::{BackupView, Change, choose_failover_delay};
+use crate::settings::TICK_INTERVAL;
+use crate::snapshot::receiver::IncomingCopy;
+
+/// Two members that cannot reach each other would otherwise exchange the role too fast for either to find a third.
+pub(crate) const FAILOVER_RULE: BackoffRule =
+    BackoffRule { free_count: 1, step_count: 5, decay_period: Duration::from_secs(4) };
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    pub primary: PeerIndex,
+    /// The rank among the backups, or `None` for a learner.
+    pub succession_index: Option<u32>,
+    /// The log equals the primary's up to this version. While it is `None`, nothing has been acknowledged.
+    pub matched_version: Option<Version>,
+    /// No further prepare is rejected before this time, so a gap causes one retransmission.
+    pub next_rejection_at: RunTime,
+    /// Since when this backup has had a reason to replace the primary.
+    pub suspected_since: Option<RunTime>,
+    /// Since when that reason has been an unreachable primary.
+    pub unreachable_since: Option<RunTime>,
+    /// The server holds requests, because a failover is likely.
+    pub has_held_request: bool,
+    pub copy: Option<Box<IncomingCopy>>,
+    pub last_copy_attempt: u64,
+    /// When the server last prepared for a promotion.
+    pub prepared_at: Option<RunTime>,
+}
+
+impl Follower {
+    #[inline]
+    pub fn handle_message(&mut self, state: &mut ReplicaState, context: &mut Context, message: Message<'_>) {
+        match message {
+            Message::Prepare { previous, commit_version, epoch, payload } => {
+                self.handle_prepare(state, context, previous, commit_version, epoch, payload);
+            }
+            Message::Probe { previous, commit_version } if state.contains_entry(context, previous) => {
+                self.record_match(state, context, previous.version, commit_version);
+                self.send_acknowledgement(state, context);
+            }
+            Message::Probe { previous, .. } => self.send_position(state, context, Some(previous.version)),
+            Message::StartLog { base } => self.start_log(state, context, base),
+            Message::SnapshotOffer(offer) => self.handle_snapshot_offer(state, context, offer),
+            Message::SnapshotChunk(chunk) => self.handle_snapshot_chunk(state, context, &chunk),
+            Message::SuccessionHint(hint) => self.prepare_promotion(state, context, hint),
+            Message::DigestRequest { version } => self.handle_digest_request(state, context, version),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    fn handle_prepare(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        previous: EntryId,
+        commit_version: Version,
+        epoch: Epoch,
+        payload: &[u8],
+    ) {
+        if context.checkpoint.is_overfull(&context.settings) || context.health.failure.is_some() {
+            return;
+        }
+        if !state.contains_entry(context, previous) {
+            if context.get_run_time() >= self.next_rejection_at {
+                self.next_rejection_at = context.get_run_time() + TICK_INTERVAL;
+                context.count_event("replication_prepare_rejected");
+                self.send_position(state, context, Some(previous.version));
+            }
+            return;
+        }
+        let entry = EntryId { epoch, version: previous.version + 1 };
+        let is_duplicate =
+            previous.version < state.log.get_last().version && state.contains_entry(context, entry);
+        if !is_duplicate {
+            if previous.version < state.log.get_last().version {
+                state.truncate_log(context, previous.version);
+            }
+            self.record_match(state, context, previous.version, commit_version);
+            state.append_entry(context, epoch, payload);
+        }
+        self.record_match(state, context, entry.version, commit_version);
+        if is_duplicate && entry.version <= state.durable_version {
+            self.send_acknowledgement(state, context);
+        }
+    }
+
+    #[inline]
+    pub fn record_match(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        version: Version,
+        primary_commit_version: Version,
+    ) {
+        let matched_version = self.matched_version.map_or(version, |matched| matched.max(version));
+        self.matched_version = Some(matched_version);
+        let commit_version = primary_commit_version.min(matched_version);
+        if commit_version > state.commit_version {
+            state.set_commit_version(context, commit_version);
+        }
+    }
+
+    #[inline]
+    pub fn send_acknowledgement(&self, state: &ReplicaState, context: &mut Context) {
+        let Some(matched_version) = self.matched_version else { return };
+        if context.checkpoint.has_unbounded_damage || state.is_attaching {
+            return;
+        }
+        let acknowledgement = Acknowledgement {
+            epoch: state.epoch,
+            matched_version,
+            durable_version: matched_version.min(state.durable_version),
+            commit_version: state.commit_version,
+            log_start: state.log_start.map(|_| state.applied_version),
+            is_log_full: state.is_log_full(context),
+        };
+        state.send_message(context, self.primary, Message::Acknowledge(acknowledgement));
+    }
+
+    pub fn send_position(
+        &self,
+        state: &ReplicaState,
+        context: &mut Context,
+        rejected_version: Option<Version>,
+    ) {
+        let position = Position {
+            last_entry: state.log.get_last(),
+            commit_version: state.commit_version,
+            rejected_version,
+            is_obsolete: state.is_obsolete(context),
+        };
+        state.send_message(context, self.primary, Message::Position(position));
+    }
+
+    /// Returns whether this replica is a backup that is likely to take over soon.
+    pub fn expects_failover(&self, context: &Context) -> bool {
+        self.succession_index.is_some() && context.peers[self.primary].health == Health::Unreachable
+    }
+
+    /// Runs the follower's timers, and returns whether it needs another tick.
+    pub fn run_tick(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        let is_copying = self.drive_incoming_copy(state, context);
+        // The frames tell a primary that does not know of its appointment where to fetch the map.
+        let is_unmatched = self.succession_index.is_some() && self.matched_version.is_none();
+        if is_unmatched {
+            context.watch_peer(self.primary);
+        }
+        if self.expects_failover(context) {
+            self.prepare_failover(state, context);
+        } else if std::mem::take(&mut self.has_held_request) {
+            context.notify_server(Notification::RouteChanged(state.partition));
+        }
+        self.review_primary(state, context) || is_copying || is_unmatched || self.has_held_request
+    }
+
+    /// Proposes this backup as the primary if that is due. Returns whether it has a reason to.
+    fn review_primary(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        let (now, health, timeouts) = (context.get_run_time(), &context.health, context.settings.timeouts);
+        let (configuration, peer) = (state.get_configuration(context), &context.peers[self.primary]);
+        let is_other = |member: &Member| *member != context.member;
+        let other_backups = || {
+            configuration
+                .backups
+                .iter()
+                .copied()
+                .filter(is_other)
+                .filter(|&other| context.map.is_current(other))
+        };
+        let is_eligible = health.failure.is_none() && !health.is_stopping;
+        let describe_view = |succession_index| BackupView {
+            primary_health: peer.health,
+            is_primary_stuck: peer.monitor.report.is_unfit || peer.monitor.report.is_isolated,
+            has_other_backup: other_backups().next().is_some(),
+            succession_index,
+            timeout: peer.monitor.timeout,
+            is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2),
+            can_relieve_primary: health.unfit_since.is_none()
+                && self.copy.as_ref().is_none_or(|copy| now - copy.received_at > timeouts.takeover_delay),
+            is_poor_successor: health.unfit_since.is_some()
+                || state.is_log_replica()
+                || now < health.link_suspected_until
+                || health.manager.health != Health::Healthy,
+        };
+        let delay = (self.succession_index.filter(|_| is_eligible))
+            .and_then(|index| choose_failover_delay(describe_view(index), &timeouts));
+        self.suspected_since = delay.and(self.suspected_since.or(Some(now)));
+        self.unreachable_since =
+            self.expects_failover(context).then(|| self.unreachable_since.unwrap_or(now));
+        let is_due = |delay: Duration| {
+            let backoff =
+                state.failover_backoff.compute_delay(&FAILOVER_RULE, timeouts.min_failure_timeout * 4, now);
+            let has_lasted =
+                |since: Option<RunTime>, period| since.is_some_and(|since| now - since >= period + backoff);
+            // A primary on a lossy link alternates between the two reasons.
+            has_lasted(self.unreachable_since, delay)
+                || has_lasted(self.suspected_since, delay.max(timeouts.takeover_delay))
+        };
+        if !delay.is_some_and(is_due) {
+            state.proposal = None;
+            if delay.is_some() {
+                context.manager.request_contact();
+            }
+            return delay.is_some();
+        }
+        let mut backups: Vec<_> = other_backups().collect();
+        // The second member is only ever replaced, so the partition then waits for a learner.
+        let is_alone = backups.iter().all(|backup| configuration.log_replicas.contains(&backup.store))
+            && (backups.is_empty() || state.is_log_replica());
+        if is_alone {
+            backups = configuration.iter_members().filter(is_other).collect();
+        }
+        let log_replicas = backups
+            .iter()
+            .map(|backup| backup.store)
+            .filter(|store| configuration.log_replicas.contains(store));
+        let log_replicas =
+            log_replicas.chain(state.is_log_replica().then_some(context.member.store)).collect();
+        let change = Change { primary: context.member, backups, reason: ChangeReason::Failover };
+        if state.propose_change(context, change, log_replicas) && is_alone {
+            context.count_event("replication_failover_without_backup");
+        }
+        true
+    }
+}

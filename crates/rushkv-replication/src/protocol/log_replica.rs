@@ -1,0 +1,151 @@
+//! Log replicas, through which a partition with one working member serves without waiting for a copy.
+//!
+//! A log replica has the log from some entry on, but not the data that precedes it. It is admitted like any learner, and
+//! then counts for commits and leases. A snapshot at or after its first entry turns it into a backup.
+//!
+//! It applies nothing, serves nothing and supplies no snapshot. If its primary fails, it takes over with an ordinary
+//! fence, replicates its log to any store whose own log reaches it, admits that store and hands over to it.
+
+use rushkv_types::{EntryId, ReplicaId, StoreId};
+
+use super::follower::Follower;
+use super::messages::Message;
+use super::primary::Primary;
+use super::progress::{Progress, Stream};
+use super::state::ReplicaState;
+use crate::context::Context;
+use crate::health::classifier::Health;
+use crate::storage::shared_log::LogRecord;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LogStart {
+    /// The last entry of the outdated data that the engine still holds. Only a recovery with data loss uses it.
+    pub stored_entry: EntryId,
+}
+
+impl ReplicaState {
+    pub fn is_log_replica(&self) -> bool {
+        self.log_start.is_some() || self.is_attaching
+    }
+
+    /// Returns whether this log replica has reached the bound on its entries.
+    pub fn is_log_full(&self, context: &Context) -> bool {
+        self.log_start.is_some()
+            && self.log.get_bytes_after(self.applied_version) >= context.settings.get_max_log_replica_bytes()
+    }
+
+    /// Turns this log replica into a full one, whose engine keys under `id` hold the entries up to `applied`.
+    pub fn attach_snapshot(&mut self, context: &mut Context, id: ReplicaId, applied: EntryId) {
+        assert!(
+            self.log.get_id(applied.version) == Some(applied) && applied.version <= self.commit_version,
+            "the snapshot of partition {} ends at {applied:?}, which is not a committed entry of its log",
+            self.partition
+        );
+        context.count_event("replication_snapshot_attached");
+        context.checkpoint.retire_replica(std::mem::replace(&mut self.id, id));
+        (self.log_start, self.is_attaching) = (None, true);
+        (self.applied_version, self.applying_version) = (applied.version, applied.version);
+        self.log_generation = context.log.start_generation();
+        self.write_record(
+            context,
+            &LogRecord::Attach { partition: self.partition, replica: id, applied },
+            &[],
+        );
+    }
+}
+
+impl Follower {
+    /// Makes this learner a log replica whose log follows `base`, unless its log already reaches that entry.
+    pub fn start_log(&mut self, state: &mut ReplicaState, context: &mut Context, base: EntryId) {
+        if !state.contains_entry(context, base) {
+            // A checkpoint in flight would change what the engine holds.
+            if self.succession_index.is_some() || state.applied_version != state.applying_version {
+                return;
+            }
+            tracing::debug!(partition = state.partition, ?base, "starting a log replica");
+            context.count_event("replication_log_replica_started");
+            let stored_entry =
+                state.log.get_id(state.applied_version).expect("the applied entry is in the log");
+            state.log_start.get_or_insert(LogStart { stored_entry });
+            state.restart_log(context, base);
+            let (partition, recovery_epoch) =
+                (state.partition, state.get_configuration(context).recovery_epoch);
+            state.recovery_epoch = recovery_epoch;
+            state.write_record(context, &LogRecord::StartLog { partition, base, recovery_epoch }, &[]);
+        }
+        self.record_match(state, context, base.version, base.version);
+        self.send_acknowledgement(state, context);
+    }
+}
+
+impl Progress {
+    pub fn is_log_replica(&self, state: &ReplicaState, context: &Context) -> bool {
+        match self.acknowledged.epoch {
+            0 => {
+                state.get_configuration(context).log_replicas.contains(&context.peers[self.peer].member.store)
+            }
+            _ => self.acknowledged.log_start.is_some(),
+        }
+    }
+}
+
+impl Primary {
+    /// Starts a log replica, or asks the manager for a store that can be one, if no member has worked for a while.
+    pub fn review_log_replicas(&mut self, state: &ReplicaState, context: &mut Context, best_health: Health) {
+        let (now, is_full) =
+            (context.get_run_time(), self.iter_required().any(|member| member.acknowledged.is_log_full));
+        self.has_full_log_replica = is_full;
+        let is_progressing = state.commit_version > self.recent_commit_version
+            || state.commit_version == state.log.get_last().version;
+        let is_working = best_health == Health::Healthy
+            || (best_health < Health::Unreachable && is_progressing && self.is_serving);
+        self.blocked_since = (!is_working).then(|| self.blocked_since.unwrap_or(now));
+        let is_blocked = !best_health.is_working()
+            && self
+                .blocked_since
+                .is_some_and(|since| now - since >= context.settings.timeouts.get_replacement_delay());
+        let best_learner = (self.followers.iter_mut())
+            .filter(|learner| is_blocked && learner.get_health(context) < best_health)
+            .min_by_key(|learner| {
+                (learner.get_health(context).max(Health::Flapping), learner.stream == Stream::Disconnected)
+            });
+        let needs_target = is_blocked
+            && best_learner.as_ref().is_none_or(|learner| !learner.get_health(context).is_working());
+        if let Some(learner) =
+            best_learner.filter(|learner| learner.stream == Stream::Disconnected && !state.is_log_replica())
+            && now - learner.active_at >= context.health.common_timeout / 2
+        {
+            learner.active_at = now;
+            // The snapshot must reach the first entry. One that is opened later has at least the applied version.
+            let version = learner
+                .copy
+                .as_ref()
+                .and_then(|copy| copy.get_snapshot_version())
+                .unwrap_or(state.applied_version);
+            if let Some(base) = state.log.get_id(version) {
+                state.send_message(context, learner.peer, Message::StartLog { base });
+            }
+        }
+        if needs_target {
+            context.health.needed_manager_at = Some(now);
+        }
+        if needs_target && !self.needs_target {
+            context.count_event("replication_target_requested");
+            context.manager.request_report();
+            context.manager.request_contact();
+        }
+        self.needs_target = needs_target;
+        if std::mem::replace(&mut self.is_blocked, is_blocked) != is_blocked {
+            context.manager.request_report();
+        }
+    }
+
+    /// Returns the followers that do not work, if the partition needs another target.
+    pub fn list_failed_stores(&self, context: &Context) -> Vec<StoreId> {
+        let failed = self
+            .followers
+            .iter()
+            .filter(|follower| self.needs_target && !follower.get_health(context).is_working());
+        failed.map(|follower| context.peers[follower.peer].member.store).collect()
+    }
+}

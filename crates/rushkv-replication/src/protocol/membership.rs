@@ -1,0 +1,189 @@
+//! Proposals of a new configuration, and the rule for admitting a member.
+//!
+//! A proposal is a compare-and-swap on the epoch, and may commit at any time until the epoch changes. One that removes
+//! members or names another primary binds its proposer to nothing. One that adds a member does: the learner must have
+//! every entry that may have committed, and commits and leases need it from then on.
+
+use rushkv_types::control::{ChangeReason, Proposal};
+use rushkv_types::{Duration, Instant, StoreId};
+use smallvec::SmallVec;
+
+use super::primary::Primary;
+use super::progress::{CommitRole, Progress, Stream};
+use super::state::ReplicaState;
+use crate::context::Context;
+use crate::health::classifier::Health;
+use crate::health::policy::{
+    Candidate, Change, Fitness, Membership, PrimaryView, choose_change, is_admissible,
+};
+
+/// How long commits wait for a nearly level learner, and the time until they do so again.
+const JOIN_TIMEOUT: Duration = Duration::from_millis(10);
+const JOIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl ReplicaState {
+    /// Sends `change` to the manager, or repeats it if that is due. Returns whether it is a new proposal.
+    pub fn propose_change(
+        &mut self,
+        context: &mut Context,
+        change: Change,
+        log_replicas: Vec<StoreId>,
+    ) -> bool {
+        let (Change { primary, backups, reason }, now) = (change, context.get_run_time());
+        context.health.needed_manager_at = Some(now);
+        self.request_review(context);
+        if let Some(open) = &mut self.proposal
+            && (open.proposal.primary, &open.proposal.backups, &open.proposal.log_replicas)
+                == (primary, &backups, &log_replicas)
+        {
+            context.manager.retransmit_proposal(open, now);
+            return false;
+        }
+        let (partition, base_epoch) = (self.partition, self.epoch);
+        tracing::debug!(partition, base_epoch, ?reason, ?primary, ?backups, ?log_replicas, "proposing");
+        context.count_event(match reason {
+            ChangeReason::Eviction => "replication_eviction_proposed",
+            ChangeReason::Admission => "replication_admission_proposed",
+            ChangeReason::Retirement => "replication_retirement_proposed",
+            ChangeReason::Failover => "replication_failover_proposed",
+            ChangeReason::RoleSwap => "replication_role_swap_proposed",
+            ChangeReason::Handover => "replication_handover_proposed",
+            ChangeReason::SnapshotInstalled => "replication_full_membership_proposed",
+        });
+        let committed = self.log.get_id(self.commit_version).expect("the commit point is in the log");
+        let proposal = Proposal { partition, base_epoch, primary, backups, log_replicas, committed, reason };
+        self.proposal = Some(Box::new(context.manager.open_proposal(proposal, now)));
+        true
+    }
+}
+
+impl Primary {
+    /// Proposes the next change, if any. Returns whether a change is expected without a further event.
+    pub fn review_membership(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        let fitness = get_fitness(state, context);
+        let best_health = self.iter_required().map(|follower| follower.get_health(context)).min();
+        let best_health = best_health.expect("a primary has a backup");
+        self.review_log_replicas(state, context, best_health);
+        let is_eligible = |learner: &Progress, context: &Context| {
+            !learner.is_required() && is_admissible(learner.get_health(context), best_health, fitness)
+        };
+        let has_learner = self.followers.iter().any(|learner| is_eligible(learner, context));
+        // A new member has no fence, so it could take over and serve too early.
+        let can_admit = has_learner && !state.await_fences(context);
+        let is_current = |learner: &Progress, context: &Context| {
+            can_admit
+                && is_eligible(learner, context)
+                && learner.stream == Stream::Replicating
+                && learner.acknowledged.epoch == state.epoch
+        };
+        // Before reconciliation, an earlier primary may have committed anything in this primary's log.
+        let required_version = state.commit_version.max(self.first_version);
+        let is_level = |learner: &Progress| {
+            is_current(learner, context) && learner.acknowledged.durable_version >= required_version
+        };
+        let candidates =
+            self.followers.iter().filter(|follower| follower.is_required() || is_level(follower));
+        let candidates: SmallVec<[_; 4]> =
+            candidates.map(|follower| describe_candidate(follower, state, context)).collect();
+        let joiners: SmallVec<[_; 4]> =
+            self.followers.iter().map(|learner| is_current(learner, context)).collect();
+        let change = choose_change(&PrimaryView {
+            configuration: state.get_configuration(context),
+            fitness,
+            is_blocked: self.is_blocked,
+            candidates: &candidates,
+        });
+        let has_change = change.is_some();
+        match change.filter(|change| self.prepare_change(state, context, change)) {
+            Some(change) => self.propose_as_primary(state, context, change, &candidates),
+            None => state.proposal = None,
+        }
+        if !has_change {
+            self.successor = None;
+        }
+        self.update_joiners(state, context, &joiners);
+        let has_failed_member =
+            self.iter_required().any(|follower| !follower.get_health(context).is_working());
+        has_change || has_learner || has_failed_member || fitness != Fitness::Fit
+    }
+
+    fn propose_as_primary(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        change: Change,
+        candidates: &[Candidate],
+    ) {
+        for follower in self.followers.iter_mut().filter(|follower| !follower.is_required()) {
+            if change.backups.contains(&context.peers[follower.peer].member) {
+                follower.role = CommitRole::Required;
+                self.lease_deadline = Instant::ZERO;
+            }
+        }
+        let log_replicas =
+            candidates.iter().filter(|candidate| candidate.is_log_replica).map(|candidate| candidate.member);
+        let log_replicas = log_replicas.chain(state.is_log_replica().then_some(context.member));
+        let log_replicas =
+            log_replicas.filter(|member| change.backups.contains(member) || *member == change.primary);
+        let log_replicas = log_replicas.map(|member| member.store).collect();
+        let has_successor = change.primary != context.member;
+        if state.propose_change(context, change, log_replicas) && has_successor {
+            self.pause_writes(context);
+        }
+    }
+
+    /// Makes commits wait briefly for each nearly level learner for which `eligible_flags` is true, so that it gets level.
+    fn update_joiners(&mut self, state: &mut ReplicaState, context: &mut Context, eligible_flags: &[bool]) {
+        let (now, mut has_stopped_waiting) = (context.get_run_time(), false);
+        let near_version = self.recent_commit_version.max(self.first_version);
+        for (learner, &is_eligible) in self.followers.iter_mut().zip(eligible_flags) {
+            match learner.role {
+                CommitRole::Joining(since) if !is_eligible || now - since > JOIN_TIMEOUT => {
+                    (learner.role, learner.next_join_at) = (CommitRole::Learning, now + JOIN_RETRY_DELAY);
+                    has_stopped_waiting = true;
+                }
+                CommitRole::Learning
+                    if is_eligible
+                        && now >= learner.next_join_at
+                        && learner.acknowledged.durable_version >= near_version =>
+                {
+                    learner.role = CommitRole::Joining(now);
+                    context.count_event("replication_learner_joining");
+                }
+                _ => {}
+            }
+        }
+        if has_stopped_waiting {
+            self.advance_commit(state, context);
+        }
+    }
+}
+
+fn get_fitness(state: &ReplicaState, context: &Context) -> Fitness {
+    let health = &context.health;
+    match health.unfit_since {
+        _ if state.is_log_replica() => Fitness::LogReplica,
+        None => Fitness::Fit,
+        Some(_) if health.is_stopping || health.failure.is_some() => Fitness::Unfit,
+        Some(since) if context.get_run_time() - since >= context.settings.timeouts.takeover_delay => {
+            Fitness::Unfit
+        }
+        Some(_) => Fitness::RecentlyUnfit,
+    }
+}
+
+fn describe_candidate(follower: &Progress, state: &ReplicaState, context: &Context) -> Candidate {
+    let peer = &context.peers[follower.peer];
+    let membership = match follower.is_required() {
+        true if state.get_configuration(context).backups.contains(&peer.member) => Membership::Backup,
+        true => Membership::Proposed,
+        false => Membership::Level,
+    };
+    Candidate {
+        member: peer.member,
+        membership,
+        health: peer.health,
+        is_prompt: peer.health != Health::Unreachable && peer.monitor.is_prompt(context.get_run_time()),
+        is_log_replica: follower.is_log_replica(state, context),
+    }
+}

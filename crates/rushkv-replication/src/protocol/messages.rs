@@ -1,0 +1,136 @@
+//! The body of a peer frame: one [`FrameHeader`], then any number of [`Envelope`]s.
+
+use rushkv_types::{EntryId, Epoch, Instant, Member, PartitionId, Version, WallTime};
+use serde::{Deserialize, Serialize};
+
+use super::lease::{Grant, LeaseRequest};
+use crate::health::peer::{Echo, SelfReport};
+
+/// The per-pair state that every frame carries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FrameHeader {
+    pub sender: Member,
+    pub receiver: Member,
+    /// The sender's clock, read before the frame was sent.
+    pub sent_at: Instant,
+    pub map_revision: u64,
+    pub lease_request: Option<LeaseRequest>,
+    pub grant: Grant,
+    pub echo: Echo,
+    pub report: SelfReport,
+    pub wall_time: WallTime,
+}
+
+/// A message between the primary appointed at `primary_epoch` and one of its followers.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope<'a> {
+    pub partition: PartitionId,
+    pub primary_epoch: Epoch,
+    #[serde(borrow)]
+    pub message: Message<'a>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message<'a> {
+    /// The entry that follows `previous`.
+    Prepare {
+        previous: EntryId,
+        commit_version: Version,
+        epoch: Epoch,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// Asks whether the follower has `previous`, and spreads the commit point.
+    Probe {
+        previous: EntryId,
+        commit_version: Version,
+    },
+    Acknowledge(Acknowledgement),
+    Position(Position),
+    SnapshotOffer(SnapshotOffer),
+    SnapshotRequest(SnapshotRequest),
+    #[serde(borrow)]
+    SnapshotChunk(SnapshotChunk<'a>),
+    DigestRequest {
+        version: Version,
+    },
+    /// `digest` is absent if the follower has already applied a later version.
+    DigestReply {
+        version: Version,
+        digest: Option<u64>,
+    },
+    /// Asks a backup to prepare for its promotion.
+    SuccessionHint(#[serde(with = "serde_bytes")] &'a [u8]),
+    SuccessorReady,
+    /// Asks a learner that needs a snapshot to become a log replica whose log follows `base`.
+    StartLog {
+        base: EntryId,
+    },
+}
+
+/// A follower's progress.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Acknowledgement {
+    /// The epoch in the follower's map. The follower keeps its data at least until it sees a later one.
+    pub epoch: Epoch,
+    /// The follower's log equals the primary's up to this version.
+    pub matched_version: Version,
+    /// The synced part of the matched prefix.
+    pub durable_version: Version,
+    pub commit_version: Version,
+    /// On a log replica, the version that its snapshot must reach.
+    pub log_start: Option<Version>,
+    /// The log replica has reached the bound on its entries.
+    pub is_log_full: bool,
+}
+
+/// Where a follower's log ends. Sent to a new primary, and when a message does not connect to the log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub last_entry: EntryId,
+    pub commit_version: Version,
+    /// The `previous` version of the message that did not connect.
+    pub rejected_version: Option<Version>,
+    /// The replica predates a recovery with data loss, so even its committed entries may differ.
+    pub is_obsolete: bool,
+}
+
+/// Announces a snapshot that holds all entries up to `last_entry`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotOffer {
+    /// Increases with each snapshot that the primary opens.
+    pub attempt: u64,
+    pub last_entry: EntryId,
+    pub size_bytes: u64,
+    /// The partition has no other working copy.
+    pub is_urgent: bool,
+}
+
+/// Confirms the chunks before `next_index`, and allows those before `limit_index`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotRequest {
+    pub attempt: u64,
+    pub next_index: u64,
+    pub limit_index: u64,
+    /// The chunks from `next_index` on must be sent again.
+    pub is_retry: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotChunk<'a> {
+    pub attempt: u64,
+    pub index: u64,
+    pub is_last: bool,
+    pub checksum: u64,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+/// One key, without its replica prefix, and its value. A snapshot chunk is a sequence of these.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotRecord<'a> {
+    #[serde(with = "serde_bytes")]
+    pub key_suffix: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
+}

@@ -1,0 +1,27 @@
+//! The rules of PacificA for one partition. No rule in this directory depends on a timeout, except the lease.
+//!
+//! | Rule | Module |
+//! |---|---|
+//! | An entry commits when the primary and every required follower have synced it | [`primary`] |
+//! | A new primary serves once its first entry has committed, and not during a fence | [`reconciliation`] |
+//! | A read needs a lease from every required follower, and a fence outlasts the former primary's lease | [`lease`], [`reads`] |
+//! | A follower truncates its log only where an entry of its primary conflicts with it | [`follower`] |
+//! | Only the primary adds a member, and only one that has every entry that may have committed | [`membership`] |
+//! | A log replica counts for commits and leases, but applies nothing and serves nothing | [`log_replica`] |
+
+pub(crate) mod digest;
+pub(crate) mod follower;
+pub(crate) mod lease;
+pub(crate) mod log_replica;
+mod membership;
+pub(crate) mod messages;
+pub(crate) mod peers;
+pub(crate) mod primary;
+pub(crate) mod progress;
+mod reads;
+mod reconciliation;
+pub(crate) mod replica;
+pub(crate) mod roles;
+pub(crate) mod state;
+mod succession;
+pub(crate) mod validation;

@@ -1,0 +1,188 @@
+//! The primary's write path: appending entries and committing them.
+
+use rushkv_types::{EntryId, Instant, Version};
+use smallvec::SmallVec;
+
+use super::digest::Comparison;
+use super::messages::Message;
+use super::peers::PeerIndex;
+use super::progress::{CommitRole, Progress};
+use super::state::ReplicaState;
+use crate::Notification;
+use crate::clock::RunTime;
+use crate::context::Context;
+use crate::health::lag::Lag;
+
+/// Bounds on the uncommitted entries of one partition.
+const MAX_UNCOMMITTED_ENTRIES: u64 = 16_384;
+const MAX_UNCOMMITTED_BYTES: u64 = 8 << 20;
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+
+/// The follower that a primary has asked to prepare for its promotion.
+#[derive(Clone, Copy)]
+pub(crate) struct Successor {
+    pub peer: PeerIndex,
+    pub asked_at: RunTime,
+    pub is_ready: bool,
+    /// The empty entry whose commit shows that the disks of all members work.
+    pub barrier_version: Option<Version>,
+}
+
+#[derive(Default)]
+pub(crate) struct Primary {
+    /// The version of the empty entry that this primary appended at its appointment.
+    pub first_version: Version,
+    /// That entry has committed.
+    pub is_reconciled: bool,
+    /// It is reconciled and no log replica, so the server has opened the partition.
+    pub is_serving: bool,
+    /// A lower bound of the end of the lease. It is reset when a follower becomes required.
+    pub lease_deadline: Instant,
+    pub followers: SmallVec<[Progress; 3]>,
+    /// The earliest time that the lease must cover for a request that the server holds.
+    pub held_arrival: Option<Instant>,
+    pub has_held_write: bool,
+    /// New writes wait until this time, because a successor has been proposed.
+    pub paused_until: RunTime,
+    /// A required log replica accepts no more entries.
+    pub has_full_log_replica: bool,
+    pub lag: Option<Lag>,
+    /// Since when no required follower has been healthy, and none has let the partition serve.
+    pub blocked_since: Option<RunTime>,
+    /// That has lasted for the replacement delay.
+    pub is_blocked: bool,
+    /// The heartbeats ask the manager for another target.
+    pub needs_target: bool,
+    /// The commit point at the previous tick.
+    pub recent_commit_version: Version,
+    pub comparison: Option<Box<Comparison>>,
+    pub successor: Option<Successor>,
+    pub has_digest_mismatch: bool,
+    /// The replica's `read_count` at the previous report.
+    pub reported_read_count: u64,
+    pub write_count: u64,
+}
+
+impl Primary {
+    #[inline]
+    pub fn iter_required(&self) -> impl Iterator<Item = &Progress> + Clone {
+        self.followers.iter().filter(|follower| follower.is_required())
+    }
+
+    #[inline]
+    pub fn has_write_capacity(&self, state: &ReplicaState, context: &Context) -> bool {
+        let needs_backpressure = |member: &Progress| context.peers[member.peer].needs_backpressure();
+        state.log.get_last().version - state.commit_version < MAX_UNCOMMITTED_ENTRIES
+            && state.log.get_bytes_after(state.commit_version) < MAX_UNCOMMITTED_BYTES
+            && context.log.file.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
+            && !context.checkpoint.is_backlogged(&context.settings)
+            && !(context.health.has_backlogged_peer && self.iter_required().any(needs_backpressure))
+            && !context.log.file.is_out_of_space()
+            && context.health.failure.is_none()
+            && !self.has_full_log_replica
+            && context.get_run_time() >= self.paused_until
+    }
+
+    #[inline]
+    pub fn append_entry(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        payload: &[u8],
+    ) -> EntryId {
+        let entry = state.append_entry(context, state.primary_epoch, payload);
+        self.write_count += 1;
+        self.followers.iter_mut().for_each(|follower| follower.send_entries(state, context));
+        state.request_tick(context);
+        entry
+    }
+
+    #[inline]
+    pub fn handle_message(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        peer: PeerIndex,
+        message: Message<'_>,
+    ) {
+        let Some(index) = self.followers.iter().position(|follower| follower.peer == peer) else { return };
+        let follower = &mut self.followers[index];
+        match message {
+            Message::Acknowledge(acknowledgement) => {
+                let was_log_replica = follower.acknowledged.log_start.is_some();
+                follower.handle_acknowledgement(state, context, acknowledgement);
+                let needs_review = was_log_replica || follower.needs_snapshot() || !follower.is_required();
+                self.advance_commit(state, context);
+                if (needs_review || self.has_passed_barrier(state)) && self.review_membership(state, context)
+                {
+                    state.request_review(context);
+                }
+                self.release_held_requests(state, context);
+            }
+            Message::Position(position) => {
+                follower.handle_position(state, context, position);
+                state.request_review(context);
+            }
+            Message::SnapshotRequest(request) => self.handle_snapshot_request(state, context, request),
+            Message::SuccessorReady => self.handle_successor_ready(state, context, peer),
+            Message::DigestReply { version, digest } => {
+                self.record_digest(state, context, context.peers[peer].member.store, version, digest);
+            }
+            _ => {}
+        }
+    }
+
+    /// Commits what is durable here and on every follower that commits wait for.
+    #[inline]
+    pub fn advance_commit(&mut self, state: &mut ReplicaState, context: &mut Context) {
+        let awaited = self.followers.iter().filter(|follower| follower.role != CommitRole::Learning);
+        let version = awaited.fold(state.durable_version, |version, follower| {
+            version.min(follower.acknowledged.durable_version)
+        });
+        if version <= state.commit_version {
+            return;
+        }
+        if !self.is_reconciled {
+            return self.advance_reconciliation(state, context, version);
+        }
+        state.set_commit_version(context, version);
+        if self.is_serving {
+            context.notify_server(Notification::Committed { partition: state.partition, version });
+        }
+    }
+
+    /// Runs the primary's timers, and returns whether it needs another tick.
+    pub fn run_tick(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        let is_idle = state.log.get_last().version == state.commit_version;
+        // The usual case under load: the writes that caused this tick have committed.
+        if is_idle
+            && !state.needs_review
+            && self.comparison.is_none()
+            && self.followers.iter().all(Progress::is_required)
+        {
+            self.lag = None;
+            return self.release_held_requests(state, context);
+        }
+        let mut has_work = !is_idle;
+        for follower in &mut self.followers {
+            has_work |= follower.drive_stream(state, context);
+        }
+        let is_copying = self.drive_copies(state, context);
+        if !self.is_reconciled {
+            // A fence may have expired.
+            self.advance_commit(state, context);
+        }
+        self.detect_lag(state, context);
+        if state.needs_review {
+            // The review repeats until no change is expected and the followers are up to date.
+            state.needs_review =
+                self.review_membership(state, context) || is_copying || (is_idle && has_work);
+        }
+        self.recent_commit_version = state.commit_version;
+        has_work
+            | is_copying
+            | state.needs_review
+            | self.drive_comparison(state, context)
+            | self.release_held_requests(state, context)
+    }
+}

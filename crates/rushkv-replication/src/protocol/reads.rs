@@ -1,0 +1,87 @@
+//! The lease of one partition, and the requests that wait for it.
+//!
+//! A read is *covered* if it arrived before the end of the lease from every required follower. No other primary had
+//! committed anything at that time, so this primary's committed state is a correct answer at any later time. A read that
+//! is not covered waits for a renewal, which costs one round trip.
+
+use rushkv_types::Instant;
+
+use super::primary::Primary;
+use super::state::ReplicaState;
+use crate::Notification;
+use crate::context::Context;
+use crate::health::classifier::Health;
+
+impl Primary {
+    #[inline]
+    fn compute_lease_deadline(&self, context: &Context) -> Instant {
+        let deadlines =
+            self.iter_required().map(|follower| context.peers[follower.peer].holder.get_deadline());
+        deadlines.min().expect("a primary has a backup")
+    }
+
+    /// Returns whether the partition is open, and its lease can be renewed.
+    pub fn is_available(&self, context: &Context) -> bool {
+        self.is_serving
+            && self.iter_required().all(|member| member.get_health(context) != Health::Unreachable)
+    }
+
+    /// Returns whether a read that arrived before the clock reading `arrival` is covered.
+    #[inline]
+    pub fn is_covered(&self, context: &Context, arrival: Instant) -> bool {
+        self.is_serving && (arrival < self.lease_deadline || arrival < self.compute_lease_deadline(context))
+    }
+
+    /// Returns whether a request that arrived before the clock reading `arrival` is covered. If not, the server must hold
+    /// it until [`Notification::RouteChanged`].
+    #[inline]
+    pub fn require_lease(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        arrival: Instant,
+    ) -> bool {
+        if self.is_serving && arrival < self.lease_deadline || self.renew_lease(context, arrival) {
+            return true;
+        }
+        self.held_arrival = Some(self.held_arrival.map_or(arrival, |held| held.min(arrival)));
+        state.await_header(context);
+        false
+    }
+
+    /// Keeps the renewals going, starts one that `arrival` needs, and returns whether `arrival` is covered.
+    fn renew_lease(&mut self, context: &mut Context, arrival: Instant) -> bool {
+        // A grant that covers only the held requests would make new ones queue behind them.
+        let needed =
+            if context.settings.lease_period.is_zero() { arrival } else { arrival.max(context.clock.now) };
+        for follower in self.iter_required() {
+            context.record_activity(follower.peer);
+            let holder = &context.peers[follower.peer].holder;
+            if needed >= holder.get_deadline() && !holder.has_requested(needed) {
+                context.peers.queue_probe(follower.peer, &context.clock);
+            }
+        }
+        self.lease_deadline = self.compute_lease_deadline(context);
+        self.is_covered(context, arrival)
+    }
+
+    /// Tells the server if its held requests can proceed, and returns whether any still wait.
+    #[inline]
+    pub fn release_held_requests(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        if self.held_arrival.is_none() && !self.has_held_write {
+            return false;
+        }
+        let is_covered =
+            self.held_arrival.take().is_some_and(|arrival| self.require_lease(state, context, arrival));
+        let has_capacity = self.has_held_write && self.has_write_capacity(state, context);
+        self.has_held_write &= !has_capacity;
+        if self.has_held_write {
+            // Only a frame can show that the backpressure of a member has ended.
+            self.iter_required().for_each(|follower| context.record_activity(follower.peer));
+        }
+        if is_covered || has_capacity {
+            context.notify_server(Notification::RouteChanged(state.partition));
+        }
+        self.held_arrival.is_some() || self.has_held_write
+    }
+}

@@ -1,0 +1,172 @@
+//! The state of one replica that does not depend on its role.
+
+use rushkv_types::{Configuration, EntryId, Epoch, Instant, PartitionId, ReplicaId, Version};
+
+use super::digest::DigestState;
+use super::lease::Fence;
+use super::log_replica::LogStart;
+use super::messages::{Envelope, Message};
+use super::peers::PeerIndex;
+use crate::Notification;
+use crate::cluster::manager_link::OpenProposal;
+use crate::context::Context;
+use crate::health::backoff::Backoff;
+use crate::storage::entries::EntryLog;
+use crate::storage::shared_log::{LogRecord, SyncMark};
+
+#[derive(Default)]
+pub(crate) struct ReplicaState {
+    pub partition: PartitionId,
+    pub id: ReplicaId,
+    pub log: EntryLog,
+    pub log_generation: u64,
+    pub durable_version: Version,
+    pub commit_version: Version,
+    /// The last version that the engine holds. On a log replica, it is the version at which the log starts.
+    pub applied_version: Version,
+    /// The applied version once the checkpoint in flight, if any, has been written.
+    pub applying_version: Version,
+    /// Present on a log replica.
+    pub log_start: Option<LogStart>,
+    /// The record that gives a log replica its snapshot is not synced yet.
+    pub is_attaching: bool,
+    /// The latest recovery with data loss that this replica's history includes.
+    pub recovery_epoch: Epoch,
+    /// The catalog record is out of date.
+    pub is_dirty: bool,
+    /// The epoch of the configuration that the role reflects.
+    pub epoch: Epoch,
+    pub primary_epoch: Epoch,
+    /// One for each former primary that this replica has followed.
+    pub fences: Vec<Fence>,
+    /// The change that this replica currently asks for.
+    pub proposal: Option<Box<OpenProposal>>,
+    pub failover_backoff: Backoff,
+    pub digest: DigestState,
+    pub size_bytes: u64,
+    pub read_count: u64,
+    pub last_read_arrival: Instant,
+    /// The last entry that this server appended before a demotion, while its outcome is unknown.
+    pub unresolved_entry: Option<EntryId>,
+    pub is_watched: bool,
+    pub needs_review: bool,
+    /// The partition is in [`Context::header_waiters`].
+    pub is_awaiting_header: bool,
+}
+
+impl ReplicaState {
+    pub fn get_configuration<'a>(&self, context: &'a Context) -> &'a Configuration {
+        &context.map.partitions[self.partition as usize]
+    }
+
+    /// Returns whether this replica's history predates a recovery that accepted data loss.
+    #[inline]
+    pub fn is_obsolete(&self, context: &Context) -> bool {
+        self.get_configuration(context).recovery_epoch > self.recovery_epoch
+    }
+
+    /// Returns whether the log includes `entry`, which is an entry of the current primary.
+    #[inline]
+    pub fn contains_entry(&self, context: &Context, entry: EntryId) -> bool {
+        if self.is_obsolete(context) {
+            return false;
+        }
+        // `check_message` has compared the committed entries that are still in memory.
+        entry.version <= self.commit_version || self.log.get_id(entry.version) == Some(entry)
+    }
+
+    /// Starts a new log at `applied` under the replica id `id`, and retires the previous id, if any.
+    pub fn install_state(&mut self, context: &mut Context, id: ReplicaId, applied: EntryId, recovery: Epoch) {
+        if self.log_generation != 0 {
+            context.checkpoint.retire_replica(self.id);
+        }
+        (self.id, self.recovery_epoch, self.log_start) = (id, recovery, None);
+        self.restart_log(context, applied);
+        let record =
+            LogRecord::Install { partition: self.partition, replica: id, applied, recovery_epoch: recovery };
+        self.write_record(context, &record, &[]);
+    }
+
+    /// Replaces the log with an empty one that follows `base`. The caller must write a record that does the same.
+    pub fn restart_log(&mut self, context: &mut Context, base: EntryId) {
+        self.log = EntryLog::new(base);
+        self.log_generation = context.log.start_generation();
+        self.durable_version = 0;
+        self.commit_version = base.version;
+        self.applied_version = base.version;
+        self.applying_version = base.version;
+        self.digest = DigestState::default();
+    }
+
+    #[inline]
+    pub fn append_entry(&mut self, context: &mut Context, epoch: Epoch, payload: &[u8]) -> EntryId {
+        let entry = self.log.push_entry(epoch, payload);
+        let record =
+            LogRecord::Append { partition: self.partition, entry, commit_version: self.commit_version };
+        self.write_record(context, &record, payload);
+        entry
+    }
+
+    /// Drops the entries after `version`. The next appended entry makes that durable.
+    pub fn truncate_log(&mut self, context: &mut Context, version: Version) {
+        assert!(version >= self.commit_version, "partition {} truncates committed entries", self.partition);
+        tracing::debug!(partition = self.partition, version, "truncating a divergent tail");
+        context.count_event("replication_tail_truncated");
+        self.log.truncate_after(version);
+        self.durable_version = self.durable_version.min(version);
+        self.log_generation = context.log.start_generation();
+    }
+
+    #[inline]
+    pub fn write_record(&mut self, context: &mut Context, record: &LogRecord, payload: &[u8]) {
+        let version = self.log.get_last().version;
+        let mark = SyncMark { partition: self.partition, generation: self.log_generation, version };
+        let byte_count = context.log.append_record(record, payload, mark, context.clock.run_time);
+        context.checkpoint.logged_bytes += byte_count;
+        self.is_dirty = true;
+    }
+
+    #[inline]
+    pub fn set_commit_version(&mut self, context: &mut Context, version: Version) {
+        self.commit_version = version;
+        self.is_dirty = true;
+        context.checkpoint.has_changes = true;
+        if self.digest.is_due(version) {
+            context.checkpoint.has_due_digest = true;
+        }
+        if let Some(entry) = self.unresolved_entry {
+            context.notify_server(Notification::RouteChanged(self.partition));
+            if self.log.get_id(version).is_some_and(|committed| committed >= entry) {
+                self.unresolved_entry = None;
+            }
+        }
+    }
+
+    #[inline]
+    pub fn send_message(&self, context: &mut Context, peer: PeerIndex, message: Message<'_>) {
+        let envelope = Envelope { partition: self.partition, primary_epoch: self.primary_epoch, message };
+        context.peers.queue_message(peer, &envelope);
+    }
+
+    /// Makes the next tick reconsider the replica's membership.
+    pub fn request_review(&mut self, context: &mut Context) {
+        self.needs_review = true;
+        self.request_tick(context);
+    }
+
+    /// Makes the next tick visit this replica.
+    #[inline]
+    pub fn request_tick(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_watched, true) {
+            context.watched.push(self.partition);
+        }
+    }
+
+    /// Makes the next frame that extends a lease or may end a fence visit this replica.
+    pub fn await_header(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_awaiting_header, true) {
+            context.header_waiters.push(self.partition);
+        }
+        self.request_tick(context);
+    }
+}

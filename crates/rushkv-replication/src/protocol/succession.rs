@@ -1,0 +1,161 @@
+//! Prepares the next primary of a partition while the current one still serves.
+//!
+//! Before a planned change, the primary sends its successor a hint, which only the servers understand, and waits
+//! until the successor has built its cache. A backup whose primary has gone silent prepares without a hint. None of
+//! this affects safety: after a lost message or a timeout, the change proceeds with a cold cache.
+
+use rushkv_types::control::ChangeReason;
+use rushkv_types::{Duration, PartitionId};
+
+use super::follower::Follower;
+use super::messages::Message;
+use super::peers::PeerIndex;
+use super::primary::{Primary, Successor};
+use super::state::ReplicaState;
+use crate::clock::RunTime;
+use crate::context::Context;
+use crate::health::policy::Change;
+use crate::{Notification, Replicator};
+
+/// How long a role swap waits for its successor.
+const SWAP_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a stopping server, which must hand over all its partitions within a few seconds.
+const HANDOVER_PREPARATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A follower keeps what it has prepared for at least this long.
+const PREPARATION_LIFETIME: Duration = Duration::from_millis(2500);
+
+impl Primary {
+    /// Returns whether `change` should be proposed now. Only a planned change of primary has to wait.
+    pub fn prepare_change(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        change: &Change,
+    ) -> bool {
+        let is_swap = change.reason == ChangeReason::RoleSwap;
+        let is_stopping = context.health.is_stopping && context.health.failure.is_none();
+        let is_planned = is_swap || (is_stopping && change.reason == ChangeReason::Handover);
+        let is_open = state.proposal.as_ref().is_some_and(|open| open.proposal.primary == change.primary);
+        if !is_planned || is_open {
+            return true;
+        }
+        let successor = context.peers.find_peer(change.primary).expect("the successor is a follower");
+        if !is_swap {
+            return self.prepare_successor(state, context, successor, HANDOVER_PREPARATION_TIMEOUT);
+        }
+        self.is_serving
+            && context.is_manager_responsive()
+            && self.prepare_successor(state, context, successor, SWAP_PREPARATION_TIMEOUT)
+            && self.pass_barrier(state, context)
+    }
+
+    /// Holds new writes while the manager decides about a successor, which would discard those that it has not received.
+    /// A manager that does not decide costs one pause.
+    pub fn pause_writes(&mut self, context: &Context) {
+        let (now, timeouts) = (context.get_run_time(), &context.settings.timeouts);
+        if self.paused_until == RunTime::default() || now - self.paused_until >= timeouts.takeover_delay {
+            self.paused_until = now + context.health.common_timeout * 2;
+        }
+    }
+
+    /// Returns whether the role may pass to `peer` now. If not, it sees to it that `peer` prepares.
+    fn prepare_successor(
+        &mut self,
+        state: &ReplicaState,
+        context: &mut Context,
+        peer: PeerIndex,
+        timeout: Duration,
+    ) -> bool {
+        let now = context.get_run_time();
+        match self.successor.filter(|successor| successor.peer == peer) {
+            _ if !self.is_serving => return true,
+            Some(successor) if successor.is_ready => return true,
+            Some(successor) if now - successor.asked_at >= timeout => {
+                context.count_event("replication_successor_unprepared");
+                return true;
+            }
+            None if context.swap_pacer.acquire_start() => {
+                self.successor =
+                    Some(Successor { peer, asked_at: now, is_ready: false, barrier_version: None });
+                context.record_activity(peer);
+                context.notify_server(Notification::SuccessorChosen(state.partition));
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Returns whether an entry that follows the successor's preparation has committed, and appends it at first. A new
+    /// primary answers no read until all members have synced an entry, so a stalled member must be evicted before.
+    fn pass_barrier(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        if let Some(Successor { barrier_version: version @ None, .. }) = &mut self.successor {
+            *version = Some(state.log.get_last().version + 1);
+            self.append_entry(state, context, &[]);
+        }
+        self.has_passed_barrier(state)
+    }
+
+    #[inline]
+    pub fn has_passed_barrier(&self, state: &ReplicaState) -> bool {
+        let barrier_version = self.successor.and_then(|successor| successor.barrier_version);
+        barrier_version.is_some_and(|version| version <= state.commit_version)
+    }
+
+    pub fn handle_successor_ready(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        peer: PeerIndex,
+    ) {
+        if let Some(successor) = self.successor.as_mut().filter(|successor| successor.peer == peer) {
+            successor.is_ready = true;
+            // Waiting for the next tick would gather the changes of several partitions into a burst.
+            self.review_membership(state, context);
+        }
+    }
+}
+
+impl Follower {
+    /// Tells the server of a backup that it is likely to become the primary.
+    pub fn prepare_promotion(&mut self, state: &ReplicaState, context: &mut Context, hint: &[u8]) {
+        if self.succession_index.is_some() && !state.is_log_replica() {
+            self.prepared_at = Some(context.get_run_time());
+            context.notify_server(Notification::PromotionExpected {
+                partition: state.partition,
+                replica: state.id,
+                applied_version: state.applied_version,
+                entries: state.log.get_range(state.applied_version, state.commit_version),
+                hint: hint.to_vec(),
+            });
+        }
+    }
+
+    /// Prepares the first backup of a silent primary, unless it has just done so.
+    pub fn prepare_failover(&mut self, state: &ReplicaState, context: &mut Context) {
+        let now = context.get_run_time();
+        if self.succession_index == Some(0)
+            && self.prepared_at.is_none_or(|time| now - time >= PREPARATION_LIFETIME)
+        {
+            self.prepare_promotion(state, context, &[]);
+        }
+    }
+}
+
+impl Replicator {
+    /// Answers [`Notification::SuccessorChosen`]. The successor gets `hint` in [`Notification::PromotionExpected`].
+    pub fn send_succession_hint(&mut self, partition: PartitionId, hint: &[u8]) {
+        if let Some((Primary { successor: Some(successor), .. }, state)) =
+            self.replicas.find_primary(partition)
+        {
+            state.send_message(&mut self.context, successor.peer, Message::SuccessionHint(hint));
+        }
+    }
+
+    /// Answers [`Notification::PromotionExpected`] once the server has prepared.
+    pub fn confirm_preparation(&mut self, partition: PartitionId) {
+        if let Some((follower, state)) = self.replicas.find_follower(partition) {
+            tracing::debug!(partition, "prepared");
+            state.send_message(&mut self.context, follower.primary, Message::SuccessorReady);
+        }
+    }
+}

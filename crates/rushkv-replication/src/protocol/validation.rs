@@ -1,0 +1,58 @@
+//! Checks of a decoded peer message against the replica that it addresses.
+//!
+//! A message that no correct peer sends is an error here, so that the handlers can assert their invariants.
+
+use rushkv_types::storage::StorageError;
+use rushkv_types::{EntryId, Version};
+
+use crate::context::Context;
+use crate::protocol::messages::Message;
+use crate::protocol::replica::{Replica, Role};
+
+/// Leaves room for every increment of a version.
+pub(crate) const MAX_VERSION: Version = Version::MAX / 2;
+
+impl Replica {
+    /// Returns whether `message`, which carries this replica's `primary_epoch`, may be handled.
+    #[inline]
+    pub fn check_message(&self, context: &mut Context, message: &Message<'_>) -> bool {
+        match (&self.role, message) {
+            (Role::Primary(_), Message::Acknowledge(progress)) => {
+                progress.durable_version <= progress.matched_version
+                    && progress.matched_version <= self.state.log.get_last().version
+            }
+            (Role::Follower(_), &Message::Prepare { previous, epoch, .. }) => {
+                previous.epoch <= epoch
+                    && self.check_entry(context, previous)
+                    && self.check_entry(context, EntryId { epoch, version: previous.version + 1 })
+            }
+            (
+                Role::Follower(_),
+                &(Message::Probe { previous, .. } | Message::StartLog { base: previous }),
+            ) => self.check_entry(context, previous),
+            (Role::Follower(_), Message::SnapshotOffer(offer)) => self.check_entry(context, offer.last_entry),
+            _ => true,
+        }
+    }
+
+    /// Checks an entry of the primary. If it contradicts a committed one, the store goes out of service.
+    #[inline]
+    fn check_entry(&self, context: &mut Context, entry: EntryId) -> bool {
+        if entry.version > self.state.commit_version {
+            return entry.epoch <= self.state.primary_epoch && entry.version <= MAX_VERSION;
+        }
+        let Some(committed) = self.state.log.get_id(entry.version).filter(|&committed| committed != entry)
+        else {
+            return true;
+        };
+        if self.state.is_obsolete(context) {
+            return true;
+        }
+        let message = format!(
+            "partition {} committed {committed:?}, but its primary has {entry:?}",
+            self.state.partition
+        );
+        context.fail_store(StorageError::Corrupt(message));
+        false
+    }
+}

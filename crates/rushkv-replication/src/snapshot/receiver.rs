@@ -1,0 +1,407 @@
+//! The learner's side of a snapshot copy.
+//!
+//! Chunks are gathered into pieces and written to the engine under a new replica id. When the last piece
+//! is durable, one log record makes that replica the partition's. Until then the old replica is intact. A log replica
+//! keeps the entries that follow the snapshot.
+//!
+//! The first piece carries the catalog record through which recovery finds an unfinished copy, so the others wait
+//! for it. They are then imported in any order, and several at once if the copy is urgent.
+
+use rushkv_types::driver::JobLane;
+use rushkv_types::frame::take_value;
+use rushkv_types::storage::{
+    AppendPart, Engine, StorageError, StorageResult, WriteBatch, get_replica_prefix,
+};
+use rushkv_types::{Duration, PartitionId, ReplicaId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Replicator;
+use crate::clock::RunTime;
+use crate::context::Context;
+use crate::jobs::Completion;
+use crate::protocol::follower::Follower;
+use crate::protocol::messages::{Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest};
+use crate::protocol::state::ReplicaState;
+use crate::snapshot::pacing::{RECEIVER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
+use crate::snapshot::sender::{COPY_TIMEOUT, WINDOW_CHUNKS, get_window_chunks};
+use crate::storage::catalog::{ReplicaRecord, build_replica_key, encode_record};
+
+const PIECE_CHUNKS: usize = 32;
+/// Every copy may have one import in progress. An urgent copy adds more until the server has this many.
+const MAX_IMPORT_COUNT: usize = 3;
+/// A paced import occupies a thread of [`JobLane::Bulk`]. At this rate, it does so for at most 125 ms.
+const MIN_IMPORT_RATE: u64 = 64 << 20;
+/// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
+/// start a compaction.
+const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+struct Piece {
+    partition: PartitionId,
+    replica: ReplicaId,
+    /// Each chunk with its checksum.
+    chunks: Vec<(Vec<u8>, u64)>,
+}
+
+/// The pieces of all incoming copies that are not durable yet.
+#[derive(Default)]
+pub(crate) struct PieceQueue {
+    /// First pieces that wait for the engine. They share one write.
+    pieces: Vec<Piece>,
+    is_writing: bool,
+    next_write_at: RunTime,
+    /// The replica of each import in progress.
+    importing_replicas: Vec<ReplicaId>,
+}
+
+pub(crate) struct IncomingCopy {
+    offer: SnapshotOffer,
+    replica: ReplicaId,
+    chunks: Vec<(Vec<u8>, u64)>,
+    next_index: u64,
+    limit_index: u64,
+    has_last_chunk: bool,
+    /// The first piece has been queued, and is not durable yet.
+    is_first_piece_pending: bool,
+    heard_at: RunTime,
+    /// When the offer or the last chunk arrived.
+    pub received_at: RunTime,
+    /// When the last chunk arrived or the last retry was sent.
+    progressed_at: RunTime,
+}
+
+impl IncomingCopy {
+    fn release_slots(&self, context: &mut Context) {
+        context.copies.used_receiver_slots -= compute_slot_count(self.offer.size_bytes);
+    }
+
+    pub fn abort_copy(self, context: &mut Context) {
+        context.count_event("replication_copy_aborted");
+        self.release_slots(context);
+        context.pieces.pieces.retain(|piece| piece.replica != self.replica);
+        context.retire_aborted_replica(self.replica);
+    }
+}
+
+impl Context {
+    /// Does nothing while `replica` has an import in progress, whose keys could outlast the deletion.
+    fn retire_aborted_replica(&mut self, replica: ReplicaId) {
+        if !self.pieces.importing_replicas.contains(&replica) {
+            self.checkpoint.retire_replica(replica);
+        }
+    }
+}
+
+impl Piece {
+    fn is_intact(&self) -> bool {
+        self.chunks.iter().all(|(bytes, checksum)| xxh3_64(bytes) == *checksum)
+    }
+
+    /// Passes the records of each chunk to `append_part`.
+    fn append_chunks(&self, append_part: AppendPart<'_>) -> StorageResult<()> {
+        let (prefix, mut batch) = (get_replica_prefix(self.replica), WriteBatch::default());
+        for (bytes, _) in &self.chunks {
+            batch.clear();
+            let mut input = &bytes[..];
+            while !input.is_empty() {
+                let record: SnapshotRecord<'_> = take_value(&mut input)
+                    .map_err(|error| StorageError::Corrupt(format!("snapshot chunk: {error}")))?;
+                batch.push_operation(&[&prefix, record.key_suffix], Some(record.value));
+            }
+            append_part(&batch)?;
+        }
+        Ok(())
+    }
+}
+
+/// Writes the first pieces whose checksums match, and reports for each piece whether they did.
+fn write_first_pieces(engine: &dyn Engine, mut pieces: Vec<Piece>) -> Completion {
+    pieces.sort_by_key(|piece| piece.replica);
+    let outcomes: Vec<_> =
+        pieces.iter().map(|piece| (piece.partition, piece.replica, piece.is_intact())).collect();
+    let intact_pieces = pieces.iter().zip(&outcomes).filter(|(_, outcome)| outcome.2).map(|(piece, _)| piece);
+    let mut catalog = WriteBatch::default();
+    for piece in intact_pieces.clone() {
+        let record = encode_record(&ReplicaRecord::Staging);
+        catalog.push_operation(&[&build_replica_key(piece.replica)], Some(&record));
+    }
+    let result = engine.write_parts(&mut |append_part| {
+        append_part(&catalog)?;
+        intact_pieces.clone().try_for_each(|piece| piece.append_chunks(append_part))
+    });
+    Completion::PiecesWritten(outcomes, result)
+}
+
+/// Returns the write rate of a paced import. A burst would delay the syncs of the log, and the excess over
+/// `max_copy_rate` leaves time for the ingestion of the table.
+fn compute_import_rate(max_copy_rate: u64) -> u64 {
+    (max_copy_rate.saturating_mul(13) / 10).max(MIN_IMPORT_RATE)
+}
+
+/// Writes a later piece if its checksums match, and returns whether they did.
+fn import_piece(engine: &dyn Engine, piece: &Piece, max_rate: Option<u64>) -> StorageResult<bool> {
+    if !piece.is_intact() {
+        return Ok(false);
+    }
+    engine.import_parts(&mut |append_part| piece.append_chunks(append_part), max_rate).map(|()| true)
+}
+
+impl Follower {
+    pub fn handle_snapshot_offer(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        offer: SnapshotOffer,
+    ) {
+        if self.acknowledge_if_contained(state, context, offer) {
+            return;
+        }
+        let now = context.get_run_time();
+        if let Some(copy) = self.copy.as_mut().filter(|copy| copy.offer.attempt == offer.attempt) {
+            copy.offer.is_urgent = offer.is_urgent;
+            copy.heard_at = now;
+            return self.request_chunks(state, context, true);
+        }
+        if offer.attempt <= self.last_copy_attempt
+            || (self.succession_index.is_some() && state.log_start.is_none())
+        {
+            return context.count_event("replication_stale_copy_message_ignored");
+        }
+        if let Some(copy) = self.copy.take() {
+            copy.abort_copy(context);
+        }
+        let slot_count = compute_slot_count(offer.size_bytes);
+        if !acquire_slots(
+            &mut context.copies.used_receiver_slots,
+            slot_count,
+            RECEIVER_SLOTS,
+            offer.is_urgent,
+        ) {
+            // An empty request keeps the offer open.
+            let request =
+                SnapshotRequest { attempt: offer.attempt, next_index: 0, limit_index: 0, is_retry: false };
+            let peer = self.primary;
+            return state.send_message(context, peer, Message::SnapshotRequest(request));
+        }
+        self.last_copy_attempt = offer.attempt;
+        self.copy = Some(Box::new(IncomingCopy {
+            offer,
+            replica: context.allocate_replica_id(),
+            chunks: Vec::new(),
+            next_index: 0,
+            limit_index: 0,
+            has_last_chunk: false,
+            is_first_piece_pending: false,
+            heard_at: now,
+            received_at: now,
+            progressed_at: now,
+        }));
+        self.request_chunks(state, context, true);
+        state.request_tick(context);
+    }
+
+    /// Declines a snapshot that the log already covers, and returns whether it did.
+    fn acknowledge_if_contained(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        offer: SnapshotOffer,
+    ) -> bool {
+        // A log replica needs any snapshot that reaches its first entry.
+        let is_useful = state.log_start.is_some() && offer.last_entry.version >= state.applied_version;
+        let is_contained = !is_useful && state.contains_entry(context, offer.last_entry);
+        if is_contained {
+            self.record_match(state, context, offer.last_entry.version, offer.last_entry.version);
+            self.send_acknowledgement(state, context);
+        }
+        is_contained
+    }
+
+    pub fn handle_snapshot_chunk(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        chunk: &SnapshotChunk<'_>,
+    ) {
+        let Some(copy) = &mut self.copy else { return };
+        if copy.offer.attempt != chunk.attempt {
+            return context.count_event("replication_stale_copy_message_ignored");
+        }
+        if copy.next_index != chunk.index {
+            return;
+        }
+        copy.chunks.push((chunk.bytes.to_vec(), chunk.checksum));
+        copy.next_index += 1;
+        copy.has_last_chunk = chunk.is_last;
+        (copy.received_at, copy.progressed_at) = (context.get_run_time(), context.get_run_time());
+        self.queue_piece(state, context);
+        self.request_chunks(state, context, true);
+    }
+
+    /// Widens the window as far as memory and pacing allow, and tells the primary if it grew or if
+    /// `is_reply` is set.
+    fn request_chunks(&mut self, state: &mut ReplicaState, context: &mut Context, is_reply: bool) {
+        let now = context.get_run_time();
+
+        let Some(copy) = &mut self.copy else { return };
+        let is_waiting = copy.next_index < copy.limit_index && !copy.has_last_chunk;
+        let is_retry = is_waiting && now - copy.progressed_at >= RETRY_INTERVAL;
+        if is_retry || !is_waiting {
+            copy.progressed_at = now;
+        }
+        let previous_limit = copy.limit_index;
+        // A small snapshot is charged its own size, not a whole window of chunks.
+        let chunk_bytes = context.settings.chunk_bytes.min((copy.offer.size_bytes / WINDOW_CHUNKS) as usize);
+        while copy.limit_index < copy.next_index + get_window_chunks(copy.offer.is_urgent)
+            && !copy.has_last_chunk
+            && copy.chunks.len() < PIECE_CHUNKS
+            && context.copies.acquire_bandwidth(chunk_bytes, copy.offer.is_urgent)
+        {
+            copy.limit_index += 1;
+        }
+        if is_reply || is_retry || copy.limit_index > previous_limit {
+            let IncomingCopy { next_index, limit_index, .. } = **copy;
+            let request = SnapshotRequest { attempt: copy.offer.attempt, next_index, limit_index, is_retry };
+            let peer = self.primary;
+            state.send_message(context, peer, Message::SnapshotRequest(request));
+        }
+    }
+
+    fn queue_piece(&mut self, state: &mut ReplicaState, context: &mut Context) {
+        let Some(copy) = &mut self.copy else { return };
+        let is_complete = copy.chunks.len() >= if copy.has_last_chunk { 1 } else { PIECE_CHUNKS };
+        let imports = &mut context.pieces.importing_replicas;
+        let is_importing = imports.contains(&copy.replica);
+        let has_capacity = !is_importing || (copy.offer.is_urgent && imports.len() < MAX_IMPORT_COUNT);
+        if !is_complete || !has_capacity || copy.is_first_piece_pending {
+            return;
+        }
+        let (partition, replica) = (state.partition, copy.replica);
+        let piece = Piece { partition, replica, chunks: std::mem::take(&mut copy.chunks) };
+        if piece.chunks.len() as u64 == copy.next_index {
+            copy.is_first_piece_pending = true;
+            if copy.offer.is_urgent || !copy.has_last_chunk {
+                context.pieces.next_write_at = context.clock.run_time;
+            }
+            return context.pieces.pieces.push(piece);
+        }
+        imports.push(replica);
+        if is_importing {
+            context.count_event("replication_concurrent_import_started");
+        }
+        let max_rate = (!copy.offer.is_urgent).then_some(compute_import_rate(context.settings.max_copy_rate));
+        context.submit_job(select_copy_lane(copy.offer.is_urgent), move |storage| {
+            let result = import_piece(storage.engine, &piece, max_rate);
+            Completion::PieceImported { partition, replica, result }
+        });
+    }
+
+    /// Runs the timers of an incoming copy, and returns whether one is in progress.
+    pub fn drive_incoming_copy(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        let now = context.get_run_time();
+        if let Some(copy) = self.copy.take_if(|copy| now - copy.heard_at > COPY_TIMEOUT) {
+            copy.abort_copy(context);
+        }
+        let is_copying = self.copy.is_some();
+        self.request_chunks(state, context, false);
+        is_copying
+    }
+
+    fn is_receiving(&self, replica: ReplicaId) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.replica == replica)
+    }
+
+    fn handle_piece_written(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        replica: ReplicaId,
+        is_written: bool,
+    ) {
+        let Some(mut copy) = self.copy.take_if(|copy| copy.replica == replica) else { return };
+        let is_importing = context.pieces.importing_replicas.contains(&replica);
+        if is_written && (is_importing || !copy.has_last_chunk || !copy.chunks.is_empty()) {
+            copy.is_first_piece_pending = false;
+            self.copy = Some(copy);
+            self.queue_piece(state, context);
+            return self.request_chunks(state, context, false);
+        }
+        // Delayed prepares may have carried the log past the snapshot, and those are acknowledged.
+        if !is_written || self.acknowledge_if_contained(state, context, copy.offer) {
+            return copy.abort_copy(context);
+        }
+        let last_entry = copy.offer.last_entry;
+        tracing::debug!(partition = state.partition, version = last_entry.version, "installing a snapshot");
+        context.count_event("replication_snapshot_installed");
+        copy.release_slots(context);
+        state.size_bytes = copy.offer.size_bytes;
+        if state.contains_entry(context, last_entry) {
+            self.record_match(state, context, last_entry.version, last_entry.version);
+            return state.attach_snapshot(context, replica, last_entry);
+        }
+        context.copies.replaced_replica_count += u64::from(state.log.get_last().version > 0);
+        state.install_state(context, replica, last_entry, state.get_configuration(context).recovery_epoch);
+        self.matched_version = Some(last_entry.version);
+        self.send_acknowledgement(state, context);
+    }
+}
+
+impl Replicator {
+    pub(crate) fn submit_pieces(&mut self) {
+        let (queue, now) = (&mut self.context.pieces, self.context.clock.run_time);
+        if !queue.is_writing && !queue.pieces.is_empty() && now >= queue.next_write_at {
+            (queue.is_writing, queue.next_write_at) = (true, now + SMALL_WRITE_INTERVAL);
+            let pieces = std::mem::take(&mut queue.pieces);
+            self.context
+                .submit_job(JobLane::EngineWrite, |storage| write_first_pieces(storage.engine, pieces));
+        }
+    }
+
+    pub(crate) fn handle_piece_imported(
+        &mut self,
+        partition: PartitionId,
+        id: ReplicaId,
+        result: StorageResult<bool>,
+    ) {
+        let context = &mut self.context;
+        let imports = &mut context.pieces.importing_replicas;
+        imports.swap_remove(imports.iter().position(|replica| *replica == id).expect("the import is listed"));
+        match self.replicas.find_follower(partition).filter(|(follower, _)| follower.is_receiving(id)) {
+            Some((follower, state)) => follower.handle_piece_written(state, context, id, result == Ok(true)),
+            None => {
+                context.count_event("replication_import_outlasted_copy");
+                context.retire_aborted_replica(id);
+            }
+        }
+        if let Some(error) = result.err().filter(|error| *error != StorageError::NoSpace) {
+            context.fail_store(error);
+        }
+    }
+
+    pub(crate) fn handle_pieces_written(
+        &mut self,
+        pieces: Vec<(PartitionId, ReplicaId, bool)>,
+        result: StorageResult<()>,
+    ) {
+        self.context.pieces.is_writing = false;
+        for (partition, id, is_intact) in pieces {
+            if let Some((follower, state)) = self.replicas.find_follower(partition) {
+                follower.handle_piece_written(state, &mut self.context, id, is_intact && result.is_ok());
+            }
+        }
+        if let Some(error) = result.err().filter(|error| *error != StorageError::NoSpace) {
+            self.context.fail_store(error);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn low_copy_rate_does_not_make_an_import_occupy_its_thread_for_long() {
+        let piece_bytes = 8 << 20;
+        assert!(piece_bytes * 1000 / compute_import_rate(1 << 20) <= 125);
+    }
+}

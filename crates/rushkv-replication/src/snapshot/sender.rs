@@ -1,0 +1,422 @@
+//! The primary's side of a snapshot copy.
+//!
+//! The primary opens an engine snapshot and offers it. The learner then requests numbered chunks within a
+//! window, and asks again from the first missing chunk after a loss. Meanwhile the primary keeps the later
+//! entries in memory, unless the receiver is a log replica and so has them. The copy ends when the receiver
+//! acknowledges with a snapshot.
+//!
+//! An urgent copy divides the snapshot into segments, and reads several at once. Chunks are always sent in key order.
+
+use std::collections::VecDeque;
+
+use rushkv_types::driver::JobLane;
+use rushkv_types::frame::append_value;
+use rushkv_types::storage::{
+    Engine, REPLICA_PREFIX_BYTES, Scan, SnapshotId, StorageResult, get_replica_prefix, get_replica_range,
+};
+use rushkv_types::{Duration, EntryId, ReplicaId, Version};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::clock::RunTime;
+use crate::context::Context;
+use crate::health::classifier::Health;
+use crate::jobs::Completion;
+use crate::protocol::messages::{
+    Envelope, Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest,
+};
+use crate::protocol::primary::Primary;
+use crate::protocol::progress::{Progress, Stream};
+use crate::protocol::state::ReplicaState;
+use crate::snapshot::pacing::{SENDER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
+
+/// The number of chunks that may be requested but not yet received.
+pub(crate) const WINDOW_CHUNKS: u64 = 8;
+/// The same for an urgent copy. On saturated cores, a round trip includes two waits for the scheduler.
+const URGENT_WINDOW_CHUNKS: u64 = 32;
+/// The reads in progress of one urgent copy. A paced copy has one.
+const URGENT_READ_COUNT: usize = 3;
+/// The stored size of a segment, in chunks. An urgent read has twice as many, because the engine compresses.
+const SEGMENT_CHUNKS: usize = 16;
+/// A larger snapshot has larger segments, because each boundary costs a size estimate of about 100 µs.
+const MAX_SEGMENT_COUNT: u64 = 1024;
+/// Either side abandons a copy after this long without a message from the other.
+pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(5);
+const OFFER_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) fn get_window_chunks(is_urgent: bool) -> u64 {
+    if is_urgent { URGENT_WINDOW_CHUNKS } else { WINDOW_CHUNKS }
+}
+
+struct Chunk {
+    bytes: Vec<u8>,
+    checksum: u64,
+    is_last: bool,
+}
+
+/// A key range of a snapshot.
+pub(crate) struct Segment {
+    /// The chunks that have been read, and wait for those of earlier segments.
+    chunks: Vec<Chunk>,
+    /// Where the next read starts. It is `None` during a read, and equals `end` after the last one.
+    next_key: Option<Vec<u8>>,
+    end: Vec<u8>,
+}
+
+impl Segment {
+    fn is_finished(&self) -> bool {
+        self.next_key.as_ref() == Some(&self.end)
+    }
+}
+
+pub(crate) struct OutgoingCopy {
+    attempt: u64,
+    slot_count: u32,
+    /// The open snapshot, the last entry that it holds, and its size.
+    snapshot: Option<(SnapshotId, EntryId, u64)>,
+    /// The segments that follow `chunks`.
+    segments: VecDeque<Segment>,
+    /// The chunks from `first_index` on that have been read and not yet confirmed.
+    chunks: VecDeque<Chunk>,
+    first_index: u64,
+    next_index: u64,
+    limit_index: u64,
+    heard_at: RunTime,
+    next_offer_at: RunTime,
+    pub sent_bytes: u64,
+}
+
+impl OutgoingCopy {
+    /// Returns the last version in the snapshot, once it is open.
+    pub fn get_snapshot_version(&self) -> Option<Version> {
+        self.snapshot.map(|(_, entry, _)| entry.version)
+    }
+}
+
+impl Context {
+    pub fn close_snapshot(&mut self, snapshot: SnapshotId) {
+        self.submit_job(JobLane::Bulk, move |storage| {
+            storage.engine.close_snapshot(snapshot);
+            Completion::Released
+        });
+    }
+}
+
+/// Divides a replica of `size_bytes` into segments of at most about `segment_bytes`. An object is never divided.
+fn list_segments(
+    engine: &dyn Engine,
+    replica: ReplicaId,
+    size_bytes: u64,
+    segment_bytes: u64,
+) -> VecDeque<Segment> {
+    let build_key = |position: u64| [&get_replica_prefix(replica)[..], &position.to_be_bytes()].concat();
+    let build_segment = |start, end| Segment { chunks: Vec::new(), next_key: Some(start), end };
+    let (mut segments, mut remainder, mut gathered_bytes) = (VecDeque::new(), get_replica_range(replica), 0);
+    // Bisects the eight bytes after the replica prefix. Each element has two inclusive bounds and a size.
+    let mut stack = vec![(0, u64::MAX, size_bytes)];
+    while let Some((first, last, byte_count)) = stack.pop() {
+        if byte_count > segment_bytes && first < last {
+            let middle = u64::midpoint(first, last);
+            let lower_bytes = engine.estimate_size(&build_key(first), &build_key(middle + 1)).min(byte_count);
+            stack.extend([(middle + 1, last, byte_count - lower_bytes), (first, middle, lower_bytes)]);
+        } else if byte_count > 0 {
+            if gathered_bytes > 0 && gathered_bytes + byte_count > segment_bytes {
+                let start = std::mem::replace(&mut remainder.start, build_key(first));
+                segments.push_back(build_segment(start, build_key(first)));
+                gathered_bytes = 0;
+            }
+            gathered_bytes += byte_count;
+        }
+    }
+    segments.push_back(build_segment(remainder.start, remainder.end));
+    segments
+}
+
+/// Reads at most `chunk_count` chunks of `scan`, and returns them as the new state of its segment.
+fn read_segment(
+    engine: &dyn Engine,
+    replica: ReplicaId,
+    scan: Scan<'_>,
+    chunk_bytes: usize,
+    chunk_count: usize,
+) -> StorageResult<Segment> {
+    let build_chunk = |bytes: Vec<u8>, is_last| Chunk { checksum: xxh3_64(&bytes), bytes, is_last };
+    let (mut chunks, mut bytes, mut next_key) = (Vec::new(), Vec::new(), None);
+    engine.scan_range(scan, &mut |key, value| {
+        if bytes.len() >= chunk_bytes {
+            chunks.push(build_chunk(std::mem::take(&mut bytes), false));
+            if chunks.len() == chunk_count {
+                next_key = Some(key.to_vec());
+                return false;
+            }
+        }
+        if bytes.is_empty() {
+            bytes.reserve(chunk_bytes + chunk_bytes / 8);
+        }
+        append_value(&mut bytes, &SnapshotRecord { key_suffix: &key[REPLICA_PREFIX_BYTES..], value });
+        true
+    })?;
+    let is_last = next_key.is_none() && scan.end == get_replica_range(replica).end;
+    if is_last || !bytes.is_empty() {
+        chunks.push(build_chunk(bytes, is_last));
+    }
+    Ok(Segment { chunks, next_key: next_key.or_else(|| Some(scan.end.to_vec())), end: scan.end.to_vec() })
+}
+
+impl ReplicaState {
+    /// Returns the last entry in a snapshot whose job on [`JobLane::EngineWrite`] has just completed.
+    pub fn get_snapshot_entry(&self, context: &Context) -> Option<EntryId> {
+        // A checkpoint that failed may still have reached the engine, which is then ahead of `applied_version`.
+        let get_applied = || self.log.get_id(self.applied_version).expect("the applied entry is in the log");
+        (context.health.failure.is_none() && self.log_start.is_none()).then(get_applied)
+    }
+}
+
+impl Progress {
+    /// Frees the slots and the snapshot of the copy, if there is one.
+    pub fn release_copy(&mut self, context: &mut Context) {
+        if let Some(copy) = self.copy.take() {
+            context.copies.used_sender_slots -= copy.slot_count;
+            if let Some((snapshot, ..)) = copy.snapshot {
+                context.close_snapshot(snapshot);
+            }
+        }
+    }
+
+    /// Continues or abandons the copy, if there is one.
+    fn advance_copy(&mut self, state: &ReplicaState, context: &mut Context, is_urgent: bool) {
+        let Some(copy) = &self.copy else { return };
+        let is_disconnected = self.stream == Stream::Disconnected;
+        let min_version =
+            if is_disconnected { Some(state.log.get_base().version) } else { self.acknowledged.log_start };
+        let is_outdated = copy.get_snapshot_version().is_some_and(|version| Some(version) < min_version);
+        if !is_outdated && context.get_run_time() - copy.heard_at <= COPY_TIMEOUT {
+            return self.transmit_copy(state, context, is_urgent);
+        }
+        context.count_event("replication_copy_abandoned");
+        self.release_copy(context);
+        if is_disconnected {
+            self.stream = Stream::Probing;
+        }
+    }
+
+    fn start_copy(&mut self, state: &ReplicaState, context: &mut Context, is_urgent: bool) {
+        // An earlier primary may have started the log replica at a later version than this one has applied.
+        if let Some(version) = self.acknowledged.log_start.filter(|&version| version > state.applied_version)
+        {
+            context.checkpoint.is_requested |=
+                state.applying_version < version && version <= state.commit_version;
+            return;
+        }
+        let slot_count = compute_slot_count(state.size_bytes);
+        if !(is_urgent || context.copy_pacer.acquire_start())
+            || !acquire_slots(&mut context.copies.used_sender_slots, slot_count, SENDER_SLOTS, is_urgent)
+        {
+            return;
+        }
+        context.copies.last_attempt += 1;
+        context.count_event("replication_copy_started");
+        let (partition, attempt, range) =
+            (state.partition, context.copies.last_attempt, get_replica_range(state.id));
+        tracing::debug!(partition, attempt, is_urgent, "starting a snapshot copy");
+        self.copy = Some(Box::new(OutgoingCopy {
+            attempt,
+            slot_count,
+            snapshot: None,
+            segments: VecDeque::new(),
+            chunks: VecDeque::new(),
+            first_index: 0,
+            next_index: 0,
+            limit_index: 0,
+            heard_at: context.get_run_time(),
+            next_offer_at: context.get_run_time(),
+            sent_bytes: 0,
+        }));
+        let (replica, segment_bytes) = (state.id, (SEGMENT_CHUNKS * context.settings.chunk_bytes) as u64);
+        // This lane orders the job among checkpoints, so at its completion the snapshot holds exactly
+        // `applied_version`.
+        context.submit_job(JobLane::EngineWrite, move |storage| {
+            let size_bytes = storage.engine.estimate_size(&range.start, &range.end);
+            let segment_bytes =
+                if is_urgent { segment_bytes.max(size_bytes / MAX_SEGMENT_COUNT) } else { size_bytes };
+            Completion::SnapshotOpened {
+                partition,
+                attempt,
+                snapshot: storage.engine.open_snapshot(),
+                size_bytes,
+                segments: list_segments(storage.engine, replica, size_bytes, segment_bytes),
+            }
+        });
+    }
+
+    fn transmit_copy(&mut self, state: &ReplicaState, context: &mut Context, is_urgent: bool) {
+        let (partition, primary_epoch, replica, now) =
+            (state.partition, state.primary_epoch, state.id, context.get_run_time());
+        let Some(copy) = &mut self.copy else { return };
+        context.record_activity(self.peer);
+        let Some((snapshot, last_entry, size_bytes)) = copy.snapshot else { return };
+        let attempt = copy.attempt;
+        if now >= copy.next_offer_at {
+            copy.next_offer_at = now + OFFER_INTERVAL;
+            let message =
+                Message::SnapshotOffer(SnapshotOffer { attempt, last_entry, size_bytes, is_urgent });
+            context.peers.queue_message(self.peer, &Envelope { partition, primary_epoch, message });
+        }
+        while copy.next_index < copy.limit_index
+            && let Some(chunk) = copy.chunks.get((copy.next_index - copy.first_index) as usize)
+            && context.copies.acquire_bandwidth(chunk.bytes.len(), is_urgent)
+        {
+            let Chunk { bytes, checksum, is_last } = chunk;
+            let chunk = SnapshotChunk {
+                attempt,
+                index: copy.next_index,
+                is_last: *is_last,
+                checksum: *checksum,
+                bytes,
+            };
+            let envelope = Envelope { partition, primary_epoch, message: Message::SnapshotChunk(chunk) };
+            context.peers.queue_bulk_message(self.peer, &envelope);
+            copy.next_index += 1;
+            // A burst of chunks would hold up the requests behind it. The learner's reply releases the next one.
+            if !is_urgent {
+                break;
+            }
+        }
+        if copy.chunks.len() >= (get_window_chunks(is_urgent) + WINDOW_CHUNKS) as usize {
+            return;
+        }
+        let chunk_bytes = context.settings.chunk_bytes;
+        let (read_count, chunk_count) =
+            if is_urgent { (URGENT_READ_COUNT, 2 * SEGMENT_CHUNKS) } else { (1, WINDOW_CHUNKS as usize) };
+        for segment in copy.segments.iter_mut().take(read_count) {
+            if segment.chunks.is_empty()
+                && !segment.is_finished()
+                && let Some(start) = segment.next_key.take()
+            {
+                let end = segment.end.clone();
+                context.submit_job(select_copy_lane(is_urgent), move |storage| {
+                    let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: Some(snapshot) };
+                    let result = read_segment(storage.engine, replica, scan, chunk_bytes, chunk_count);
+                    Completion::SegmentRead { partition, attempt, result }
+                });
+            }
+        }
+    }
+}
+
+impl Primary {
+    /// Returns whether no other working member has the data.
+    pub fn is_copy_urgent(&self, state: &ReplicaState, context: &Context) -> bool {
+        self.iter_required()
+            .all(|member| !member.get_health(context).is_working() || member.is_log_replica(state, context))
+    }
+
+    /// Starts, continues or abandons the copies of this partition. Returns whether they need a tick.
+    pub fn drive_copies(&mut self, state: &ReplicaState, context: &mut Context) -> bool {
+        if !self.followers.iter().any(Progress::needs_snapshot) || state.log_start.is_some() {
+            return false;
+        }
+        let is_urgent = self.is_copy_urgent(state, context);
+        let max_health = if is_urgent { Health::Slow } else { Health::Flapping };
+        let rank_receiver = |follower: &Progress, context: &Context| {
+            let health = follower.get_health(context);
+            (follower.needs_snapshot() && health <= max_health).then_some((
+                !health.is_working(),
+                !follower.is_required(),
+                follower.copy.is_none(),
+            ))
+        };
+        // An urgent copy ends soonest alone.
+        let best = (self.followers.iter().enumerate())
+            .filter_map(|(index, follower)| Some((rank_receiver(follower, context)?, index)))
+            .min();
+        for (index, follower) in self.followers.iter_mut().enumerate() {
+            let is_chosen = best.is_some_and(|best| best.1 == index);
+            if follower.copy.is_some() {
+                follower.advance_copy(state, context, is_urgent);
+            } else if is_chosen || (!is_urgent && rank_receiver(follower, context).is_some()) {
+                follower.start_copy(state, context, is_urgent);
+            }
+        }
+        best.is_some() || self.followers.iter().any(|follower| follower.copy.is_some())
+    }
+
+    fn find_copy(&mut self, attempt: u64) -> Option<(usize, &mut OutgoingCopy)> {
+        self.followers.iter_mut().enumerate().find_map(|(index, follower)| {
+            Some((index, follower.copy.as_deref_mut().filter(|copy| copy.attempt == attempt)?))
+        })
+    }
+
+    fn advance_copy(&mut self, state: &ReplicaState, context: &mut Context, index: usize) {
+        let is_urgent = self.is_copy_urgent(state, context);
+        self.followers[index].advance_copy(state, context, is_urgent);
+    }
+
+    /// Returns whether a copy took ownership of `snapshot`.
+    pub fn handle_snapshot_opened(
+        &mut self,
+        state: &ReplicaState,
+        context: &mut Context,
+        attempt: u64,
+        snapshot: SnapshotId,
+        size_bytes: u64,
+        segments: VecDeque<Segment>,
+    ) -> bool {
+        let Some(applied) = state.get_snapshot_entry(context) else { return false };
+        let Some((index, copy)) = self.find_copy(attempt) else { return false };
+        copy.snapshot = Some((snapshot, applied, size_bytes));
+        copy.segments = segments;
+        copy.heard_at = context.get_run_time();
+        self.advance_copy(state, context, index);
+        true
+    }
+
+    pub fn handle_segment_read(
+        &mut self,
+        state: &ReplicaState,
+        context: &mut Context,
+        attempt: u64,
+        result: StorageResult<Segment>,
+    ) {
+        let Some((index, copy)) = self.find_copy(attempt) else { return };
+        let segment = match result {
+            Ok(segment) => segment,
+            Err(error) => return context.fail_store(error),
+        };
+        let segment_index = copy.segments.partition_point(|earlier| earlier.end < segment.end);
+        if segment_index > 0 {
+            context.count_event("replication_segment_read_out_of_order");
+        }
+        copy.segments[segment_index] = segment;
+        while let Some(first) = copy.segments.front_mut() {
+            copy.chunks.extend(first.chunks.drain(..));
+            if !first.is_finished() {
+                break;
+            }
+            copy.segments.pop_front();
+        }
+        self.advance_copy(state, context, index);
+    }
+
+    pub fn handle_snapshot_request(
+        &mut self,
+        state: &ReplicaState,
+        context: &mut Context,
+        request: SnapshotRequest,
+    ) {
+        let Some((index, copy)) = self.find_copy(request.attempt) else { return };
+        if request.next_index < copy.first_index {
+            return;
+        }
+        copy.heard_at = context.get_run_time();
+        while copy.first_index < request.next_index
+            && let Some(chunk) = copy.chunks.pop_front()
+        {
+            copy.sent_bytes += chunk.bytes.len() as u64;
+            copy.first_index += 1;
+        }
+        copy.next_index =
+            if request.is_retry { copy.first_index } else { copy.next_index.max(copy.first_index) };
+        copy.limit_index = copy.limit_index.max(request.limit_index);
+        self.advance_copy(state, context, index);
+    }
+}

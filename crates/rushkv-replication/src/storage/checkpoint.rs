@@ -1,0 +1,408 @@
+//! Checkpoints: one atomic engine write that applies the committed entries of all replicas, updates the
+//! catalog and deletes retired replicas, after which the shared log is trimmed.
+
+use rushkv_log::{BatchNumber, LogPosition};
+use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::storage::{
+    ApplyPayloads, Engine, SnapshotId, StorageError, StorageResult, WriteBatch, get_replica_range,
+    is_continued_payload,
+};
+use rushkv_types::{ClusterId, Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
+use serde_bytes::ByteBuf;
+
+use crate::clock::RunTime;
+use crate::context::Context;
+use crate::jobs::Completion;
+use crate::protocol::log_replica::LogStart;
+use crate::protocol::progress::Stream;
+use crate::protocol::replica::Replica;
+use crate::protocol::roles::is_fully_replicated;
+use crate::protocol::state::ReplicaState;
+use crate::storage::catalog::{
+    ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, build_replica_key, encode_record,
+};
+use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
+
+const NO_SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long the space of a retired replica may stay in use, so that many retirements share one write.
+const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
+/// The least time between two checkpoints for digests. Each checkpoint adds a table to the engine, and writes
+/// wait for compaction when there are many.
+const DIGEST_DELAY: Duration = Duration::from_millis(200);
+/// A new primary replays its unapplied entries before it serves. A replica with more than this many starts a
+/// checkpoint once the previous one is `REPLAY_DELAY` old.
+const MAX_REPLAY_ENTRIES: u64 = 2048;
+const REPLAY_DELAY: Duration = Duration::from_secs(8);
+/// An estimate of one replica's size takes about 100 µs, so this spacing limits them to 1% of a core.
+const ESTIMATION_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
+
+struct ReplicaUpdate {
+    partition: PartitionId,
+    replica: ReplicaId,
+    recovery_epoch: Epoch,
+    applied: EntryId,
+    log_start: Option<LogStart>,
+    committed_entries: EntryRange,
+    tail: EntryRange,
+    needs_digest: bool,
+}
+
+pub(crate) struct Checkpoint {
+    store_record: StoreRecord,
+    /// Sorted by replica id.
+    updates: Vec<ReplicaUpdate>,
+    retired: Vec<ReplicaId>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Waiting for a log batch to be synced and for a time.
+    Waiting(Box<Checkpoint>, BatchNumber, RunTime),
+    Writing,
+}
+
+#[derive(Default)]
+pub(crate) struct CheckpointState {
+    pub cluster: Option<ClusterId>,
+    pub stored_cluster: Option<ClusterId>,
+    /// See [`StoreRecord::first_intact_incarnation`].
+    pub first_intact_incarnation: u64,
+    /// The stored record still marks the current incarnation as damaged, so it must not become a member.
+    pub has_unbounded_damage: bool,
+    /// The bytes logged since the last checkpoint was captured.
+    pub logged_bytes: u64,
+    /// The bytes that the checkpoint in progress covers.
+    captured_bytes: u64,
+    pub has_changes: bool,
+    pub is_requested: bool,
+    pub has_due_digest: bool,
+    pub is_out_of_space: bool,
+    /// A stored position before which the log has not been trimmed yet.
+    stored_position: Option<LogPosition>,
+    retired: Vec<ReplicaId>,
+    captured_at: RunTime,
+    /// The random percentage by which the limits of age and size are lowered for the next checkpoint. Without it,
+    /// servers under equal load would occupy the cores and the disk of their host at the same moment.
+    jitter_percent: u32,
+    /// When the sizes of the replicas are estimated next, if a checkpoint has changed them.
+    estimation_time: RunTime,
+    has_changed_sizes: bool,
+    stage: Stage,
+}
+
+impl CheckpointState {
+    pub fn retire_replica(&mut self, replica: ReplicaId) {
+        self.retired.push(replica);
+    }
+
+    #[inline]
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.logged_bytes + self.captured_bytes
+    }
+
+    /// Returns whether the engine is so far behind that the partitions of this server must hold new writes.
+    #[inline]
+    pub fn is_backlogged(&self, settings: &ReplicationSettings) -> bool {
+        self.get_unapplied_bytes() >= settings.checkpoint_bytes * 3
+    }
+
+    /// Returns whether the engine is so far behind that the server must stop accepting entries.
+    #[inline]
+    pub fn is_overfull(&self, settings: &ReplicationSettings) -> bool {
+        self.get_unapplied_bytes() > settings.checkpoint_bytes * 4 + (64 << 20)
+    }
+
+    fn has_reached_age(&self, now: RunTime, limit: Duration) -> bool {
+        now - self.captured_at >= limit * (100 - self.jitter_percent) / 100
+    }
+
+    fn is_due(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        let age = now - self.captured_at;
+        self.is_requested
+            || (self.has_due_digest && age >= DIGEST_DELAY)
+            || self.logged_bytes >= settings.checkpoint_bytes * u64::from(100 - self.jitter_percent) / 100
+            || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
+            || ((self.has_changes || self.logged_bytes > 0)
+                && self.has_reached_age(now, settings.checkpoint_interval))
+    }
+}
+
+impl Checkpoint {
+    /// Writes the checkpoint, and opens a snapshot for each digest that it serves.
+    pub fn write_to(
+        &self,
+        engine: &dyn Engine,
+        apply_payloads: ApplyPayloads,
+    ) -> StorageResult<Vec<SnapshotId>> {
+        engine.write_parts(&mut |append_part| {
+            let (mut batch, mut payloads) = (WriteBatch::default(), Vec::new());
+            self.append_catalog(&mut batch);
+            append_part(&batch)?;
+            for update in &self.updates {
+                batch.clear();
+                payloads.clear();
+                payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
+                apply_payloads(engine, update.replica, &payloads, &mut batch)?;
+                append_part(&batch)?;
+            }
+            Ok(())
+        })?;
+        Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
+    }
+
+    fn append_catalog(&self, batch: &mut WriteBatch) {
+        let mut records: Vec<(ReplicaId, Option<Vec<u8>>)> = Vec::new();
+        for &replica in &self.retired {
+            batch.delete_range(get_replica_range(replica));
+            records.push((replica, None));
+        }
+        for update in &self.updates {
+            let tail =
+                update.tail.iter_entries().map(|(entry, payload)| (entry.epoch, ByteBuf::from(payload)));
+            let (&ReplicaUpdate { partition, applied, recovery_epoch, .. }, tail) = (update, tail.collect());
+            let record = match update.log_start {
+                None => ReplicaRecord::Installed { partition, applied, recovery_epoch, tail },
+                Some(start) => ReplicaRecord::Log {
+                    partition,
+                    stored: start.stored_entry,
+                    base: applied,
+                    recovery_epoch,
+                    tail,
+                },
+            };
+            records.push((update.replica, Some(encode_record(&record))));
+        }
+        records.sort();
+        for (replica, value) in records {
+            batch.push_operation(&[&build_replica_key(replica)], value.as_deref());
+        }
+        batch.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)));
+    }
+}
+
+impl ReplicaState {
+    fn capture_update(&mut self) -> Option<ReplicaUpdate> {
+        let digest_version = self.digest.take_due_version(self.commit_version);
+        if !self.is_dirty && digest_version.is_none() {
+            return None;
+        }
+        let version = match self.log_start {
+            Some(_) => self.applied_version,
+            None => digest_version.unwrap_or_else(|| self.find_last_complete_version()),
+        };
+        self.is_dirty = version < self.commit_version && self.log_start.is_none();
+        self.applying_version = version;
+        self.log.close_block();
+        Some(ReplicaUpdate {
+            partition: self.partition,
+            replica: self.id,
+            recovery_epoch: self.recovery_epoch,
+            applied: self.log.get_id(version).expect("unapplied entries are in the log"),
+            log_start: self.log_start,
+            committed_entries: self.log.get_range(self.applied_version, version),
+            tail: self.log.get_range(version, self.log.get_last().version),
+            needs_digest: digest_version.is_some(),
+        })
+    }
+
+    /// Returns the last committed version that is not inside a write of several entries.
+    fn find_last_complete_version(&self) -> Version {
+        let is_complete = |&version: &Version| {
+            !self.log.get_entry(version).is_some_and(|entry| is_continued_payload(entry.1))
+        };
+        (self.applied_version..=self.commit_version).rev().find(is_complete).unwrap_or(self.applied_version)
+    }
+}
+
+impl Replica {
+    /// Returns the version through which the log can be freed without forcing a new snapshot on a
+    /// learner that is catching up.
+    fn get_learner_floor(&self) -> Version {
+        let followers = self.as_primary().into_iter().flat_map(|primary| &primary.followers);
+        let floors =
+            followers.filter(|follower| !follower.is_required()).filter_map(|learner| match learner.stream {
+                Stream::Replicating | Stream::Probing => Some(learner.acknowledged.matched_version),
+                Stream::Disconnected => {
+                    learner.copy.as_ref().map(|copy| copy.get_snapshot_version().unwrap_or(0))
+                }
+            });
+        floors.min().unwrap_or(Version::MAX)
+    }
+
+    fn has_working_learner(&self, context: &Context) -> bool {
+        let mut followers = self.as_primary().into_iter().flat_map(|primary| &primary.followers);
+        followers.any(|follower| !follower.is_required() && follower.get_health(context).is_working())
+    }
+}
+
+impl Replicator {
+    pub(crate) fn capture_checkpoint(&mut self, log_position: LogPosition) -> Box<Checkpoint> {
+        let (mut updates, mut has_changes) = (Vec::new(), false);
+        self.replicas.visit_all(|replica| {
+            updates.extend(replica.state.capture_update());
+            has_changes |= replica.state.is_dirty;
+        });
+        updates.sort_by_key(|update: &ReplicaUpdate| update.replica);
+        let context = &mut self.context;
+        let state = &mut context.checkpoint;
+        state.captured_bytes = std::mem::take(&mut state.logged_bytes);
+        state.captured_at = context.clock.run_time;
+        state.jitter_percent = context.random.draw_below(50) as u32;
+        state.has_changes = has_changes;
+        (state.is_requested, state.has_due_digest) = (false, false);
+        let (store, first_intact_incarnation) = (context.member.store, state.first_intact_incarnation);
+        let store_record =
+            StoreRecord { store, cluster: state.cluster, log_position, first_intact_incarnation };
+        Box::new(Checkpoint { store_record, updates, retired: std::mem::take(&mut state.retired) })
+    }
+
+    /// Starts a checkpoint if one is due, and submits it once the log has reached its position.
+    pub(crate) fn advance_checkpoint(&mut self, host: &mut dyn Host) {
+        let now = self.context.get_run_time();
+        if self.context.health.failure.is_some() {
+            return;
+        }
+        self.estimate_sizes(now);
+        let state = &mut self.context.checkpoint;
+        if let Some(log_position) = state.stored_position.take() {
+            self.context.log.file.trim_segments(host, log_position);
+        }
+        if matches!(state.stage, Stage::Idle) && state.is_due(now, &self.context.settings) {
+            let (log_position, batch) = self.context.log.file.mark_position();
+            self.context.checkpoint.stage = Stage::Waiting(self.capture_checkpoint(log_position), batch, now);
+        }
+        let context = &mut self.context;
+        let synced_batch = context.log.file.get_synced_batch();
+        context.checkpoint.stage = match std::mem::take(&mut context.checkpoint.stage) {
+            Stage::Waiting(checkpoint, batch, start_at) if batch <= synced_batch && now >= start_at => {
+                let apply_payloads = self.apply_payloads;
+                context.submit_job(JobLane::EngineWrite, move |storage| {
+                    let result = checkpoint.write_to(storage.engine, apply_payloads);
+                    Completion::Checkpoint(checkpoint, result)
+                });
+                Stage::Writing
+            }
+            stage => stage,
+        };
+    }
+
+    pub(crate) fn handle_checkpoint_result(
+        &mut self,
+        checkpoint: Box<Checkpoint>,
+        result: StorageResult<Vec<SnapshotId>>,
+    ) {
+        let context = &mut self.context;
+        context.checkpoint.is_out_of_space = result == Err(StorageError::NoSpace);
+        match result {
+            Ok(snapshots) => self.finish_checkpoint(checkpoint, snapshots),
+            Err(StorageError::NoSpace) => {
+                context.count_event("replication_checkpoint_no_space");
+                let retry_at = context.get_run_time() + NO_SPACE_RETRY_DELAY;
+                context.checkpoint.stage = Stage::Waiting(checkpoint, 0, retry_at);
+            }
+            Err(error) => context.fail_store(error),
+        }
+    }
+
+    pub(crate) fn finish_checkpoint(&mut self, checkpoint: Box<Checkpoint>, snapshots: Vec<SnapshotId>) {
+        let context = &mut self.context;
+        context.checkpoint.stage = Stage::Idle;
+        context.checkpoint.captured_bytes = 0;
+        context.checkpoint.has_changed_sizes = true;
+        context.checkpoint.stored_cluster = checkpoint.store_record.cluster;
+        context.checkpoint.has_unbounded_damage =
+            checkpoint.store_record.first_intact_incarnation == UNKNOWN_INCARNATION;
+        context.checkpoint.stored_position = Some(checkpoint.store_record.log_position);
+        let mut snapshots = snapshots.into_iter();
+        for &ReplicaUpdate { partition, replica: id, applied, needs_digest, .. } in &checkpoint.updates {
+            let version = applied.version;
+            if needs_digest {
+                let snapshot = snapshots.next().expect("each digest has a snapshot");
+                context.submit_digest_job(partition, id, version, snapshot);
+            }
+            let Some(replica) = self.replicas.get_mut(partition).filter(|replica| replica.state.id == id)
+            else {
+                continue;
+            };
+            // The replica may have restarted its log since the capture.
+            replica.state.applied_version = replica.state.applying_version;
+            if replica.as_primary().is_some_and(|primary| primary.is_serving) {
+                context.notify_server(Notification::Persisted { partition, version });
+            }
+        }
+        self.trim_entries();
+        // The checkpoint now holds the last reference to most entries, and freeing them takes time.
+        self.context.submit_job(JobLane::Bulk, move |_| {
+            drop(checkpoint);
+            Completion::Released
+        });
+    }
+
+    /// Like [`Self::request_checkpoint`], but does nothing while a checkpoint is in progress.
+    pub fn ensure_checkpoint(&mut self) {
+        if matches!(self.context.checkpoint.stage, Stage::Idle) {
+            self.request_checkpoint();
+        }
+    }
+
+    /// Starts a checkpoint if a change of primary would have to replay too many entries.
+    pub(crate) fn limit_replay(&mut self) {
+        let is_long = |Replica { state, .. }: &Replica| {
+            state.commit_version - state.applying_version > MAX_REPLAY_ENTRIES && state.log_start.is_none()
+        };
+        let (state, now) = (&mut self.context.checkpoint, self.context.clock.run_time);
+        state.is_requested |= state.has_reached_age(now, REPLAY_DELAY) && self.replicas.iter().any(is_long);
+    }
+
+    /// Frees applied entries, except those that an absent or lagging replica may still need.
+    pub(crate) fn trim_entries(&mut self) {
+        let context = &self.context;
+        let mut retained_bytes = 0;
+        self.replicas.visit_all(|replica| {
+            let Some(configuration) = context.map.partitions.get(replica.state.partition as usize) else {
+                return;
+            };
+            if is_fully_replicated(context, configuration) {
+                replica
+                    .state
+                    .log
+                    .trim_through(replica.state.applied_version.min(replica.get_learner_floor()));
+            }
+            retained_bytes += replica.state.log.get_bytes_through(replica.state.applied_version);
+        });
+        // Over budget, entries go in the order: unused by a responsive learner, then all.
+        for is_last_resort in [false, true] {
+            self.replicas.visit_all(|replica| {
+                if retained_bytes > context.settings.retained_log_bytes {
+                    let floor = if is_last_resort || !replica.has_working_learner(context) {
+                        Version::MAX
+                    } else {
+                        replica.get_learner_floor()
+                    };
+                    retained_bytes -= replica.state.log.get_bytes_through(replica.state.applied_version);
+                    replica.state.log.trim_through(replica.state.applied_version.min(floor));
+                    retained_bytes += replica.state.log.get_bytes_through(replica.state.applied_version);
+                }
+            });
+        }
+    }
+
+    fn estimate_sizes(&mut self, now: RunTime) {
+        let state = &mut self.context.checkpoint;
+        if now < state.estimation_time || !std::mem::take(&mut state.has_changed_sizes) {
+            return;
+        }
+        state.estimation_time = now + ESTIMATION_INTERVAL_PER_REPLICA * self.replicas.get_count() as u32;
+        let replicas: Vec<_> =
+            self.replicas.iter().map(|replica| (replica.state.partition, replica.state.id)).collect();
+        self.context.submit_job(JobLane::Bulk, move |storage| {
+            let estimate_size = |(partition, replica)| {
+                let range = get_replica_range(replica);
+                (partition, storage.engine.estimate_size(&range.start, &range.end))
+            };
+            Completion::SizesEstimated(replicas.into_iter().map(estimate_size).collect())
+        });
+    }
+}

@@ -1,0 +1,190 @@
+//! Reading a store back after a restart: the catalog, then the shared log.
+
+use std::collections::BTreeMap;
+
+use rushkv_log::{LogPosition, replay_log};
+use rushkv_types::frame::take_value;
+use rushkv_types::storage::{Scan, Storage, StorageError, StorageResult};
+use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
+
+use crate::EntryRange;
+use crate::protocol::log_replica::LogStart;
+use crate::protocol::validation::MAX_VERSION;
+use crate::storage::catalog::{
+    REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
+    parse_replica_key,
+};
+use crate::storage::entries::EntryLog;
+use crate::storage::shared_log::LogRecord;
+
+pub(crate) struct RecoveredReplica {
+    pub id: ReplicaId,
+    /// The base is the applied entry.
+    pub log: EntryLog,
+    pub commit_version: Version,
+    pub recovery_epoch: Epoch,
+    pub log_start: Option<LogStart>,
+}
+
+impl RecoveredReplica {
+    fn new(id: ReplicaId, applied: EntryId, recovery_epoch: Epoch) -> Self {
+        Self {
+            id,
+            log: EntryLog::new(applied),
+            commit_version: applied.version,
+            recovery_epoch,
+            log_start: None,
+        }
+    }
+
+    fn append_entries(mut self, entries: impl Iterator<Item = (Epoch, impl AsRef<[u8]>)>) -> Self {
+        entries.for_each(|(epoch, payload)| _ = self.log.push_entry(epoch, payload.as_ref()));
+        self
+    }
+}
+
+/// The durable state of a store.
+#[derive(Default)]
+pub struct RecoveredStore {
+    /// The store id, or `None` for an empty data directory.
+    pub store: Option<StoreId>,
+    /// The cluster that the store has joined.
+    pub cluster: Option<ClusterId>,
+    /// Earlier incarnations have lost synced log data, and may lack entries that they acknowledged.
+    pub(crate) first_intact_incarnation: u64,
+    pub(crate) log_position: Option<LogPosition>,
+    pub(crate) replicas: BTreeMap<PartitionId, RecoveredReplica>,
+    pub(crate) retired: Vec<ReplicaId>,
+}
+
+impl RecoveredStore {
+    /// Returns the last applied entry of the replica of `partition`, and the entries after it.
+    pub fn get_entries(&self, partition: PartitionId) -> Option<(EntryId, EntryRange)> {
+        let log = &self.replicas.get(&partition)?.log;
+        Some((log.get_base(), log.get_range(log.get_base().version, log.get_last().version)))
+    }
+
+    fn load_catalog_record(&mut self, key: &[u8], value: &[u8]) -> StorageResult<()> {
+        let id = parse_replica_key(key)?;
+        match decode_record(value)? {
+            ReplicaRecord::Staging => self.retired.push(id),
+            ReplicaRecord::Installed { partition, applied, recovery_epoch, tail } => {
+                let replica =
+                    RecoveredReplica::new(id, applied, recovery_epoch).append_entries(tail.into_iter());
+                self.replicas.insert(partition, replica);
+            }
+            ReplicaRecord::Log { partition, stored, base, recovery_epoch, tail } => {
+                let replica =
+                    RecoveredReplica::new(id, base, recovery_epoch).append_entries(tail.into_iter());
+                let log_start = Some(LogStart { stored_entry: stored });
+                self.replicas.insert(partition, RecoveredReplica { log_start, ..replica });
+            }
+        }
+        Ok(())
+    }
+
+    fn get_replica(&mut self, partition: PartitionId) -> StorageResult<&mut RecoveredReplica> {
+        self.replicas.get_mut(&partition).ok_or_else(|| {
+            StorageError::Corrupt(format!("log record names partition {partition}, which has no replica"))
+        })
+    }
+
+    fn install_replica(&mut self, partition: PartitionId, replica: RecoveredReplica) -> StorageResult<()> {
+        let (id, applied) = (replica.id, replica.log.get_base());
+        if applied.version > MAX_VERSION || self.replicas.values().any(|replica| replica.id == id) {
+            let message =
+                format!("log record installs replica {id:?} twice, or at the invalid entry {applied:?}");
+            return Err(StorageError::Corrupt(message));
+        }
+        self.retired.retain(|&retired| retired != id);
+        self.retired.extend(self.replicas.insert(partition, replica).map(|replica| replica.id));
+        Ok(())
+    }
+
+    fn replay_record(&mut self, mut bytes: &[u8]) -> StorageResult<()> {
+        let record =
+            take_value(&mut bytes).map_err(|error| StorageError::Corrupt(format!("log record: {error}")))?;
+        match record {
+            LogRecord::Install { partition, replica: id, applied, recovery_epoch } => {
+                self.install_replica(partition, RecoveredReplica::new(id, applied, recovery_epoch))?
+            }
+            LogRecord::Adopt { partition, recovery_epoch } => {
+                let replica = self.get_replica(partition)?;
+                if let Some(start) = replica.log_start {
+                    *replica = RecoveredReplica::new(replica.id, start.stored_entry, recovery_epoch);
+                }
+                replica.recovery_epoch = recovery_epoch;
+            }
+            LogRecord::StartLog { base, .. } if base.version > MAX_VERSION => {
+                return Err(StorageError::Corrupt(format!(
+                    "log record starts a log at the invalid entry {base:?}"
+                )));
+            }
+            LogRecord::StartLog { partition, base, recovery_epoch } => {
+                let replica = self.get_replica(partition)?;
+                let log_start = replica.log_start.or(Some(LogStart { stored_entry: replica.log.get_base() }));
+                *replica =
+                    RecoveredReplica { log_start, ..RecoveredReplica::new(replica.id, base, recovery_epoch) };
+            }
+            LogRecord::Attach { partition, replica: id, applied } => {
+                let RecoveredReplica { log, recovery_epoch, .. } = self.get_replica(partition)?;
+                if log.get_id(applied.version) != Some(applied) {
+                    let message =
+                        format!("the log of partition {partition} lacks the snapshot's entry {applied:?}");
+                    return Err(StorageError::Corrupt(message));
+                }
+                let tail = log.get_range(applied.version, log.get_last().version);
+                let tail = tail.iter_entries().map(|(entry, payload)| (entry.epoch, payload));
+                let replica = RecoveredReplica::new(id, applied, *recovery_epoch).append_entries(tail);
+                self.install_replica(partition, replica)?
+            }
+            LogRecord::Probe => {}
+            LogRecord::Append { partition, entry, commit_version } => {
+                let is_connected = |replica: &&mut RecoveredReplica| {
+                    entry.version > replica.commit_version.max(commit_version)
+                        && replica
+                            .log
+                            .get_id(entry.version - 1)
+                            .is_some_and(|previous| previous.epoch <= entry.epoch)
+                };
+                let Some(replica) = self.replicas.get_mut(&partition).filter(is_connected) else {
+                    let message = format!("log entry {entry:?} of partition {partition} has no predecessor");
+                    return Err(StorageError::Corrupt(message));
+                };
+                if entry.version <= replica.log.get_last().version {
+                    replica.log.truncate_after(entry.version - 1);
+                }
+                replica.log.push_entry(entry.epoch, bytes);
+                replica.commit_version = replica.commit_version.max(commit_version);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the durable state of a store without changing it.
+pub fn read_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
+    let Some(value) = storage.engine.get_value(STORE_KEY)? else { return Ok(RecoveredStore::default()) };
+    let record: StoreRecord = decode_record(&value)?;
+    let mut recovered = RecoveredStore {
+        store: Some(record.store),
+        cluster: record.cluster,
+        log_position: Some(record.log_position),
+        ..RecoveredStore::default()
+    };
+    let mut result = Ok(());
+    let scan = Scan { start: REPLICA_KEY_PREFIX, end: STORE_KEY, is_reverse: false, snapshot: None };
+    storage.engine.scan_range(scan, &mut |key, value| {
+        result = recovered.load_catalog_record(key, value);
+        result.is_ok()
+    })?;
+    let replay = replay_log(storage.disk, recovered.log_position, &mut |bytes| {
+        if result.is_ok() {
+            result = recovered.replay_record(bytes);
+        }
+    })?;
+    result?;
+    recovered.first_intact_incarnation =
+        if replay.is_damaged { UNKNOWN_INCARNATION } else { record.first_intact_incarnation };
+    Ok(recovered)
+}

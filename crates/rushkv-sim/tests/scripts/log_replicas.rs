@@ -1,0 +1,120 @@
+//! Partitions that lose two members, and serve before a copy has finished.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_sim::driver::Endpoint;
+use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
+use rushkv_types::frame::{FrameKind, split_frame};
+
+use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script};
+
+/// No other frame of these scripts is as long as a chunk.
+const CHUNK_BYTES: usize = 4_000;
+
+fn adjust_plan(plan: &mut Plan) {
+    plan.topology.server_count = 4;
+    (plan.tuning.checkpoint_interval_ms, plan.tuning.chunk_bytes) = (100, CHUNK_BYTES);
+}
+
+/// Stops both backups for `duration_ms`, and withholds all snapshots. Returns the primary, a former backup and the log
+/// replica, once a write has committed on it.
+fn admit_log_replica(script: &mut Script, duration_ms: u64) -> [Endpoint; 3] {
+    for index in 0..8 {
+        script.execute_command(&format!("SET {{s}}:large{index} {}", "x".repeat(1_000)));
+    }
+    script.execute_command("SET {s}:old 1");
+    script.run_for(1_500);
+    script.simulation.world.network.frame_filter = Some(Box::new(|_, frame| {
+        if frame.len() > CHUNK_BYTES && matches!(split_frame(frame), Ok((FrameKind::Peer, _))) {
+            frame.clear();
+        }
+    }));
+    let [primary, first, second] = script.get_members();
+    script.inject_fault(&[first, second], CRASH, duration_ms);
+    let write = script.submit_command("SET {s}:new 2");
+    let outage_ms = script.wait_until(|script| script.is_finished(write));
+    assert!(outage_ms <= 500, "the write took {outage_ms} ms");
+    let log_replica = script.list_members()[1];
+    assert!(script.get_replica(log_replica).is_log_replica);
+    assert_eq!(script.get_configuration().log_replicas, [script.get_configuration().backups[0].store]);
+    [primary, first, log_replica]
+}
+
+fn release_snapshots(script: &mut Script) {
+    script.simulation.world.network.frame_filter = None;
+}
+
+#[track_caller]
+fn assert_values(script: &mut Script) {
+    assert_eq!([script.execute_command("GET {s}:old"), script.execute_command("GET {s}:new")], ["1", "2"]);
+}
+
+fn describe_problem(script: &mut Script) -> String {
+    let AdminReply::Status(status) = script.execute_admin_request(&AdminRequest::Status) else {
+        panic!("no status")
+    };
+    status.partitions[0].problem.clone().expect("the partition has a problem")
+}
+
+#[test]
+fn log_replica_keeps_its_later_entries_when_its_snapshot_arrives() {
+    run_adjusted_script(adjust_plan, |script| {
+        let [primary, _, log_replica] = admit_log_replica(script, 15_000);
+        script.run_load(500);
+        let problem = describe_problem(script);
+        assert!(problem.starts_with("degraded, 1 of 3 full copies work"), "{problem}");
+        release_snapshots(script);
+        script.wait_until(|script| script.get_configuration().log_replicas.is_empty());
+        assert_eq!(script.count_probe("replication_snapshot_attached"), 1);
+        script.inject_fault(&[primary, log_replica], POWER_LOSS, 100);
+        assert_values(script);
+    });
+}
+
+#[test]
+fn log_replica_passes_its_entries_to_a_former_member_if_the_primary_is_lost() {
+    run_adjusted_script(adjust_plan, |script| {
+        let [primary, former_backup, log_replica] = admit_log_replica(script, 4_000);
+        script.inject_fault(&[primary], FaultKind::LoseData(DataLoss::EmptyDisk), 15_000);
+        script.inject_fault(&[primary], CRASH, 15_000);
+        script.wait_until(|script| script.get_primary() == log_replica);
+        let read = script.submit_command("GET {s}:old");
+        script.assert_throughout(1_500, |script| !script.is_finished(read));
+        assert!(describe_problem(script).contains("has only the recent log"));
+        script.wait_until(|script| script.find_replica(former_backup).is_some());
+        assert!(script.wait_until(|script| script.is_finished(read)) <= 500);
+        assert_values(script);
+        release_snapshots(script);
+    });
+}
+
+#[test]
+fn log_replica_survives_a_power_loss_and_counts_as_the_second_log() {
+    run_adjusted_script(adjust_plan, |script| {
+        let [primary, _, log_replica] = admit_log_replica(script, 15_000);
+        // The first power loss replays the log, and the second reads the catalog.
+        for _ in 0..2 {
+            script.inject_fault(&[primary, log_replica], POWER_LOSS, 100);
+            assert_values(script);
+            assert!(script.get_replica(log_replica).is_log_replica);
+        }
+        release_snapshots(script);
+    });
+}
+
+#[test]
+fn full_log_replica_holds_writes_but_not_reads() {
+    let limit_log = |plan: &mut Plan| {
+        adjust_plan(plan);
+        plan.tuning.checkpoint_bytes = 2 << 10;
+    };
+    run_adjusted_script(limit_log, |script| {
+        admit_log_replica(script, 15_000);
+        let command = format!("SET {{s}}:large0 {}", "y".repeat(2_100));
+        (0..2).for_each(|_| drop(script.execute_command(&command)));
+        let write = script.submit_command(&command);
+        script.assert_throughout(1_000, |script| !script.is_finished(write));
+        assert_values(script);
+        release_snapshots(script);
+        assert_eq!(script.wait_for_reply(write), "OK");
+    });
+}
