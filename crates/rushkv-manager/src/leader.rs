@@ -86,6 +86,13 @@ impl Leader {
         for record in state.map.stores.values().filter(|record| state.map.is_current(record.member)) {
             host.send_frame(&record.info.peer_address, FrameLane::Control, &frame);
         }
+        let mut supervisor = Supervisor::default();
+        // A rebuild changes every partition, so the stores wait for the map as they do after the initial placement.
+        if state.managers.len() == 1
+            && state.group.is_some_and(|group| group.generation == state.map.revision)
+        {
+            supervisor.postpone_runs(now + state.map.estimate_distribution_time());
+        }
         Self {
             id,
             term,
@@ -95,7 +102,7 @@ impl Leader {
             commit_reports: CommitReports::default(),
             service_times: ServiceTimes::default(),
             publisher: Publisher::default(),
-            supervisor: Supervisor::default(),
+            supervisor,
             proposed_epochs: BTreeMap::new(),
             proposed_registrations: BTreeMap::new(),
             absence_timeout: settings.absence_timeout,

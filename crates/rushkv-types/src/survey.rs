@@ -9,7 +9,7 @@ use crate::{Address, ClusterMap, EntryId, Epoch, PartitionId, StoreInfo};
 pub struct SurveyRequest {
     /// A random id, constant across both rounds of one rebuild.
     pub survey_id: u64,
-    /// The revision of the newest map that the manager has found.
+    /// The server includes its map if that has a higher revision.
     pub map_revision: u64,
     /// In the second round, the revision of the rebuilt map. The server promises, durably, to accept no older map.
     pub min_revision: Option<u64>,
@@ -32,7 +32,7 @@ pub struct SurveyReport {
     pub max_counter: u64,
     /// A manager leader answers the server.
     pub has_manager: bool,
-    /// The server's map, if it is newer than the manager's. A restarted server has none.
+    /// The server's map, if the request asks for it. A restarted server has none.
     pub map: Option<ClusterMap>,
     /// One element per replica, in partition order.
     pub replicas: Vec<ReplicaSummary>,

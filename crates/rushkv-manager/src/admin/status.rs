@@ -46,6 +46,12 @@ pub fn build_status(
             "manager {address} is down; start it, or start a replacement and `rushkv admin remove {address}`"
         ));
     }
+    for manager in managers.iter().filter(|manager| manager.state == "learner") {
+        warnings.push(format!(
+            "manager {} is joining; stop no other manager until it is a follower",
+            manager.address
+        ));
+    }
     let status = ClusterStatus {
         cluster: state.group.map(|group| group.cluster.to_string()).unwrap_or_default(),
         revision: state.map.revision,

@@ -27,6 +27,7 @@ const LOST_HISTORY_INCREMENT: u64 = 1 << 30;
 /// The latest report of one store.
 pub struct ServerReport {
     pub member: Member,
+    pub map_revision: u64,
     pub report: SurveyReport,
 }
 
@@ -128,7 +129,7 @@ impl Evidence {
         for record in self.iter_silent_records() {
             stores.insert(record.member.store, StoreRecord { state: StoreState::Removed, ..record.clone() });
         }
-        for (&store, ServerReport { member, report }) in &self.reports {
+        for (&store, ServerReport { member, report, .. }) in &self.reports {
             let state =
                 stores.get(&store).map(|record| record.state).filter(|state| *state != StoreState::Replaced);
             let (info, state) = (report.info.clone(), state.unwrap_or(StoreState::Active));

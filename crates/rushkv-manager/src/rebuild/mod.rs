@@ -30,6 +30,8 @@ const DISCOVERY_PERIOD: Duration = Duration::from_secs(1);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 /// A request that has not been retransmitted for this long has ended.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each retransmission of the operator's request arrives once through every manager.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_SERVER_COUNT: usize = 16_384;
 
 enum Round {
@@ -48,6 +50,7 @@ pub struct Survey {
     round: Round,
     round_started_at: Instant,
     advanced_at: Instant,
+    next_request_at: Instant,
     /// The servers that have sent any message.
     addresses: BTreeMap<StoreId, Address>,
     evidence: Evidence,
@@ -68,6 +71,7 @@ impl Survey {
             round: Round::Discovery,
             round_started_at: now,
             advanced_at: now,
+            next_request_at: now,
             addresses: BTreeMap::new(),
             evidence: Evidence { options, map, reports: BTreeMap::new() },
         }
@@ -106,7 +110,10 @@ impl Survey {
             self.round =
                 Round::Failed(format!("server {address} started during the rebuild; run the command again"));
         }
-        self.evidence.reports.insert(store, ServerReport { member: message.sender, report });
+        self.evidence.reports.insert(
+            store,
+            ServerReport { member: message.sender, map_revision: message.map_revision, report },
+        );
     }
 
     /// Repeats the open questions. Returns the rebuilt map once all are answered.
@@ -119,7 +126,8 @@ impl Survey {
         self.advanced_at = now;
         let result =
             self.advance_round(now).inspect_err(|message| self.round = Round::Failed(message.clone()));
-        if matches!(result, Ok(None)) {
+        if matches!(result, Ok(None)) && now >= self.next_request_at {
+            self.next_request_at = now + MIN_REQUEST_INTERVAL;
             self.send_requests(host, settings);
         }
         result
@@ -152,23 +160,37 @@ impl Survey {
     }
 
     fn is_answered(&self, store: StoreId) -> bool {
-        let report = self.evidence.reports.get(&store);
-        report.is_some_and(|server| matches!(self.round, Round::Discovery) || server.report.has_promised)
+        self.evidence.reports.get(&store).is_some_and(|server| {
+            server.map_revision <= self.evidence.map.revision
+                && (matches!(self.round, Round::Discovery) || server.report.has_promised)
+        })
     }
 
     fn send_requests(&self, host: &mut dyn Host, settings: &ManagerSettings) {
-        let request = SurveyRequest {
-            survey_id: self.request_id,
-            map_revision: self.evidence.map.revision,
-            min_revision: match self.round {
-                Round::Promise { floor } => Some(floor),
-                Round::Discovery | Round::Failed(_) => None,
-            },
-            managers: settings.managers.clone(),
+        let min_revision = match self.round {
+            Round::Promise { floor } => Some(floor),
+            Round::Discovery | Round::Failed(_) => None,
         };
-        let (cluster, sender) = (Some(self.cluster), settings.address.clone());
-        let message = FromManager { cluster, sender, reply: ManagerReply::Survey(request) };
-        let frame = encode_frame(FrameKind::FromManager, &message);
+        let encode_request = |map_revision| {
+            let managers = settings.managers.clone();
+            let reply = ManagerReply::Survey(SurveyRequest {
+                survey_id: self.request_id,
+                map_revision,
+                min_revision,
+                managers,
+            });
+            encode_frame(
+                FrameKind::FromManager,
+                &FromManager { cluster: Some(self.cluster), sender: settings.address.clone(), reply },
+            )
+        };
+        // A map has up to a megabyte, so only the server with the newest one is asked for it.
+        let newest = self
+            .evidence
+            .reports
+            .iter()
+            .max_by_key(|(_, server)| server.map_revision)
+            .map(|(store, _)| store);
         // A server that is declared gone is asked too, because it must not be running.
         let map = &self.evidence.map;
         let records = map.stores.values().filter(|record| map.is_current(record.member));
@@ -178,8 +200,10 @@ impl Survey {
         let may_ask = |store: &StoreId| {
             matches!(self.round, Round::Discovery) || self.evidence.reports.contains_key(store)
         };
-        for (_, address) in addresses.iter().filter(|(store, _)| may_ask(store) && !self.is_answered(**store))
+        for (store, address) in
+            addresses.iter().filter(|(store, _)| may_ask(store) && !self.is_answered(**store))
         {
+            let frame = encode_request(if Some(store) == newest { map.revision } else { u64::MAX });
             host.send_frame(address, FrameLane::Control, &frame);
         }
     }

@@ -184,6 +184,27 @@ fn operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list() {
 }
 
 #[test]
+fn rebuild_of_a_large_cluster_fetches_one_map_and_moves_no_replica() {
+    let mut cluster = Cluster::create(13, 3, 200, 16_384);
+    let has_current_maps = |cluster: &mut Cluster| {
+        let leader = cluster.find_leader().and_then(|index| cluster.managers[index].manager.as_ref());
+        let revision = leader.map(|manager| manager.get_map().revision);
+        cluster.servers.iter().all(|server| Some(server.map.revision) == revision)
+    };
+    cluster.wait_until(10_000, "all servers have the map", has_current_maps);
+    (0..3).for_each(|index| cluster.start_manager_with_disk(index, MemoryDisk::default()));
+    // The server that forwards the request has no map.
+    cluster.restart_server(0);
+    let reply = cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default()));
+    assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
+    assert_eq!(cluster.surveyed_map_count, 1);
+    cluster.wait_until(10_000, "all servers have the rebuilt map", has_current_maps);
+    assert!(
+        cluster.servers[1].map.partitions.iter().all(|configuration| configuration.epoch == REBUILT_EPOCH)
+    );
+}
+
+#[test]
 fn sole_manager_with_an_old_disk_does_not_act_until_overridden() {
     let mut cluster = Cluster::create(7, 1, 3, 8);
     let old_disk = cluster.managers[0].disk.clone();

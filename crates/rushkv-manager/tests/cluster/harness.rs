@@ -100,6 +100,8 @@ pub struct Cluster {
     pub servers: Vec<ServerNode>,
     /// The share of frames that are lost, and the share that are delayed, in percent.
     pub fault_percent: u64,
+    /// The number of maps that servers have sent to a rebuild.
+    pub surveyed_map_count: usize,
     initial_manager_count: usize,
     /// Makes checkpoints and snapshots frequent, in a cluster small enough for that.
     has_small_limits: bool,
@@ -118,6 +120,7 @@ impl Cluster {
             managers: (0..manager_count).map(|_| ManagerNode::default()).collect(),
             servers: (0..server_count).map(|_| ServerNode::default()).collect(),
             fault_percent: 0,
+            surveyed_map_count: 0,
             initial_manager_count: manager_count,
             has_small_limits: server_count < 100,
             network: BTreeMap::new(),
@@ -377,9 +380,10 @@ impl Cluster {
                     boot_id: server.boot_id,
                     info: build_store_info(index),
                     has_promised: request.min_revision.is_some(),
-                    map: Some(server.map.clone()),
+                    map: (server.map.revision > request.map_revision).then(|| server.map.clone()),
                     ..SurveyReport::default()
                 };
+                self.surveyed_map_count += usize::from(report.map.is_some());
                 let frame = self.encode_request(index, ManagerRequest::SurveyReport(Box::new(report)));
                 self.send_frame(message.sender, frame);
             }
