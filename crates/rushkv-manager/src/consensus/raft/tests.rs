@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rushkv_types::{ClusterId, Duration, Instant, Random};
 
-use super::{Image, LogPoint, Raft};
+use super::{Content, Image, LogPoint, Message, Raft};
 use crate::state::{ClusterState, Command, Effects, InitialSize, ManagerChange, ManagerId, is_voter};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -108,4 +108,121 @@ fn manager_that_returns_from_a_split_does_not_depose_the_leader() {
     group.run_rounds(100, |sender, receiver| sender.min(receiver) != 1 || sender.max(receiver) != 3);
     group.run_rounds(20, |_, _| true);
     assert_eq!((group.find_leader(), group.nodes[&3].get_term()), (Some(1), term));
+}
+
+/// A group whose messages are lost, duplicated and reordered, and whose managers restart from their synced images.
+struct FaultyGroup {
+    group: Group,
+    random: Random,
+    images: BTreeMap<ManagerId, Image>,
+    /// The sender and the encoded message.
+    network: Vec<(ManagerId, Vec<u8>)>,
+    leaders_by_term: BTreeMap<u64, ManagerId>,
+    committed_terms: BTreeMap<u64, u64>,
+}
+
+impl FaultyGroup {
+    fn run_step(&mut self) {
+        let (id, now) = (self.random.draw_between(1, self.images.len() as u64), self.group.now);
+        let node = self.group.nodes.get_mut(&id).unwrap();
+        match self.random.draw_below(100) {
+            0 => *node = Raft::new(self.images[&id].clone(), TICK, self.random.fork_stream()),
+            1..=2 if !node.is_leader() && node.is_own_voter() => node.start_election(true, now),
+            3..=8 => self.group.now += TICK,
+            9..=12 => drop(node.propose_command(0, &Command::ProbeDisk)),
+            13..=18 => {
+                // A removed manager joins again under its old id, which Raft permits while it keeps its disk.
+                let other = self.random.draw_between(1, self.images.len() as u64);
+                let change = match node.log.get_members().get(&other) {
+                    _ if other == id => return,
+                    None => ManagerChange::AddLearner(other, other.to_string()),
+                    Some(record) if record.is_voter => ManagerChange::Remove(other),
+                    Some(_) => ManagerChange::Promote(other),
+                };
+                node.propose_command(0, &Command::ChangeManagers(change));
+            }
+            19..=45 => self.run_turn(id),
+            _ => self.deliver_message(),
+        }
+    }
+
+    /// Syncs the disk, and then sends the messages.
+    fn run_turn(&mut self, id: ManagerId) {
+        let node = self.group.nodes.get_mut(&id).unwrap();
+        node.run_timers(true, self.group.now);
+        node.send_new_entries(self.group.now);
+        if node.log.take_record().is_some() {
+            self.images.insert(id, node.log.build_image());
+        }
+        node.record_sync(node.log.get_last());
+        if node.is_leader() {
+            assert_eq!(
+                *self.leaders_by_term.entry(node.get_term()).or_insert(id),
+                id,
+                "two leaders in one term"
+            );
+        }
+        for index in node.log.get_applied().index..=node.log.get_hard_state().commit_index {
+            let term = node.log.find_point(index).unwrap().term;
+            assert_eq!(*self.committed_terms.entry(index).or_insert(term), term, "entry {index} has changed");
+        }
+        node.log.apply_entries(2, &mut Effects::default()).unwrap();
+        self.network
+            .extend(node.outbox.drain(..).map(|message| (id, postcard::to_stdvec(&message).unwrap())));
+    }
+
+    fn deliver_message(&mut self) {
+        if self.network.is_empty() {
+            return;
+        }
+        let index = self.random.draw_below(self.network.len() as u64) as usize;
+        let is_duplicated = self.random.draw_chance(1, 10);
+        let (sender, bytes) =
+            if is_duplicated { self.network[index].clone() } else { self.network.swap_remove(index) };
+        let message: Message = postcard::from_bytes(&bytes).unwrap();
+        assert!(message.is_valid(), "{message:?}");
+        if !self.random.draw_chance(1, 4) {
+            self.group.nodes.get_mut(&message.receiver).unwrap().handle_message(
+                sender,
+                message,
+                self.group.now,
+            );
+        }
+    }
+}
+
+#[test]
+fn random_faults_and_membership_changes_keep_one_leader_per_term_and_one_log() {
+    let mut commit_count = 0;
+    for seed in 0..300 {
+        println!("seed {seed}");
+        let group = Group::create(2 + seed % 3);
+        let mut faulty_group = FaultyGroup {
+            images: group.nodes.iter().map(|(id, node)| (*id, node.log.build_image())).collect(),
+            group,
+            random: Random::new(seed),
+            network: Vec::new(),
+            leaders_by_term: BTreeMap::new(),
+            committed_terms: BTreeMap::new(),
+        };
+        (0..10_000).for_each(|_| faulty_group.run_step());
+        commit_count += faulty_group.committed_terms.len();
+    }
+    assert!(commit_count > 3_000, "only {commit_count} entries committed");
+}
+
+#[test]
+fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
+    let mut group = Group::create(3);
+    let leader = group.nodes.get_mut(&1).unwrap();
+    let index = leader.propose_command(0, &Command::ProbeDisk).unwrap();
+    leader.start_election(false, group.now);
+    let term = leader.get_term();
+    leader.handle_message(2, Message { receiver: 1, term, content: Content::VoteGranted }, group.now);
+    leader.record_sync(leader.log.get_last());
+    for (accepted_index, expected_index) in [(index, index - 1), (index + 1, index + 1)] {
+        let content = Content::AppendAccepted { index: accepted_index };
+        leader.handle_message(2, Message { receiver: 1, term, content }, group.now);
+        assert_eq!(leader.log.get_hard_state().commit_index, expected_index);
+    }
 }
