@@ -12,11 +12,16 @@ guess, that the survivors disagreed, was wrong.
 | Report a voter only when a majority has synced the commit index of its promotion | Rejected. It moves the report, and the window stays |
 | Call the library's `apply_conf_change` at append time | Rejected without a trial. It has no undo for a truncated entry, and we already edited its progress table, message queue and timers |
 | `openraft` | Rejected without a trial. It is asynchronous and runs its own tasks, and the simulator needs a synchronous state machine |
-| Our own Raft, with the rule of Ongaro's dissertation | Chosen. About 700 lines replace about 400 of adapters. The stored format is unchanged, and `raft`, `protobuf`, `fxhash` and `slog` are gone |
+| Our own Raft, with the rule of Ongaro's dissertation | Chosen. It has 860 lines, of which the log and its stored forms existed before. The stored format is unchanged, and `raft`, `protobuf`, `fxhash` and `slog` are gone |
 
 The saved plan failed in 9 of 200 latency seeds before, and in 0 of 400 after. `leader_may_lose_its_disk_as_soon_as_a_replacement_votes`
-fails at the release and passes now. The first build passed 8,000 swarm seeds, 2,000 of `outage-swarm` and 1,500 of the manager's random
+fails at the release and passes now. The first build passed 6,000 swarm seeds, 2,000 of `outage-swarm` and 1,500 of the manager's random
 test. An election takes at most 216 ms in 500 simulated runs with three managers and with five, as the slower case did before.
+
+Our own Raft needs its own evidence. A test runs it alone with lost, duplicated and reordered messages, restarts, forced elections and
+membership changes. 100,000 seeds of 10,000 steps pass, and CI runs 300. Of six planted bugs it catches five: a second vote, a vote for a
+shorter log, two pending changes, a change before the first commit of a term, and a follower that commits beyond what it has matched. A
+commit of an earlier term's entry needed a scripted test.
 
 ## What the rule needs elsewhere
 

@@ -48,5 +48,8 @@ first phase of Paxos, to accept no lower revision.
 - With three stale managers that had a leader, the leader forwarded the request to the follower with the most recent log. That follower saw
   a leader and dropped it. Any manager that is behind the servers now accepts it.
 - After all managers had moved one by one, running servers knew only the last leader. Heartbeat replies now list the group.
+- With 100 servers and 16,384 partitions, the manager received 126 maps of about 1 MB. It now asks for revisions first, and fetches one map.
+- With 200 servers, those at the end of the queue for the rebuilt map looked unfit, and the planner's moves kept the map changing. It now
+  waits for the distribution, as it does after the initial placement. With 100 servers the test passed without that.
 
 1,500 seeds of `rebuild_amid_random_faults_loses_no_write` pass: crashes, freezes and cuts before, during and after the rebuild, under load.
