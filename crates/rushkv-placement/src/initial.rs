@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_types::{ClusterMap, Configuration, EntryId, REPLICA_COUNT, StoreId, StoreRecord};
+use rushkv_types::{ClusterMap, Configuration, EntryId, Epoch, REPLICA_COUNT, StoreId, StoreRecord};
 
 use crate::model::{Model, Partition, StoreList};
 use crate::{Availability, PlanInput, plan_moves};
@@ -65,9 +65,9 @@ fn place_greedily(mut model: Model, partition_count: usize) -> Vec<Vec<StoreId>>
 /// Returns the first configuration of a partition on `stores`, primary first.
 pub fn build_first_configuration(map: &ClusterMap, stores: &[StoreId]) -> Configuration {
     Configuration {
-        epoch: 1,
-        primary_epoch: 1,
-        recovery_epoch: 0,
+        epoch: Epoch::FIRST,
+        primary_epoch: Epoch::FIRST,
+        recovery_epoch: Epoch::NONE,
         primary: map.stores[&stores[0]].member,
         backups: stores[1..].iter().map(|store| map.stores[store].member).collect(),
         targets: stores.to_vec(),

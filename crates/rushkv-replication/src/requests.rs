@@ -209,7 +209,7 @@ impl Replicator {
         Some(ReplicaStatus {
             replica: replica.state.id,
             role,
-            epoch: configuration.map_or(0, |configuration| configuration.epoch),
+            epoch: configuration.map(|configuration| configuration.epoch).unwrap_or_default(),
             last_entry: replica.state.log.get_last(),
             durable_version: replica.state.durable_version,
             commit_version: replica.state.commit_version,

@@ -302,7 +302,7 @@ pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize
             ServerFrame::Reply { tag: reader.read_u64()?, version: reader.read_u64()?, reply: reader.0 }
         }
         KIND_REDIRECT => {
-            let (tag, partition, epoch) = (reader.read_u64()?, reader.read_u32()?, reader.read_u64()?);
+            let (tag, partition, epoch) = (reader.read_u64()?, reader.read_u32()?, Epoch(reader.read_u64()?));
             ServerFrame::Redirect { tag, route: Route { partition, epoch, address: reader.read_text()? } }
         }
         KIND_ROUTES => parse_routes(reader)?,
@@ -320,7 +320,8 @@ fn parse_routes(mut reader: Reader<'_>) -> Result<ServerFrame<'_>, FrameError> {
     let addresses = (0..reader.read_u32()?).map(|_| reader.read_text()).collect::<Result<Vec<_>, _>>()?;
     let mut routes = Vec::new();
     while !reader.0.is_empty() {
-        let (partition, epoch, address_index) = (reader.read_u32()?, reader.read_u64()?, reader.read_u32()?);
+        let (partition, epoch, address_index) =
+            (reader.read_u32()?, Epoch(reader.read_u64()?), reader.read_u32()?);
         match addresses.get(address_index as usize) {
             Some(address) if partition < partition_count => routes.push(Route { partition, epoch, address }),
             _ => return Err(FrameError::Malformed("partition or address index is out of range")),

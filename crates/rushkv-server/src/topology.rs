@@ -49,7 +49,7 @@ impl Topology {
             readdressed_stores.extend(stores.keys().copied().filter(is_readdressed));
             self.stores = stores;
         }
-        self.route_epochs.resize(map.partitions.len(), 0);
+        self.route_epochs.resize(map.partitions.len(), Epoch::NONE);
         let mut changed_partitions = Vec::new();
         for (partition, (configuration, epoch)) in
             map.partitions.iter().zip(&mut self.route_epochs).enumerate()
@@ -201,7 +201,7 @@ fn format_nodes(map: &ClusterMap, own_store: StoreId) -> String {
 fn format_info(map: &ClusterMap) -> String {
     let groups = group_slot_ranges(map);
     let (state, slot_count) = if map.partitions.is_empty() { ("fail", 0) } else { ("ok", SLOT_COUNT) };
-    let current_epoch: Epoch = map.partitions.iter().map(|configuration| configuration.primary_epoch).sum();
+    let current_epoch: u64 = map.partitions.iter().map(|configuration| configuration.primary_epoch.0).sum();
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{slot_count}\r\ncluster_slots_ok:{slot_count}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
@@ -235,9 +235,9 @@ mod tests {
         };
         let create_configuration = |&store: &u64| Configuration {
             log_replicas: Vec::new(),
-            epoch: 1,
-            primary_epoch: 1,
-            recovery_epoch: 0,
+            epoch: Epoch(1),
+            primary_epoch: Epoch(1),
+            recovery_epoch: Epoch::NONE,
             primary: create_member(store),
             backups: vec![create_member(3)],
             targets: Vec::new(),
@@ -269,10 +269,10 @@ mod tests {
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         topology.write_reply(&mut writer, TopologyReply::Slots, &map, StoreId(1));
 
-        (map.revision, map.partitions[1].epoch) = (2, 2);
+        (map.revision, map.partitions[1].epoch) = (2, Epoch(2));
         assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![], 1));
 
-        (map.revision, map.partitions[1].primary_epoch) = (3, 3);
+        (map.revision, map.partitions[1].primary_epoch) = (3, Epoch(3));
         assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![1], 0));
 
         map.revision = 4;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::num::ParseIntError;
+use std::ops::{Add, AddAssign, Sub};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -12,11 +13,91 @@ pub type Address = String;
 /// The index of a partition, below the cluster's partition count.
 pub type PartitionId = u32;
 
-/// The version of a partition's configuration. The first epoch is 1.
-pub type Epoch = u64;
-
 /// The position of an entry in its partition's log. The first version is 1.
 pub type Version = u64;
+
+/// Defines a distinct type that is encoded, formatted and parsed exactly like the integer that it wraps.
+macro_rules! define_number {
+    ($(#[$documentation:meta])* $name:ident($integer:ty)) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[repr(transparent)]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl $name {
+            /// Returns the fixed-width little-endian encoding.
+            #[inline]
+            pub const fn to_le_bytes(self) -> [u8; size_of::<$integer>()] {
+                self.0.to_le_bytes()
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(&self.0, formatter)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Debug::fmt(&self.0, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.parse().map(Self)
+            }
+        }
+    };
+}
+
+/// Lets a position in a sequence move by a count. Two positions cannot be added.
+macro_rules! implement_offsets {
+    ($name:ident) => {
+        impl Add<u64> for $name {
+            type Output = Self;
+
+            #[inline]
+            fn add(self, count: u64) -> Self {
+                Self(self.0 + count)
+            }
+        }
+
+        impl AddAssign<u64> for $name {
+            #[inline]
+            fn add_assign(&mut self, count: u64) {
+                self.0 += count;
+            }
+        }
+
+        impl Sub<u64> for $name {
+            type Output = Self;
+
+            #[inline]
+            fn sub(self, count: u64) -> Self {
+                Self(self.0 - count)
+            }
+        }
+    };
+}
+
+define_number! {
+    /// The version of a partition's configuration.
+    Epoch(u64)
+}
+
+implement_offsets!(Epoch);
+
+impl Epoch {
+    /// Precedes every epoch, and stands for the absence of one.
+    pub const NONE: Self = Self(0);
+    /// The epoch of the first configuration of a new cluster.
+    pub const FIRST: Self = Self(1);
+}
 
 macro_rules! define_id {
     ($(#[$documentation:meta])* $name:ident) => {

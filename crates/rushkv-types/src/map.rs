@@ -156,7 +156,7 @@ impl ClusterMap {
             let stores = || next.iter_members().map(|member| member.store);
             is_successor
                 && !next.backups.is_empty()
-                && (next.recovery_epoch.max(1)..=next.epoch).contains(&next.primary_epoch)
+                && (next.recovery_epoch.max(Epoch(1))..=next.epoch).contains(&next.primary_epoch)
                 && stores().enumerate().all(|(index, store)| stores().take(index).all(|other| other != store))
                 && stores().chain(next.targets.iter().copied()).all(is_known)
         };

@@ -243,7 +243,7 @@ impl<Token> ClientCore<Token> {
 
     /// Returns the client address of the last known primary of `partition`.
     pub fn get_primary_address(&self, partition: PartitionId) -> Option<&str> {
-        let state = self.partitions.get(partition as usize).filter(|state| state.epoch > 0)?;
+        let state = self.partitions.get(partition as usize).filter(|state| state.epoch > Epoch::NONE)?;
         Some(self.get_server_address(state.server))
     }
 
@@ -289,7 +289,8 @@ impl<Token> ClientCore<Token> {
     /// Returns false if the primary of `slot` is overloaded, and its backlog is at the limit.
     fn admit_call(&mut self, now: Instant, slot: Slot) -> bool {
         let client_count = self.count_unserved_calls();
-        let route = self.partitions.get(self.get_partition_index(slot)).filter(|state| state.epoch > 0);
+        let route =
+            self.partitions.get(self.get_partition_index(slot)).filter(|state| state.epoch > Epoch::NONE);
         let Some(link) = route.map(|state| &mut self.links[state.server as usize]) else { return true };
         let backlog =
             Backlog { server_count: u64::from(link.sent_count) + link.queue.len() as u64, client_count };
@@ -300,7 +301,9 @@ impl<Token> ClientCore<Token> {
     fn route_call(&mut self, index: CallIndex) {
         let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
         let call = self.calls.get_call_mut(index);
-        let Some(partition) = self.partitions.get_mut(partition_index).filter(|state| state.epoch > 0) else {
+        let Some(partition) =
+            self.partitions.get_mut(partition_index).filter(|state| state.epoch > Epoch::NONE)
+        else {
             call.phase = Phase::Unrouted;
             return;
         };

@@ -2,7 +2,7 @@
 
 use rushkv_resp::native::{self, Route, ServerFrame, Tag};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Instant, Version, get_partition};
+use rushkv_types::{Epoch, Instant, Version, get_partition};
 
 use super::calls::{CallIndex, Phase};
 use super::link::LinkState;
@@ -242,7 +242,7 @@ impl<Token> ClientCore<Token> {
         }
         let server = self.intern_server(route.address);
         let state = &mut self.partitions[partition_index];
-        if state.epoch > 0 {
+        if state.epoch > Epoch::NONE {
             self.links[state.server as usize].primary_count -= 1;
         }
         (state.epoch, state.server, state.next_retry_times) = (route.epoch, server, [None; 2]);

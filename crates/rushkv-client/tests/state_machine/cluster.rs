@@ -112,8 +112,9 @@ impl Cluster {
     pub fn new(seed: u64, configure: impl FnOnce(&mut ClientSettings)) -> Self {
         let mut settings = ClientSettings::new(vec![ADDRESSES[0].to_owned()]);
         configure(&mut settings);
-        let routes: Vec<_> = (0..SERVER_COUNT).map(|index| (1, index)).collect();
-        let create_partition = |primary_index| Partition { epoch: 1, primary_index, ..Default::default() };
+        let routes: Vec<_> = (0..SERVER_COUNT).map(|index| (Epoch::FIRST, index)).collect();
+        let create_partition =
+            |primary_index| Partition { epoch: Epoch(1), primary_index, ..Default::default() };
         Self {
             client: ClientCore::new(settings, seed),
             now: Instant::ZERO,

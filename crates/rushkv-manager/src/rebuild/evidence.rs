@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 
 use rushkv_types::survey::{ReplicaSummary, SurveyReport};
 use rushkv_types::{
-    ClusterMap, Configuration, EntryId, Member, PartitionId, REPLICA_COUNT, SLOT_COUNT, StoreId, StoreInfo,
-    StoreRecord, StoreState,
+    ClusterMap, Configuration, EntryId, Epoch, Member, PartitionId, REPLICA_COUNT, SLOT_COUNT, StoreId,
+    StoreInfo, StoreRecord, StoreState,
 };
 
 use crate::admin::RebuildOptions;
@@ -110,11 +110,11 @@ impl Evidence {
     /// Returns a number above every revision, epoch and incarnation that the cluster may have used.
     pub fn compute_floor(&self) -> Result<u64, String> {
         let replicas = self.reports.values().flat_map(|server| &server.report.replicas);
-        let highest = (replicas.map(|replica| replica.last_entry.epoch.max(replica.recovery_epoch)))
+        let highest = (replicas.map(|replica| replica.last_entry.epoch.max(replica.recovery_epoch).0))
             .chain(
                 self.reports.values().map(|server| server.report.max_counter.max(server.member.incarnation)),
             )
-            .chain(self.map.partitions.iter().map(|configuration| configuration.epoch))
+            .chain(self.map.partitions.iter().map(|configuration| configuration.epoch.0))
             .chain(self.map.stores.values().map(|record| record.member.incarnation))
             .fold(self.map.revision, u64::max);
         // A multiple of the increment is the same for the next attempt, unless a server that answers has promised it.
@@ -141,7 +141,7 @@ impl Evidence {
         }
         let build_configuration =
             |(partition, logs): (usize, &Logs)| match self.find_kept_configuration(partition, logs) {
-                Some(configuration) => Ok(Configuration { epoch: floor, ..configuration.clone() }),
+                Some(configuration) => Ok(Configuration { epoch: Epoch(floor), ..configuration.clone() }),
                 None => self.build_configuration(self.map.partitions.get(partition), logs, floor),
             };
         let partitions =
@@ -181,8 +181,8 @@ impl Evidence {
             return Err("only one server is known, and a partition needs two; start another".to_owned());
         }
         Ok(Configuration {
-            epoch: floor,
-            primary_epoch: floor,
+            epoch: Epoch(floor),
+            primary_epoch: Epoch(floor),
             recovery_epoch,
             primary,
             backups: backups.to_vec(),

@@ -1,7 +1,7 @@
 //! The manager group: creation, elections, and managers that return with old or empty disks.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
-use rushkv_types::{Configuration, Member};
+use rushkv_types::{Configuration, Epoch, Member};
 
 use crate::disk::MemoryDisk;
 use crate::harness::{Cluster, ManagerNode};
@@ -10,7 +10,7 @@ use crate::harness::{Cluster, ManagerNode};
 const REBUILT_EPOCH: u64 = 2 << 30;
 
 /// Commits a new epoch of partition 0, and returns it.
-pub fn advance_epoch(cluster: &mut Cluster) -> u64 {
+pub fn advance_epoch(cluster: &mut Cluster) -> Epoch {
     let configuration = cluster.servers[0].map.partitions[0].clone();
     let members: Vec<Member> = configuration.iter_members().collect();
     let primary = cluster.find_server(configuration.primary.store);
@@ -159,8 +159,8 @@ fn operator_rebuilds_a_group_that_lost_its_majority() {
         AdminReply::Done { .. }
     ));
     wait_for_voters(&mut cluster, 3);
-    assert_eq!(cluster.get_configuration(0), Configuration { epoch: REBUILT_EPOCH, ..configuration });
-    assert_eq!(advance_epoch(&mut cluster), REBUILT_EPOCH + 1);
+    assert_eq!(cluster.get_configuration(0), Configuration { epoch: Epoch(REBUILT_EPOCH), ..configuration });
+    assert_eq!(advance_epoch(&mut cluster), Epoch(REBUILT_EPOCH + 1));
 }
 
 #[test]
@@ -179,8 +179,8 @@ fn operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list() {
         AdminReply::Done { .. }
     ));
     wait_for_voters(&mut cluster, 4);
-    assert_eq!(cluster.get_configuration(0), Configuration { epoch: REBUILT_EPOCH, ..configuration });
-    assert_eq!(advance_epoch(&mut cluster), REBUILT_EPOCH + 1);
+    assert_eq!(cluster.get_configuration(0), Configuration { epoch: Epoch(REBUILT_EPOCH), ..configuration });
+    assert_eq!(advance_epoch(&mut cluster), Epoch(REBUILT_EPOCH + 1));
 }
 
 #[test]
@@ -200,7 +200,11 @@ fn rebuild_of_a_large_cluster_fetches_one_map_and_moves_no_replica() {
     assert_eq!(cluster.surveyed_map_count, 1);
     cluster.wait_until(10_000, "all servers have the rebuilt map", has_current_maps);
     assert!(
-        cluster.servers[1].map.partitions.iter().all(|configuration| configuration.epoch == REBUILT_EPOCH)
+        cluster.servers[1]
+            .map
+            .partitions
+            .iter()
+            .all(|configuration| configuration.epoch == Epoch(REBUILT_EPOCH))
     );
 }
 

@@ -16,8 +16,8 @@ use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::storage::Storage;
 use rushkv_types::survey::SurveyReport;
 use rushkv_types::{
-    ClusterId, ClusterMap, Configuration, Duration, EntryId, Instant, Member, PartitionId, Random, StoreId,
-    StoreInfo, WallTime,
+    ClusterId, ClusterMap, Configuration, Duration, EntryId, Epoch, Instant, Member, PartitionId, Random,
+    StoreId, StoreInfo, WallTime,
 };
 
 use crate::disk::MemoryDisk;
@@ -108,7 +108,7 @@ pub struct Cluster {
     network: BTreeMap<(Instant, u64), (String, Vec<u8>)>,
     admin_replies: BTreeMap<u64, AdminReply>,
     /// Every configuration that any server has received. One epoch must never name two.
-    history: BTreeMap<(PartitionId, u64), Configuration>,
+    history: BTreeMap<(PartitionId, Epoch), Configuration>,
 }
 
 impl Cluster {
@@ -208,10 +208,10 @@ impl Cluster {
     }
 
     /// Sends one proposal from `proposer`, based on its map, and returns the base epoch.
-    pub fn send_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> u64 {
+    pub fn send_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> Epoch {
         let base_epoch = self.servers[proposer].map.partitions[partition as usize].epoch;
         let (primary, backups) = (members[0], members[1..].to_vec());
-        let committed = EntryId { epoch: 1, version: 10 };
+        let committed = EntryId { epoch: Epoch(1), version: 10 };
         let proposal = Proposal {
             partition,
             base_epoch,

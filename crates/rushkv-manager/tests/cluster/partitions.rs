@@ -1,7 +1,7 @@
 //! Proposals, recovery, repair and the operator's commands.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_types::{EntryId, Member};
+use rushkv_types::{EntryId, Epoch, Member};
 
 use crate::harness::Cluster;
 
@@ -24,7 +24,7 @@ fn propose_servers(cluster: &mut Cluster, proposer: usize, servers: &[usize]) ->
 
 fn restart_at_version(cluster: &mut Cluster, server: usize, version: u64, is_damaged: bool) {
     cluster.restart_server(server);
-    cluster.servers[server].position = Some((EntryId { epoch: 1, version }, is_damaged));
+    cluster.servers[server].position = Some((EntryId { epoch: Epoch(1), version }, is_damaged));
 }
 
 fn wait_for_primary(cluster: &mut Cluster, server: usize) {
@@ -47,7 +47,7 @@ fn competing_proposals_have_one_winner() {
     cluster.send_proposal(primary, 0, &eviction);
     cluster.send_proposal(first, 0, &failover);
     cluster.run_for(20);
-    assert_eq!(cluster.get_configuration(0).epoch, 2);
+    assert_eq!(cluster.get_configuration(0).epoch, Epoch(2));
     assert_eq!(cluster.list_members(0), [primary, second]);
     assert_eq!(cluster.servers[first].map.partitions[0], cluster.get_configuration(0));
 }
@@ -143,7 +143,7 @@ fn two_logs_below_the_recorded_commit_need_the_operator() {
     let revision = cluster.fetch_status().revision;
     for (server, version) in [(primary, 20), (first, 99)] {
         cluster.servers[server].reported_partitions = vec![0];
-        cluster.servers[server].committed = Some(EntryId { epoch: 1, version });
+        cluster.servers[server].committed = Some(EntryId { epoch: Epoch(1), version });
     }
     cluster.run_for(1_500);
     assert_eq!(cluster.fetch_status().revision, revision);

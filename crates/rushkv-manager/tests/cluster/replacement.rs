@@ -1,6 +1,7 @@
 //! Managers whose disks are replaced or damaged, and the status on which an operator's script relies.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_types::Epoch;
 
 use crate::disk::MemoryDisk;
 use crate::group::{advance_epoch, assert_error, wait_for_voters};
@@ -24,7 +25,7 @@ fn wait_for_followers(cluster: &mut Cluster) {
 }
 
 /// Commits three epochs, and then stops the managers `indexes` and damages their records of the first one.
-fn damage_logs(cluster: &mut Cluster, indexes: &[usize]) -> u64 {
+fn damage_logs(cluster: &mut Cluster, indexes: &[usize]) -> Epoch {
     let copy_disks = |cluster: &Cluster| -> Vec<_> {
         indexes.iter().map(|&index| cluster.managers[index].disk.0.borrow().clone()).collect()
     };

@@ -174,7 +174,7 @@ pub(crate) fn choose_failover_delay(view: BackupView, timeouts: &Timeouts) -> Op
 
 #[cfg(test)]
 mod tests {
-    use rushkv_types::{EntryId, StoreId};
+    use rushkv_types::{EntryId, Epoch, StoreId};
 
     use super::*;
 
@@ -199,9 +199,9 @@ mod tests {
         let backups = candidates.iter().filter(|candidate| candidate.membership == Membership::Backup);
         let targets = words().filter(|(_, word)| !word.contains('x')).map(|(store, _)| StoreId(store));
         let configuration = Configuration {
-            epoch: 1,
-            primary_epoch: 1,
-            recovery_epoch: 0,
+            epoch: Epoch(1),
+            primary_epoch: Epoch(1),
+            recovery_epoch: Epoch::NONE,
             primary: create_member(0),
             backups: backups.map(|backup| backup.member).collect(),
             log_replicas: Vec::new(),

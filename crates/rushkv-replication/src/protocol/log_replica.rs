@@ -6,7 +6,7 @@
 //! It applies nothing, serves nothing and supplies no snapshot. If its primary fails, it takes over with an ordinary
 //! fence, replicates its log to any store whose own log reaches it, admits that store and hands over to it.
 
-use rushkv_types::{EntryId, ReplicaId, StoreId};
+use rushkv_types::{EntryId, Epoch, ReplicaId, StoreId};
 
 use super::follower::Follower;
 use super::messages::Message;
@@ -81,7 +81,7 @@ impl Follower {
 impl Progress {
     pub fn is_log_replica(&self, state: &ReplicaState, context: &Context) -> bool {
         match self.acknowledged.epoch {
-            0 => {
+            Epoch::NONE => {
                 state.get_configuration(context).log_replicas.contains(&context.peers[self.peer].member.store)
             }
             _ => self.acknowledged.log_start.is_some(),

@@ -39,7 +39,7 @@ impl ReplicaState {
             context.manager.retransmit_proposal(open, now);
             return false;
         }
-        let (partition, base_epoch) = (self.partition, self.epoch);
+        let (partition, base_epoch) = (self.partition, self.epoch.0);
         tracing::debug!(partition, base_epoch, ?reason, ?primary, ?backups, ?log_replicas, "proposing");
         context.count_event(match reason {
             ChangeReason::Eviction => "replication_eviction_proposed",
@@ -51,6 +51,7 @@ impl ReplicaState {
             ChangeReason::SnapshotInstalled => "replication_full_membership_proposed",
         });
         let committed = self.log.get_id(self.commit_version).expect("the commit point is in the log");
+        let (partition, base_epoch) = (self.partition, self.epoch);
         let proposal = Proposal { partition, base_epoch, primary, backups, log_replicas, committed, reason };
         self.proposal = Some(Box::new(context.manager.open_proposal(proposal, now)));
         true

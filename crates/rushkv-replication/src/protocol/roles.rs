@@ -115,7 +115,7 @@ impl Replica {
         state.digest = DigestState::default();
         match std::mem::take(&mut self.role) {
             Role::Primary(mut primary) => {
-                tracing::debug!(partition = state.partition, epoch = state.epoch, "demoted");
+                tracing::debug!(partition = state.partition, epoch = state.epoch.0, "demoted");
                 primary.followers.iter_mut().for_each(|follower| follower.release_copy(context));
                 if primary.comparison.is_some() {
                     context.notify_server(Notification::Verified {
@@ -159,7 +159,7 @@ impl Primary {
             state.write_record(context, &LogRecord::Adopt { partition, recovery_epoch }, &[]);
         }
         let first_version = state.log.get_last().version + 1;
-        tracing::debug!(partition, epoch = state.epoch, first_version, "appointed");
+        tracing::debug!(partition, epoch = state.epoch.0, first_version, "appointed");
         if state.is_log_replica() {
             context.count_event("replication_log_replica_appointed");
         }

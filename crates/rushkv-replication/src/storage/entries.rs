@@ -211,7 +211,7 @@ mod tests {
         let mut model: Vec<(Epoch, Vec<u8>)> = Vec::new();
         let mut held_range = EntryRange::default();
         let mut held_entries = Vec::new();
-        let mut epoch = 1;
+        let mut epoch = Epoch::FIRST;
         for step in 0..20_000_u64 {
             let version = random.draw_between(log.get_base().version, model.len() as u64);
             match random.draw_below(20) {

@@ -100,7 +100,7 @@ impl Oracles {
             if plan.benchmark.is_some() { FLEET_RECOVERY_SAMPLE_INTERVAL } else { RECOVERY_SAMPLE_INTERVAL };
         let create_record = |_| PartitionRecord {
             reference: ReferenceLog::new(plan.benchmark.is_none()),
-            recovery_epoch: 0,
+            recovery_epoch: Epoch::NONE,
             abandoned_references: BTreeMap::new(),
             abandoned_machines: BTreeMap::new(),
             observations: BTreeMap::new(),
