@@ -11,6 +11,7 @@ use crate::ManagerSettings;
 use crate::admin::{ClusterStatus, PendingRequests, ServiceTimes, build_status};
 use crate::commit_reports::CommitReports;
 use crate::consensus::Consensus;
+use crate::health_reports::HealthReports;
 use crate::liveness::Liveness;
 use crate::publisher::Publisher;
 use crate::state::{ClusterState, Command, Effects, Release};
@@ -54,6 +55,7 @@ pub struct Leader {
     pub requests: PendingRequests,
     commit_reports: CommitReports,
     service_times: ServiceTimes,
+    health_reports: HealthReports,
     publisher: Publisher,
     supervisor: Supervisor,
     /// The proposal in the Raft log for each partition: its precondition, and the index of the entry.
@@ -101,6 +103,7 @@ impl Leader {
             requests: PendingRequests::default(),
             commit_reports: CommitReports::default(),
             service_times: ServiceTimes::default(),
+            health_reports: HealthReports::default(),
             publisher: Publisher::default(),
             supervisor,
             proposed_epochs: BTreeMap::new(),
@@ -182,7 +185,10 @@ impl Leader {
         now: Instant,
     ) {
         match result {
-            JobResult::Findings(findings) => {
+            JobResult::Findings(mut findings) => {
+                if let Some(health) = findings.health.take() {
+                    self.health_reports.publish_health(host, consensus.get_state(), health, now);
+                }
                 for command in self.supervisor.finish_run(findings, now) {
                     if let Some(index) = consensus.propose_command(host, &command) {
                         self.supervisor.awaited_index = index;

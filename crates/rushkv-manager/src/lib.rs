@@ -21,6 +21,7 @@ mod accusations;
 pub mod admin;
 mod commit_reports;
 mod consensus;
+mod health_reports;
 mod leader;
 mod liveness;
 mod load;

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use rushkv_placement::{Move, Plan, place_partitions};
+use rushkv_types::control::ClusterHealth;
 use rushkv_types::{Duration, Instant, PartitionId, StoreId, StoreState};
 
+use crate::health_reports::assess_health;
 use crate::recovery::{Assessment, assess_partition};
 use crate::state::{Command, Recovery};
 use crate::view::ClusterView;
@@ -21,6 +23,7 @@ const RUN_TIMEOUT: Duration = Duration::from_millis(250);
 /// The result of one run.
 #[derive(Default)]
 pub struct Findings {
+    pub health: Option<ClusterHealth>,
     placement: Option<Vec<Vec<StoreId>>>,
     recoveries: Vec<(Recovery, Duration)>,
     moves: Vec<Move>,
@@ -131,6 +134,7 @@ pub fn inspect_cluster(view: &ClusterView, can_place: bool, settled_hash: Option
     let plan = if needs_plan { view.compute_plan(state.is_balance_paused) } else { Plan::default() };
     let is_settled = plan.ready.is_empty() && plan.deferred.is_empty();
     Findings {
+        health: assess_health(view),
         placement: None,
         settled_hash: hash.filter(|_| is_settled),
         is_busy: !recoveries.is_empty() || !is_settled,

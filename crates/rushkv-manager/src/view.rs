@@ -45,6 +45,18 @@ impl ClusterView {
         (store.is_up && is_current).then_some(report)
     }
 
+    /// Returns whether the primary of `partition` reports that it serves, and a backup works.
+    pub fn is_serving(&self, partition: PartitionId) -> bool {
+        let backups = &self.state.map.partitions[partition as usize].backups;
+        self.find_report(partition).is_some_and(|report| report.is_serving)
+            && backups.iter().any(|backup| self.is_working_member(*backup))
+    }
+
+    /// Returns whether `store` has been silent for the absence timeout.
+    pub fn is_down(&self, store: StoreId) -> bool {
+        !self.stores[&store].is_up && !self.stores[&store].availability.is_working()
+    }
+
     /// Iterates over all partitions.
     pub fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         0..self.state.map.partitions.len() as PartitionId

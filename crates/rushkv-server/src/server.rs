@@ -416,6 +416,9 @@ impl Node for Server {
                     self.process_notifications(host);
                     self.handle_scan_frame(host, body)
                 }
+                Ok((FrameKind::Health, body)) => {
+                    self.topology.record_health(body, self.replicator.get_cluster())
+                }
                 _ => self.replicator.handle_frame(host, frame),
             },
             Event::PeerUnreachable(address) => self.replicator.handle_peer_unreachable(host, address),

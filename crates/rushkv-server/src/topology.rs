@@ -9,7 +9,11 @@ use std::fmt::Write;
 use std::ops::Range;
 
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_types::{ClusterMap, Epoch, PartitionId, SLOT_COUNT, Slot, StoreId, StoreInfo, get_slot_range};
+use rushkv_types::control::ClusterHealth;
+use rushkv_types::frame::take_value;
+use rushkv_types::{
+    ClusterId, ClusterMap, Epoch, PartitionId, SLOT_COUNT, Slot, StoreId, StoreInfo, get_slot_range,
+};
 
 /// A cached reply of the CLUSTER command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +32,8 @@ pub(crate) struct Topology {
     route_epochs: Vec<Epoch>,
     /// Every store whose data is not gone.
     stores: BTreeMap<StoreId, StoreInfo>,
+    /// The latest report of a manager.
+    health: Option<ClusterHealth>,
     /// The key's flag is true for RESP3.
     replies: BTreeMap<(TopologyReply, bool), Vec<u8>>,
 }
@@ -67,6 +73,16 @@ impl Topology {
         changed_partitions
     }
 
+    /// Processes the body of a [`rushkv_types::frame::FrameKind::Health`] frame.
+    pub(crate) fn record_health(&mut self, mut body: &[u8], own_cluster: Option<ClusterId>) {
+        let health =
+            take_value(&mut body).ok().filter(|health: &ClusterHealth| Some(health.cluster) == own_cluster);
+        if health.is_some() && health != self.health {
+            self.health = health;
+            self.replies.retain(|&(kind, _), _| kind == TopologyReply::Slots);
+        }
+    }
+
     /// Writes the reply of the given kind. `map` must be the one last passed to [`Self::update_routes`].
     pub(crate) fn write_reply(
         &mut self,
@@ -75,15 +91,20 @@ impl Topology {
         map: &ClusterMap,
         own_store: StoreId,
     ) {
-        let protocol = writer.protocol;
+        let (protocol, health) = (writer.protocol, self.health.as_ref());
+        let is_down = |store| {
+            store != own_store
+                && (map.get_current_member(store).is_none()
+                    || health.is_some_and(|health| health.down_stores.contains(&store)))
+        };
         let reply = self.replies.entry((kind, protocol == Protocol::Resp3)).or_insert_with(|| {
             let mut reply = Vec::new();
             let writer = &mut ReplyWriter::new(&mut reply, protocol);
             match kind {
                 TopologyReply::Slots => write_slots(writer, map),
-                TopologyReply::Shards => write_shards(writer, map),
-                TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store)),
-                TopologyReply::Info => writer.write_verbatim(format_info(map)),
+                TopologyReply::Shards => write_shards(writer, map, is_down),
+                TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store, is_down)),
+                TopologyReply::Info => writer.write_verbatim(format_info(map, health)),
             }
             reply
         });
@@ -149,7 +170,7 @@ fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap) {
     }
 }
 
-fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap) {
+fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap, is_down: impl Fn(StoreId) -> bool) {
     let groups = group_slot_ranges(map);
     writer.write_array_header(groups.len());
     for (store, ranges) in groups {
@@ -164,8 +185,9 @@ fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap) {
         writer.write_bulk("nodes");
         writer.write_array_header(1);
         let node_id = format_node_id(store);
+        let health = if is_down(store) { "fail" } else { "online" };
         let text_fields =
-            [("id", &*node_id), ("ip", host), ("endpoint", host), ("role", "master"), ("health", "online")];
+            [("id", &*node_id), ("ip", host), ("endpoint", host), ("role", "master"), ("health", health)];
         let integer_fields = [("port", port), ("replication-offset", 0)];
         writer.write_map_header(text_fields.len() + integer_fields.len());
         for (name, value) in text_fields {
@@ -179,13 +201,17 @@ fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap) {
     }
 }
 
-fn format_nodes(map: &ClusterMap, own_store: StoreId) -> String {
+fn format_nodes(map: &ClusterMap, own_store: StoreId, is_down: impl Fn(StoreId) -> bool) -> String {
     let mut text = String::new();
     for (store, ranges) in group_slot_ranges(map) {
         let (host, port) = get_endpoint(map, store);
         let peer_port = map.stores.get(&store).map_or(0, |record| split_address(&record.info.peer_address).1);
-        let flags = if store == own_store { "myself,master" } else { "master" };
-        let _ = write!(text, "{} {host}:{port}@{peer_port} {flags} - 0 0 0 connected", format_node_id(store));
+        let (flags, link_state) = match is_down(store) {
+            true => ("master,fail", "disconnected"),
+            false => (if store == own_store { "myself,master" } else { "master" }, "connected"),
+        };
+        let _ =
+            write!(text, "{} {host}:{port}@{peer_port} {flags} - 0 0 0 {link_state}", format_node_id(store));
         for range in ranges {
             let _ = match range.len() {
                 1 => write!(text, " {}", range.start),
@@ -197,14 +223,17 @@ fn format_nodes(map: &ClusterMap, own_store: StoreId) -> String {
     text
 }
 
-/// The state stays `ok` while single partitions reconfigure; otherwise stock clients refuse all keys.
-fn format_info(map: &ClusterMap) -> String {
+/// The state is `ok` while any partition serves, because at `fail` stock clients refuse all keys.
+fn format_info(map: &ClusterMap, health: Option<&ClusterHealth>) -> String {
     let groups = group_slot_ranges(map);
-    let (state, slot_count) = if map.partitions.is_empty() { ("fail", 0) } else { ("ok", SLOT_COUNT) };
+    let slot_count = if map.partitions.is_empty() { 0 } else { SLOT_COUNT };
+    let failed_count = health.map_or(0, |health| health.failed_slot_count).min(slot_count);
+    let serving_count = slot_count - failed_count;
+    let state = if serving_count == 0 { "fail" } else { "ok" };
     let current_epoch: u64 = map.partitions.iter().map(|configuration| configuration.primary_epoch.0).sum();
     format!(
-        "cluster_state:{state}\r\ncluster_slots_assigned:{slot_count}\r\ncluster_slots_ok:{slot_count}\r\n\
-         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
+        "cluster_state:{state}\r\ncluster_slots_assigned:{slot_count}\r\ncluster_slots_ok:{serving_count}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:{failed_count}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
          cluster_current_epoch:{current_epoch}\r\ncluster_my_epoch:0\r\n",
         groups.len(),
         groups.values().filter(|ranges| !ranges.is_empty()).count(),
@@ -257,7 +286,7 @@ mod tests {
             0000000000000001000000000000000000000000 ::1:7001@7301 master - 0 0 0 connected 0-8191 12288-16383\n\
             0000000000000002000000000000000000000000 ::1:7002@7302 myself,master - 0 0 0 connected 8192-12287\n\
             0000000000000003000000000000000000000000 ::1:7003@7303 master - 0 0 0 connected\n";
-        assert_eq!(format_nodes(&create_map(&[1, 1, 2, 1]), StoreId(2)), expected);
+        assert_eq!(format_nodes(&create_map(&[1, 1, 2, 1]), StoreId(2), |_| false), expected);
     }
 
     #[test]

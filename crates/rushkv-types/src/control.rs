@@ -240,3 +240,14 @@ pub struct ManagerGroup {
     /// Asks the servers to send every message to all managers, so that these can compare what they receive.
     pub needs_broadcast: bool,
 }
+
+/// What the manager leader tells all servers for their status replies. No decision depends on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterHealth {
+    /// The manager's cluster.
+    pub cluster: ClusterId,
+    /// The stores that send no heartbeats.
+    pub down_stores: Vec<StoreId>,
+    /// The number of slots whose partition does not serve.
+    pub failed_slot_count: u32,
+}

@@ -21,6 +21,8 @@ pub enum FrameKind {
     MapRelay = 4,
     /// A page of a key scan, between two servers.
     KeyScan = 5,
+    /// A [`crate::control::ClusterHealth`] message.
+    Health = 6,
 }
 
 /// The reason why a frame cannot be decoded.
@@ -96,6 +98,7 @@ pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
         [WIRE_VERSION, 3, body @ ..] => Ok((FrameKind::Consensus, body)),
         [WIRE_VERSION, 4, body @ ..] => Ok((FrameKind::MapRelay, body)),
         [WIRE_VERSION, 5, body @ ..] => Ok((FrameKind::KeyScan, body)),
+        [WIRE_VERSION, 6, body @ ..] => Ok((FrameKind::Health, body)),
         [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),
         _ => Err(FrameError::InvalidEnvelope),
     }

@@ -118,7 +118,7 @@ fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<S
             StoreState::Replaced => "replaced",
             StoreState::Removed => "removed",
             StoreState::Draining if totals.is_none() => "drained",
-            _ if !activity.is_up && !activity.availability.is_working() => "down",
+            _ if view.is_down(*store) => "down",
             _ if activity.is_unfit => "unfit",
             StoreState::Draining => "draining",
             StoreState::Active => "up",
@@ -144,8 +144,7 @@ fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -
     let state = &view.state;
     let configuration = &state.map.partitions[partition as usize];
     let report = view.find_report(partition);
-    let is_serving = report.is_some_and(|report| report.is_serving)
-        && configuration.backups.iter().any(|backup| view.is_working_member(*backup));
+    let is_serving = view.is_serving(partition);
     let describe_copy = |&(receiver, sent_bytes): &(StoreId, u64)| CopyStatus {
         receiver: state.get_address(receiver).to_owned(),
         sent_bytes,

@@ -364,7 +364,8 @@ impl Cluster {
     }
 
     fn deliver_to_server(&mut self, index: usize, frame: &[u8]) {
-        let message: FromManager = take_value(&mut split_frame(frame).unwrap().1).unwrap();
+        let (FrameKind::FromManager, mut body) = split_frame(frame).unwrap() else { return };
+        let message: FromManager = take_value(&mut body).unwrap();
         let server = &mut self.servers[index];
         server.cluster = server.cluster.or(message.cluster);
         match message.reply {

@@ -2,7 +2,7 @@
 
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::Script;
+use crate::harness::{CRASH, Script, run_script};
 
 /// Requires each reply to contain its text the given number of times.
 #[track_caller]
@@ -11,6 +11,31 @@ fn assert_occurrences(script: &mut Script, session: ConnectionId, checks: &[(&st
         let reply = script.execute_in_session(session, command);
         assert_eq!(reply.matches(text).count(), expected_count, "{text} in {reply}");
     }
+}
+
+#[test]
+fn cluster_replies_show_dead_servers_and_partitions_that_do_not_serve() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(second);
+        let assert_status = |script: &mut Script, down_count, state, failed_slot_count| {
+            script.run_for(3_000);
+            let checks = [
+                ("CLUSTER NODES", "master,fail - 0 0 0 disconnected", down_count),
+                ("CLUSTER SHARDS", "online", 3 - down_count),
+                ("CLUSTER INFO", &format!("cluster_state:{state}"), 1),
+                ("CLUSTER INFO", &format!("cluster_slots_fail:{failed_slot_count}"), 1),
+            ];
+            assert_occurrences(script, session, &checks);
+        };
+        script.inject_fault(&[primary], CRASH, 6_500);
+        assert_status(script, 1, "ok", 0);
+        script.inject_fault(&[first], CRASH, 3_500);
+        assert_status(script, 2, "fail", 16_384);
+        script.run_for(1_000);
+        script.check_service();
+        assert_status(script, 0, "ok", 0);
+    });
 }
 
 #[test]
