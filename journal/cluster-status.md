@@ -13,4 +13,4 @@ holds no liveness.
 The summary costs one frame per server every 2 s, a tenth of the heartbeat replies, and at most four per second while it changes.
 
 Redis reports `fail` as soon as one slot is uncovered. Here it means that *no* partition serves, because ioredis refuses to connect at `fail`, and one partition in a
-failover must not block the others. A server without a manager keeps its last report: healthy partitions serve without managers, so `fail` would be as wrong as `ok` can be.
+failover must not block the others. Healthy partitions serve without managers, so a server without one does not simply report `fail`. It judges by the partitions that it leads.

@@ -417,7 +417,7 @@ impl Node for Server {
                     self.handle_scan_frame(host, body)
                 }
                 Ok((FrameKind::Health, body)) => {
-                    self.topology.record_health(body, self.replicator.get_cluster())
+                    self.topology.record_health(body, self.replicator.get_cluster(), self.now)
                 }
                 _ => self.replicator.handle_frame(host, frame),
             },

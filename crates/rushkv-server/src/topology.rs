@@ -12,8 +12,12 @@ use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::control::ClusterHealth;
 use rushkv_types::frame::take_value;
 use rushkv_types::{
-    ClusterId, ClusterMap, Epoch, PartitionId, SLOT_COUNT, Slot, StoreId, StoreInfo, get_slot_range,
+    ClusterId, ClusterMap, Duration, Epoch, Instant, PartitionId, SLOT_COUNT, Slot, StoreId, StoreInfo,
+    get_slot_range,
 };
+
+/// A manager repeats its report every 2 s.
+const HEALTH_LIFETIME: Duration = Duration::from_secs(5);
 
 /// A cached reply of the CLUSTER command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +26,8 @@ pub(crate) enum TopologyReply {
     Shards,
     Nodes,
     Info,
+    /// [`Self::Info`] with no slot serving.
+    FailedInfo,
 }
 
 /// The routing-relevant part of the cluster map, and the replies encoded from it.
@@ -34,6 +40,7 @@ pub(crate) struct Topology {
     stores: BTreeMap<StoreId, StoreInfo>,
     /// The latest report of a manager.
     health: Option<ClusterHealth>,
+    health_received_at: Option<Instant>,
     /// The key's flag is true for RESP3.
     replies: BTreeMap<(TopologyReply, bool), Vec<u8>>,
 }
@@ -74,13 +81,22 @@ impl Topology {
     }
 
     /// Processes the body of a [`rushkv_types::frame::FrameKind::Health`] frame.
-    pub(crate) fn record_health(&mut self, mut body: &[u8], own_cluster: Option<ClusterId>) {
+    pub(crate) fn record_health(&mut self, mut body: &[u8], own_cluster: Option<ClusterId>, now: Instant) {
         let health =
             take_value(&mut body).ok().filter(|health: &ClusterHealth| Some(health.cluster) == own_cluster);
-        if health.is_some() && health != self.health {
+        if health.is_none() {
+            return;
+        }
+        self.health_received_at = Some(now);
+        if health != self.health {
             self.health = health;
             self.replies.retain(|&(kind, _), _| kind == TopologyReply::Slots);
         }
+    }
+
+    /// Returns whether the managers have stopped reporting the health.
+    pub(crate) fn is_health_outdated(&self, now: Instant) -> bool {
+        self.health_received_at.is_some_and(|time| now - time >= HEALTH_LIFETIME)
     }
 
     /// Writes the reply of the given kind. `map` must be the one last passed to [`Self::update_routes`].
@@ -104,7 +120,9 @@ impl Topology {
                 TopologyReply::Slots => write_slots(writer, map),
                 TopologyReply::Shards => write_shards(writer, map, is_down),
                 TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store, is_down)),
-                TopologyReply::Info => writer.write_verbatim(format_info(map, health)),
+                TopologyReply::Info => writer
+                    .write_verbatim(format_info(map, health.map_or(0, |health| health.failed_slot_count))),
+                TopologyReply::FailedInfo => writer.write_verbatim(format_info(map, SLOT_COUNT)),
             }
             reply
         });
@@ -224,10 +242,10 @@ fn format_nodes(map: &ClusterMap, own_store: StoreId, is_down: impl Fn(StoreId) 
 }
 
 /// The state is `ok` while any partition serves, because at `fail` stock clients refuse all keys.
-fn format_info(map: &ClusterMap, health: Option<&ClusterHealth>) -> String {
+fn format_info(map: &ClusterMap, failed_slot_count: u32) -> String {
     let groups = group_slot_ranges(map);
     let slot_count = if map.partitions.is_empty() { 0 } else { SLOT_COUNT };
-    let failed_count = health.map_or(0, |health| health.failed_slot_count).min(slot_count);
+    let failed_count = failed_slot_count.min(slot_count);
     let serving_count = slot_count - failed_count;
     let state = if serving_count == 0 { "fail" } else { "ok" };
     let current_epoch: u64 = map.partitions.iter().map(|configuration| configuration.primary_epoch.0).sum();

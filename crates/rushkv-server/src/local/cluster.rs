@@ -22,6 +22,7 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
     if matches!(&*call.get_subcommand(), "slots" | "shards" | "nodes") {
         server.get_caller(call).revisions.topology = server.replicator.get_map().revision;
     }
+    let information_kind = choose_information_reply(server);
     let mut write_topology = |writer: &mut ReplyWriter<'_>, kind| {
         server.topology.write_reply(writer, kind, server.replicator.get_map(), own_store)
     };
@@ -29,7 +30,7 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
         ("slots", []) => write_topology(&mut call.writer, TopologyReply::Slots),
         ("shards", []) => write_topology(&mut call.writer, TopologyReply::Shards),
         ("nodes", []) => write_topology(&mut call.writer, TopologyReply::Nodes),
-        ("info", []) => write_topology(&mut call.writer, TopologyReply::Info),
+        ("info", []) => write_topology(&mut call.writer, information_kind),
         ("myid", []) => call.writer.write_bulk(format_node_id(own_store)),
         ("keyslot", [key]) => call.writer.write_unsigned(compute_slot(key).into()),
         _ => {
@@ -39,6 +40,14 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
         }
     }
     Ok(())
+}
+
+/// Without reports of a manager, the partitions that this server leads stand for all.
+fn choose_information_reply(server: &Server) -> TopologyReply {
+    let has_failed = server.topology.is_health_outdated(server.now)
+        && server.iter_led_partitions(0).map(|partition| server.replicator.is_serving(partition)).max()
+            == Some(false);
+    if has_failed { TopologyReply::FailedInfo } else { TopologyReply::Info }
 }
 
 /// Accepts ASKING, READONLY and READWRITE. They change nothing, since clients see only primaries.

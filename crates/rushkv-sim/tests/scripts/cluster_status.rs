@@ -2,7 +2,7 @@
 
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{CRASH, Script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_script};
 
 /// Requires each reply to contain its text the given number of times.
 #[track_caller]
@@ -35,6 +35,23 @@ fn cluster_replies_show_dead_servers_and_partitions_that_do_not_serve() {
         script.run_for(1_000);
         script.check_service();
         assert_status(script, 0, "ok", 0);
+    });
+}
+
+#[test]
+fn server_without_managers_reports_the_state_of_its_own_partitions() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        script.run_for(1_000);
+        script.inject_fault(&MANAGERS, CRASH, 8_000);
+        script.run_for(6_000);
+        assert_occurrences(script, session, &[("CLUSTER INFO", "cluster_state:ok", 1)]);
+        script.inject_fault(&[first, second], CRASH, 2_000);
+        // An idle server does not contact its backups.
+        script.submit_command("GET {s}:a");
+        script.run_for(1_500);
+        assert_occurrences(script, session, &[("CLUSTER INFO", "cluster_state:fail", 1)]);
     });
 }
 
