@@ -25,6 +25,17 @@ In cases 2 and 3 no cursor exists that could carry anything, and the server does
 previous scan. For a newer one, the bound is an assumed 10 minutes. The cursor carries the bound as a map revision, which survives a restart of the server. It has 17 bits,
 so a bound older than 65,535 revisions becomes "everything".
 
+Measured once with redis-py, 50,000 keys, four servers and 256 partitions. Each scan paused another server for 0.5 s after its 15,000th key:
+
+| Scan | Distinct keys at e7d3e26 | Distinct keys now | Keys returned now | Seconds, before and now |
+|---|---|---|---|---|
+| No pause | 50,000 | 50,000 | 50,000 | 0.36, 0.31 |
+| First pause | 49,618 | 50,000 | 61,384 | 0.79, 1.04 |
+| Second pause | 46,998 | 50,000 | 79,455 | 0.76, 1.22 |
+| Third pause | 42,968 | 50,000 | 102,451 | 0.81, 1.41 |
+
+The duplicates are the partitions that moved within the window, here most of a small cluster.
+
 ## `DBSIZE` and `FLUSHALL`
 
 A count cannot overlap, and a forwarded flush that the network duplicates would delete later writes. Both therefore fail. The error for a recent move is `UNCERTAIN`,

@@ -28,8 +28,17 @@ id, and named its peer address instead. It now reads the id from the name of an 
   Raft command that repeats the check when it is applied. It also marks the store as gone, so a delayed admission is rejected.
 - The answer carries a random request id, so a delayed answer to an earlier quarantine releases nothing.
 - An unknown store is never released. `--managers` might name another cluster.
-- Only RocksDB's own `Corruption` status is `StorageError::DamagedTable`. An unknown format version is `Corrupt`, which only
+- RocksDB's own `Corruption` status and the [failed reads below](#other-damage) are `StorageError::DamagedTable`. An unknown format version is `Corrupt`, which only
   stops the server, so starting the wrong binary empties nothing.
+
+## Other damage
+
+`EIO` on a block and a missing `MANIFEST` were `IOError`s of RocksDB, so they restarted the server for ever. RocksDB gives no errno, only text, so the engine matches the
+descriptions of its reads, and real-process tests pin them. `EIO` on a *write* is no damage: the stored data is intact, and a fault of shared storage would otherwise put
+every server into quarantine. Tables without `CURRENT` are checked before the engine opens, because RocksDB would create a new database there.
+
+A damaged `ROLE` file needs no copy from other members. The role follows from the directory's contents, and every other file has its own format version. A well-formed
+marker with another role or version is still refused.
 
 ## Costs and limits
 

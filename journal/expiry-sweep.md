@@ -17,5 +17,7 @@ read 286 times while the one pass that mattered got a quarter of the time.
 **Change.** The sweep visits each keyspace separately, and continues only that keyspace's own pass. While a pass is interrupted, a step that ends another one pauses in
 proportion to its headers. Without that condition, an idle server with hundreds of small partitions would run a job every millisecond.
 
+Seed 802 failed once more just before the change, and passed in one run of 300 s after it.
+
 An index of deadlines would make the sweep independent of the size of the values. It was not built: it adds an engine write to every write with a TTL, and changes the stored layout.
 A pass still reads 2.5 MB/s per server unless a tenth of the keys have expired.
