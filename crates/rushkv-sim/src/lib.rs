@@ -56,7 +56,13 @@ pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder)
         (recording == Recording::Timeline).then(|| tracing::subscriber::set_default(recorder.clone()));
     let mut simulation = Simulation::new(plan, recording, recorder);
     let result = match &plan.benchmark {
-        None => simulation.run_phases(plan).map(|()| None),
+        None => match simulation.run_phases(plan) {
+            Err(Violation {
+                kind: report::ViolationKind::Availability | report::ViolationKind::Convergence,
+                ..
+            }) if plan.checks_only_safety => simulation.check_client_history(plan).map(|()| None),
+            result => result.map(|()| None),
+        },
         Some(benchmark) => simulation.run_fleet_scenario(plan, benchmark).map(Some),
     };
     let (benchmark, violation) = match result {

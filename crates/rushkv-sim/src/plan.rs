@@ -36,6 +36,9 @@ pub struct Plan {
     /// Starts the fault phase before the cluster exists, so that faults hit `admin init` and the placement.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_faults_during_init: bool,
+    /// A missed deadline ends the run, but is no violation. The history up to that point is still checked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_only_safety: bool,
     /// Before the fault phase, stops all members of this partition and recovers it with data loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_partition: Option<PartitionId>,
@@ -390,7 +393,7 @@ impl Plan {
             ));
         }
         if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, .. }) = plan.benchmark
-            && (matches!(scenario, Scenario::Swarm | Scenario::OutageSwarm)
+            && (matches!(scenario, Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm)
                 || rate_ops_per_s == 0
                 || client_count == 0
                 || !padding.scale.is_power_of_two()

@@ -16,6 +16,8 @@ pub enum Scenario {
     Swarm,
     /// Like `swarm`, but a lasting outage starts while the cluster recovers from a burst of faults.
     OutageSwarm,
+    /// Like `swarm`, but every timeout of failure detection is drawn from zero upward, and only safety is checked.
+    TimeoutSwarm,
     /// 300 servers and 2,048 partitions at 850,000 operations per second, without faults.
     Fleet,
     /// Backups freeze for 3 s.
@@ -125,6 +127,7 @@ impl Scenario {
         let (manager_count, server_count, partition_count, rate, replica_bytes) = match (self, options.size) {
             (Self::Swarm, _) => return crate::swarm::draw_plan(seed),
             (Self::OutageSwarm, _) => return crate::swarm::draw_outage_plan(seed),
+            (Self::TimeoutSwarm, _) => return crate::swarm::draw_timeout_plan(seed),
             (Self::Fleet1000, FleetSize::Full) => (5, 1_000, 16_384, 850_000, 1_500_000_000),
             (Self::Fleet1000, FleetSize::Small) => (5, 40, 640, 24_000, 150_000_000),
             (Self::PartitionCopy, FleetSize::Small) => (3, 12, 96, 24_000, 500_000_000),
@@ -178,6 +181,7 @@ impl Scenario {
                 padding: Padding { replica_bytes, scale },
             }),
             has_faults_during_init: false,
+            checks_only_safety: false,
             lost_partition: None,
             fault_phase_ms: 0,
             faults: Vec::new(),

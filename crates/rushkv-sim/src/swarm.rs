@@ -91,6 +91,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         topology,
         fault_phase_ms: choose_value(&mut random, &[2_000, 4_000, 6_000, 10_000]),
         benchmark: None,
+        checks_only_safety: false,
         has_faults_during_init: seed.is_multiple_of(8),
         lost_partition: (seed % 16 == 1).then_some(0),
         faults: Vec::new(),
@@ -131,6 +132,28 @@ pub fn draw_outage_plan(seed: u64) -> Plan {
     let last_fault_ms = faults.last().expect("a schedule has at least one burst").at_ms;
     let fault_phase_ms = last_fault_ms + draw_magnitude(&mut generator.random, 10, 1_000);
     Plan { fault_phase_ms, faults, outages, ..plan }
+}
+
+/// Returns the plan of the `timeout-swarm` scenario for `seed`. Servers and managers then accuse each other at any moment.
+pub fn draw_timeout_plan(seed: u64) -> Plan {
+    let mut random = Random::new(seed ^ 0x0071_3e07_0071_3e07);
+    let mut plan = Plan { checks_only_safety: true, ..draw_plan(seed) };
+    let tuning = &mut plan.tuning;
+    for timeout_ms in [
+        &mut tuning.min_failure_timeout_ms,
+        &mut tuning.max_failure_timeout_ms,
+        &mut tuning.takeover_delay_ms,
+        &mut tuning.idle_timeout_ms,
+        &mut tuning.heartbeat_interval_ms,
+        &mut tuning.absence_timeout_ms,
+        &mut tuning.replacement_timeout_ms,
+        &mut tuning.stability_period_ms,
+    ] {
+        let shortened_ms = draw_magnitude(&mut random, 1, *timeout_ms);
+        *timeout_ms = choose_value(&mut random, &[0, shortened_ms, *timeout_ms]);
+    }
+    tuning.min_failure_timeout_ms = tuning.min_failure_timeout_ms.min(tuning.max_failure_timeout_ms);
+    plan
 }
 
 fn choose_value<T: Clone>(random: &mut Random, values: &[T]) -> T {

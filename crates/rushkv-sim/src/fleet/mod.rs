@@ -116,7 +116,9 @@ impl Simulation {
 impl Fleet<'_> {
     fn run_script(&mut self) -> ScriptResult {
         match self.benchmark.scenario {
-            Scenario::Swarm | Scenario::OutageSwarm => unreachable!("a swarm plan has no benchmark"),
+            Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm => {
+                unreachable!("a swarm plan has no benchmark")
+            }
             Scenario::Fleet => self.run_peak(),
             Scenario::FrozenBackup => self.run_frozen_backup(),
             Scenario::FrozenPrimary => self.run_frozen_primary(),
