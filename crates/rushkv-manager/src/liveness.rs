@@ -18,6 +18,8 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
 const SATURATION_HOLD_PERIOD: Duration = Duration::from_secs(2);
 /// A longer saturation may be the result of imbalance, so reports count again.
 const MAX_SATURATION_PERIOD: Duration = Duration::from_secs(45);
+/// A recovery with data loss ignores the log of a stopped server, so a short absence timeout must not declare it stopped.
+const MIN_STOPPED_SILENCE: Duration = Duration::from_secs(1);
 const SUSPECT_LIST_LIFETIME: Duration = Duration::from_millis(25);
 /// Faults within this time of the previous one count as the same fault.
 const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
@@ -311,7 +313,9 @@ impl Liveness {
             let activity = self.get_activity(store);
             let is_latest = activity.incarnation == record.member.incarnation;
             let is_up = is_latest && activity.heard_at.is_some_and(|time| now - time < absence_timeout);
-            let is_running = activity.process_heard_at.is_some_and(|time| now - time < absence_timeout);
+            let is_running = activity
+                .process_heard_at
+                .is_some_and(|time| now - time < absence_timeout.max(MIN_STOPPED_SILENCE));
             let absence = now - activity.working_at;
             let availability = if can_replace && absence >= replacement_timeout.max(absence_timeout) {
                 Availability::Lost
