@@ -8,6 +8,7 @@ threads of that primary per command, so a busy machine changes it little.
 import argparse
 import hashlib
 import statistics
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -16,6 +17,7 @@ from large_collections import Command, Connection, encode_pipeline
 
 SMALL, LARGE, OTHER = "{t}small", "{t}large", "{t}other"
 LARGE_LENGTH = 1_000_000
+CHECKPOINT_INTERVAL_S = 25
 ITEM = "x" * 50
 SCRIPTS = {
     "constant": "return 1",
@@ -38,6 +40,7 @@ class Case:
     commands: Sequence[Command]
     repeat_count: int
     pipeline_length: int = 50
+    delay_s: float = 0
 
 
 def build_script_command(name: str, key: str, argument: object) -> Command:
@@ -47,6 +50,8 @@ def build_script_command(name: str, key: str, argument: object) -> Command:
 def list_cases() -> list[Case]:
     middle = LARGE_LENGTH // 2
     return [
+        Case("RANDOMKEY, after writing a million items", [["RANDOMKEY"]], 100),
+        Case("RANDOMKEY, after a checkpoint", [["RANDOMKEY"]], 500, delay_s=CHECKPOINT_INTERVAL_S),
         Case("RPUSH and LPOP, 100 items", [["RPUSH", SMALL, ITEM], ["LPOP", SMALL]], 20_000),
         Case("RPUSH and LPOP, a million items", [["RPUSH", LARGE, ITEM], ["LPOP", LARGE]], 20_000),
         Case("RPUSH and BLPOP", [["RPUSH", SMALL, ITEM], ["BLPOP", SMALL, 0]], 20_000),
@@ -55,7 +60,6 @@ def list_cases() -> list[Case]:
         Case("LINDEX, middle of a million", [["LINDEX", LARGE, middle]], 10_000),
         Case("LREM without a match, a million items", [["LREM", LARGE, 0, "absent"]], 5, 1),
         Case("COPY of 100 items", [["COPY", SMALL, OTHER, "REPLACE"]], 2000, 10),
-        Case("RANDOMKEY", [["RANDOMKEY"]], 500),
         Case("Script that returns a constant", [build_script_command("constant", SMALL, 0)], 40_000),
         Case("Script that takes or releases a lock", [build_script_command("lock", "{t}lock", 1)], 40_000),
         Case("Script with 100 writes", [build_script_command("calls", "{t}hash", 100)], 1000, 5),
@@ -89,7 +93,11 @@ def measure_cases(cluster: Cluster, cases: Sequence[Case], run_count: int) -> li
         seconds = sum(read_thread_seconds(primary).values()) - start_seconds
         return seconds * 1e6 / case.repeat_count / len(case.commands)
 
-    return [[measure_case(case) for _ in range(run_count)] for case in cases]
+    results = []
+    for case in cases:
+        time.sleep(case.delay_s)
+        results.append([measure_case(case) for _ in range(run_count)])
+    return results
 
 
 def main() -> None:
