@@ -32,6 +32,10 @@ The first version made every log a witness that reached the highest commit point
 check refused it: commit points lag, so a backup that was evicted at the last entry counted. Now the two latest logs are witnesses, and a
 third only if it equals the latest.
 
+Both tests read the logs of the servers that answer. Two gone servers may have formed a configuration that left no trace elsewhere, so two
+need `--accept-data-loss`. The first version asked for it only for partitions that were not kept, which missed two gone backups of a
+primary that had been cut off.
+
 ## Fencing the former managers
 
 A delayed map of the former managers could reach a server between its report and the rebuilt map. Each server therefore promises, as in the

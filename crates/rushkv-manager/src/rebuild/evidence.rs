@@ -96,9 +96,8 @@ impl Evidence {
             }
             _ => {}
         }
-        let is_unknown =
-            |(partition, logs): (usize, &Logs)| self.find_kept_configuration(partition, logs).is_none();
-        if gone_count >= 2 && !accept_data_loss && logs.iter().enumerate().any(is_unknown) {
+        // Even a kept configuration may have been followed by one that only two gone servers knew.
+        if gone_count >= 2 && !accept_data_loss {
             return Err(format!(
                 "the {gone_count} servers that are gone may have been the only members of a partition. Start one of \
                  them, or add --accept-data-loss, which loses the writes that only they have"

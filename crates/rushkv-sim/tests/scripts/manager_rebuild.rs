@@ -169,6 +169,18 @@ fn silent_server_must_answer_or_be_declared_gone() {
 }
 
 #[test]
+fn primary_that_two_gone_servers_may_have_replaced_needs_the_acceptance_of_data_loss() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        erase_managers(script);
+        script.inject_fault(&[first, second], POWER_LOSS, 6_000);
+        assert_refused(script, primary, declare_gone(script, &[first, second]), "--accept-data-loss");
+        script.wait_until(|script| script.simulation.cluster.get_replicator(first).is_some());
+        request_rebuild(script, primary, RebuildOptions::default()).unwrap();
+    });
+}
+
+#[test]
 fn former_managers_do_not_act_even_after_all_servers_have_restarted() {
     run_script(|script| {
         let gateway = script.get_primary();
