@@ -22,8 +22,7 @@ impl CommitReports {
     pub fn add_reports(&mut self, state: &ClusterState, sender: Member, reports: &[PrimaryReport]) {
         let commits = reports.iter().map(|report| (report.partition, report.committed));
         self.commits.extend(commits.filter(|&(partition, entry)| {
-            state.raises_commit_floor(partition, entry)
-                && state.map.partitions[partition as usize].primary == sender
+            state.raises_commit_floor(partition, entry) && state.map.partitions[partition].primary == sender
         }));
     }
 

@@ -85,12 +85,12 @@ pub struct StoreView {
 
 impl StoreView {
     /// Returns the log position that the store reports for `partition`, if the store is fit to use it.
-    pub fn find_position(&self, partition: u32) -> Option<&ReplicaPosition> {
+    pub fn find_position(&self, partition: PartitionId) -> Option<&ReplicaPosition> {
         self.find_reported_position(partition).filter(|_| !self.is_unfit)
     }
 
     /// Returns the log position that the store reports for `partition`, fit or not.
-    pub fn find_reported_position(&self, partition: u32) -> Option<&ReplicaPosition> {
+    pub fn find_reported_position(&self, partition: PartitionId) -> Option<&ReplicaPosition> {
         let index = self.positions.binary_search_by_key(&partition, |position| position.partition).ok()?;
         self.is_up.then(|| &self.positions[index])
     }
@@ -200,7 +200,7 @@ impl Liveness {
             for primary in &report.primaries {
                 if map
                     .partitions
-                    .get(primary.partition as usize)
+                    .get(primary.partition.to_index())
                     .is_some_and(|current| current.primary == sender)
                 {
                     self.loads.record_report(primary, is_sample);

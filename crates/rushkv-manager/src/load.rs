@@ -61,7 +61,7 @@ impl LoadTable {
     /// Records the report of a partition's current primary. `is_sample` is false if its rates do not show
     /// the demand.
     pub fn record_report(&mut self, report: &PrimaryReport, is_sample: bool) {
-        let index = report.partition as usize;
+        let index = report.partition.to_index();
         if self.estimators.len() <= index {
             self.estimators.resize(index + 1, Estimator::default());
         }

@@ -51,7 +51,7 @@ pub struct Evidence {
 
 /// Decides whether and how `partition` can be recovered without data loss.
 pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessment {
-    let configuration = &view.state.map.partitions[partition as usize];
+    let configuration = &view.state.map.partitions[partition];
     // A log replica takes over by itself too, but then needs a store that has the earlier data.
     let has_log_primary = configuration.log_replicas.contains(&configuration.primary.store)
         && view.is_working_member(configuration.primary);
@@ -89,7 +89,7 @@ fn assess_witnesses(
     find_position: fn(&StoreView, PartitionId) -> Option<&ReplicaPosition>,
 ) -> Assessment {
     let map = &view.state.map;
-    let configuration = &map.partitions[partition as usize];
+    let configuration = &map.partitions[partition];
     let (mut witnesses, mut evidence) = (Vec::new(), Evidence::default());
     for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
         let Some(current) = map.get_current_member(member.store) else {
@@ -136,7 +136,7 @@ pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<Rec
         map.stores.keys().filter(|store| is_usable(store)).filter_map(|store| map.get_current_member(*store));
     let mut assigned_counts: BTreeMap<Member, u32> = members.map(|member| (member, 0)).collect();
     let recoveries = partitions.iter().filter_map(|&partition| {
-        let configuration = &map.partitions[partition as usize];
+        let configuration = &map.partitions[partition];
         let positions = assigned_counts
             .keys()
             .filter_map(|member| Some((*member, view.stores[&member.store].find_position(partition)?)));

@@ -141,6 +141,6 @@ pub fn inspect_cluster(view: &ClusterView, can_place: bool, settled_hash: Option
         is_repair_suspended: needs_plan.then_some(plan.is_repair_suspended),
         recoveries,
         moves: plan.ready,
-        partition_count: state.map.partitions.len() as u32,
+        partition_count: state.map.get_partition_count(),
     }
 }

@@ -36,7 +36,7 @@ impl ClusterView {
 
     /// Returns the latest report of the current primary of `partition`.
     pub fn find_report(&self, partition: PartitionId) -> Option<&PrimaryReport> {
-        let configuration = &self.state.map.partitions[partition as usize];
+        let configuration = &self.state.map.partitions[partition];
         let store = &self.stores[&configuration.primary.store];
         let reports = &store.report.primaries;
         let report = &reports[reports.binary_search_by_key(&partition, |report| report.partition).ok()?];
@@ -47,7 +47,7 @@ impl ClusterView {
 
     /// Returns whether the primary of `partition` reports that it serves, and a backup works.
     pub fn is_serving(&self, partition: PartitionId) -> bool {
-        let backups = &self.state.map.partitions[partition as usize].backups;
+        let backups = &self.state.map.partitions[partition].backups;
         self.find_report(partition).is_some_and(|report| report.is_serving)
             && backups.iter().any(|backup| self.is_working_member(*backup))
     }
@@ -59,7 +59,7 @@ impl ClusterView {
 
     /// Iterates over all partitions.
     pub fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
-        0..self.state.map.partitions.len() as PartitionId
+        self.state.map.iter_partition_ids()
     }
 
     /// Returns a hash of the planner's input, in which sizes are rounded to 64 MiB.
@@ -72,7 +72,7 @@ impl ClusterView {
             .chain(stores)
             .chain(loads)
             .chain(self.failed_stores.iter().flat_map(|(&partition, stores)| {
-                stores.iter().map(move |store| store.0 ^ u64::from(partition))
+                stores.iter().map(move |store| store.0 ^ u64::from(partition.0))
             }))
             .fold(0, |hash, value| Random::new(hash ^ value).draw_u64())
     }

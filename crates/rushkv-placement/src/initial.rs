@@ -36,7 +36,7 @@ pub fn place_partitions(stores: &[StoreRecord], partition_count: u32) -> Vec<Vec
             break;
         }
         for planned in plan.ready.into_iter().chain(plan.deferred) {
-            let stores = &mut placement[planned.partition as usize];
+            let stores = &mut placement[planned.partition];
             let primary = planned.preferred_primary.unwrap_or(stores[0]);
             *stores = planned.targets;
             stores.sort_by_key(|store| *store != primary);

@@ -261,7 +261,7 @@ impl Model {
         is_ready: bool,
     ) {
         let planned = Move {
-            partition: index as PartitionId,
+            partition: PartitionId::from_index(index),
             base_epoch: self.partitions[index].epoch,
             targets: targets.iter().map(|store| self.stores[*store].id).collect(),
             preferred_primary: preferred.map(|store| self.stores[store].id),
@@ -301,7 +301,7 @@ impl Model {
             preferred: configuration.preferred_primary.map(find_store),
             load: load.operation_rate,
             size_bytes: load.size_bytes,
-            failed_stores: (input.failed_stores.get(&(index as PartitionId)).into_iter().flatten())
+            failed_stores: (input.failed_stores.get(&PartitionId::from_index(index)).into_iter().flatten())
                 .filter(|&&store| {
                     store != configuration.primary.store && input.map.stores.contains_key(&store)
                 })
@@ -317,7 +317,7 @@ impl Model {
                 partition.members.push(store);
             }
         }
-        let former_members = input.former_members.get(&(index as PartitionId));
+        let former_members = input.former_members.get(&PartitionId::from_index(index));
         partition.holders.extend(former_members.into_iter().flatten().copied().map(find_store));
         let Partition { targets, members, .. } = &partition;
         let is_moving = partition.preferred.is_some()

@@ -87,7 +87,7 @@ impl Replicator {
             next_housekeeping_at: RunTime::default(),
 
             compared_at: RunTime::default(),
-            compared_partition: 0,
+            compared_partition: PartitionId::FIRST,
         };
         let context = &mut replicator.context;
         context.checkpoint.first_intact_incarnation = recovered.first_intact_incarnation;

@@ -75,7 +75,7 @@ impl Replicator {
             }
             _ => {}
         }
-        let primary = context.map.partitions[partition as usize].primary.store;
+        let primary = context.map.partitions[partition].primary.store;
         if primary == context.member.store { Route::Hold } else { Route::Redirect(primary) }
     }
 
@@ -199,7 +199,7 @@ impl Replicator {
     /// Returns a summary of the local replica of `partition`.
     pub fn inspect_replica(&self, partition: PartitionId) -> Option<ReplicaStatus> {
         let replica = self.replicas.get(partition)?;
-        let configuration = self.context.map.partitions.get(partition as usize);
+        let configuration = self.context.map.partitions.get(partition.to_index());
         let role = match &replica.role {
             Role::Primary(_) => ReplicaRole::Primary,
             Role::Follower(follower) if follower.succession_index.is_some() => ReplicaRole::Backup,

@@ -165,7 +165,7 @@ pub struct Route<'a> {
 impl<'a> Route<'a> {
     /// Returns the route of `partition`, or `None` if `map` has no configuration for it.
     pub fn from_map(map: &'a ClusterMap, partition: PartitionId) -> Option<Self> {
-        let configuration = map.partitions.get(partition as usize)?;
+        let configuration = map.partitions.get(partition.to_index())?;
         let address = &map.stores.get(&configuration.primary.store)?.info.client_address;
         Some(Self { partition, epoch: configuration.primary_epoch, address })
     }
@@ -302,7 +302,8 @@ pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize
             ServerFrame::Reply { tag: reader.read_u64()?, version: reader.read_u64()?, reply: reader.0 }
         }
         KIND_REDIRECT => {
-            let (tag, partition, epoch) = (reader.read_u64()?, reader.read_u32()?, Epoch(reader.read_u64()?));
+            let (tag, partition, epoch) =
+                (reader.read_u64()?, PartitionId(reader.read_u32()?), Epoch(reader.read_u64()?));
             ServerFrame::Redirect { tag, route: Route { partition, epoch, address: reader.read_text()? } }
         }
         KIND_ROUTES => parse_routes(reader)?,
@@ -321,9 +322,11 @@ fn parse_routes(mut reader: Reader<'_>) -> Result<ServerFrame<'_>, FrameError> {
     let mut routes = Vec::new();
     while !reader.0.is_empty() {
         let (partition, epoch, address_index) =
-            (reader.read_u32()?, Epoch(reader.read_u64()?), reader.read_u32()?);
+            (PartitionId(reader.read_u32()?), Epoch(reader.read_u64()?), reader.read_u32()?);
         match addresses.get(address_index as usize) {
-            Some(address) if partition < partition_count => routes.push(Route { partition, epoch, address }),
+            Some(address) if partition.0 < partition_count => {
+                routes.push(Route { partition, epoch, address })
+            }
             _ => return Err(FrameError::Malformed("partition or address index is out of range")),
         }
     }
@@ -482,7 +485,7 @@ pub fn write_map_routes(
     partitions: impl IntoIterator<Item = PartitionId>,
 ) {
     let routes = partitions.into_iter().filter_map(|partition| Route::from_map(map, partition));
-    write_routes(output, map.partitions.len() as u32, routes);
+    write_routes(output, map.get_partition_count(), routes);
 }
 
 #[inline]

@@ -1,12 +1,12 @@
 //! Round trips and malformed input of the native protocol.
 
 use rushkv_resp::native::*;
-use rushkv_types::{Epoch, Random};
+use rushkv_types::{Epoch, PartitionId, Random};
 
 const ROUTES: [Route<'static>; 3] = [
-    Route { partition: 0, epoch: Epoch(4), address: "a:1" },
-    Route { partition: 5, epoch: Epoch(9), address: "b:2" },
-    Route { partition: 7, epoch: Epoch(1), address: "a:1" },
+    Route { partition: PartitionId(0), epoch: Epoch(4), address: "a:1" },
+    Route { partition: PartitionId(5), epoch: Epoch(9), address: "b:2" },
+    Route { partition: PartitionId(7), epoch: Epoch(1), address: "a:1" },
 ];
 
 fn encode_transaction() -> Vec<u8> {

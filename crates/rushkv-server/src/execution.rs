@@ -121,7 +121,7 @@ impl Server {
         partition: PartitionId,
         submission: Submission<'_>,
     ) {
-        let slots = get_slot_range(partition, self.replicator.get_map().partitions.len() as u32);
+        let slots = get_slot_range(partition, self.replicator.get_map().get_partition_count());
         self.submit_request(host, partition, slots.start, submission);
     }
 

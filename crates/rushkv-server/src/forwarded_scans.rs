@@ -94,7 +94,7 @@ impl Server {
 
     fn transmit_request(&mut self, host: &mut dyn Host, request_id: u64, page: RequestedPage) {
         let map = self.replicator.get_map();
-        let primary = &map.stores[&map.partitions[page.partition as usize].primary.store];
+        let primary = &map.stores[&map.partitions[page.partition].primary.store];
         host.send_frame(&primary.info.peer_address, FrameLane::Bulk, &page.frame);
         self.forwarded_scans.requested_pages.insert(request_id, RequestedPage { sent_at: self.now, ..page });
     }
@@ -121,7 +121,7 @@ impl Server {
             Ok(Message::Request { cluster, request_id, reply_address, partition, position, command }) => {
                 let reply_addresses = &self.forwarded_scans.reply_addresses;
                 if cluster != self.replicator.get_cluster()
-                    || partition as usize >= self.replicator.get_map().partitions.len()
+                    || partition.to_index() >= self.replicator.get_map().partitions.len()
                     || reply_addresses.len() >= MAX_SERVED_PAGE_COUNT
                     || reply_addresses.contains_key(&request_id)
                 {

@@ -137,15 +137,15 @@ mod tests {
             now += Duration::from_micros(10);
             match index % 4 {
                 _ if !sampler.should_sample() => {}
-                0 => sampler.record_sample(now, 7, b"hot"),
-                _ => sampler.record_sample(now, 8 + index % 2000, &index.to_le_bytes()),
+                0 => sampler.record_sample(now, PartitionId(7), b"hot"),
+                _ => sampler.record_sample(now, PartitionId(8 + index % 2000), &index.to_le_bytes()),
             }
         }
         let key_rates = sampler.estimate_key_rates(now);
         assert_eq!(key_rates[0].0, b"hot");
         assert!((22_500..27_500).contains(&key_rates[0].1), "{}", key_rates[0].1);
         assert!(key_rates[1].1 < 100);
-        assert_eq!(sampler.estimate_partition_rates(now)[0].0, 7);
+        assert_eq!(sampler.estimate_partition_rates(now)[0].0, PartitionId(7));
         assert_eq!(sampler.estimate_key_rates(now + 2 * WINDOW), []);
     }
 }

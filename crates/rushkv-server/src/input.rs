@@ -256,7 +256,7 @@ impl Server {
             ClientFrame::Subscribe => {
                 self.clients.subscribers.insert(caller.id);
                 if let Ok(partition_count) = self.get_partition_count() {
-                    self.send_routes(caller.id, 0..partition_count as PartitionId);
+                    self.send_routes(caller.id, PartitionId::iter_all(partition_count));
                     self.now = host.read_clock();
                 }
             }

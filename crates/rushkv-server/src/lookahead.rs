@@ -30,7 +30,7 @@ impl Server {
 
     /// Prefetches for the first requests of `input`, and returns the number of bytes that they cover.
     pub(crate) fn prefetch_requests(&self, input: &[u8], is_native: bool) -> usize {
-        let partition_count = self.replicator.get_map().partitions.len() as u32;
+        let partition_count = self.replicator.get_map().get_partition_count();
         let window = &input[..input.len().min(LOOKAHEAD_BYTES)];
         let (mut requests, mut offset) = (SmallVec::<[_; LOOKAHEAD_REQUESTS]>::new(), 0);
         while requests.len() < LOOKAHEAD_REQUESTS {

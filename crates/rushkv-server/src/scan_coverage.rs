@@ -77,7 +77,7 @@ impl ScanCoverage {
             join_revisions
                 .entry(store)
                 .or_insert_with(|| *self.join_revisions.get(&store).unwrap_or(&revision));
-            led_partitions.extend((store == own_member.store).then_some(partition as PartitionId));
+            led_partitions.extend((store == own_member.store).then_some(PartitionId::from_index(partition)));
         }
         self.join_revisions = join_revisions;
         if let Some(inherited_partitions) = &mut self.inherited_partitions {
@@ -86,7 +86,7 @@ impl ScanCoverage {
             if inherited_partitions.is_empty()
                 && records.any(|record| record.info.client_address == own_address)
             {
-                inherited_partitions.extend(0..map.partitions.len() as PartitionId);
+                inherited_partitions.extend(map.iter_partition_ids());
             }
             match map.is_current(own_member) {
                 true => self.led_partitions.extend(self.inherited_partitions.take().into_iter().flatten()),
@@ -134,7 +134,7 @@ impl ScanCoverage {
     fn is_lost_to_unknown_server(&self, map: &ClusterMap, partition: PartitionId, revision: u64) -> bool {
         self.losses.get(&partition).is_some_and(|loss| loss.revision > revision)
             && !self.led_partitions.contains(&partition)
-            && map.partitions.get(partition as usize).is_some_and(|configuration| {
+            && map.partitions.get(partition.to_index()).is_some_and(|configuration| {
                 self.join_revisions.get(&configuration.primary.store).is_none_or(|&joined| joined > revision)
             })
     }

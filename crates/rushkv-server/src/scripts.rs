@@ -2,7 +2,7 @@
 
 use rushkv_commands::{Command, RequestBody, ScriptAccess, ScriptEngine};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Slot, get_slot_range};
+use rushkv_types::{PartitionId, Slot, get_slot_range};
 
 use crate::clients::Clients;
 use crate::connection::Identity;
@@ -50,8 +50,8 @@ impl Server {
     /// but only a partition can move it from the event loop to a job.
     pub(crate) fn choose_script_slot(&self, commands: &[Command<'_>]) -> Option<Slot> {
         has_script(commands).then(|| {
-            let partition_count = self.replicator.get_map().partitions.len() as u32;
-            self.iter_led_partitions(0)
+            let partition_count = self.replicator.get_map().get_partition_count();
+            self.iter_led_partitions(PartitionId::FIRST)
                 .next()
                 .map_or(0, |partition| get_slot_range(partition, partition_count).start)
         })

@@ -184,14 +184,14 @@ impl Server {
         &self,
         first_partition: PartitionId,
     ) -> impl Iterator<Item = PartitionId> {
-        let partitions = first_partition..self.replicator.get_map().partitions.len() as PartitionId;
+        let partitions =
+            (first_partition.0..self.replicator.get_map().get_partition_count()).map(PartitionId);
         partitions.filter(|&partition| self.is_map_primary(partition))
     }
 
     /// Returns whether the map names this store as the primary of `partition`.
     pub(crate) fn is_map_primary(&self, partition: PartitionId) -> bool {
-        self.replicator.get_map().partitions[partition as usize].primary.store
-            == self.replicator.get_member().store
+        self.replicator.get_map().partitions[partition].primary.store == self.replicator.get_member().store
     }
 
     /// Returns whether this turn may execute another request.

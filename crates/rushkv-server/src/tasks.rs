@@ -106,7 +106,7 @@ fn broadcast_operation(
         // After this code, redis-py reloads the slot map and starts again on all servers.
         return Err("CLUSTERDOWN the slot map of this client may lack a server; reload it, and repeat the command on all servers".into());
     }
-    let partitions: Vec<_> = server.iter_led_partitions(0).collect();
+    let partitions: Vec<_> = server.iter_led_partitions(PartitionId::FIRST).collect();
     // The extra reply below ends the task also when there is no partition.
     let kind = TaskKind::Broadcast { operation, remaining_count: partitions.len() + 1, sum: 0, error: None };
     let origin = server.begin_task(call.connection, kind);
@@ -152,7 +152,7 @@ fn begin_scan(
         frame,
         sufficient_key_count,
         start_revision,
-        partition: 0,
+        partition: PartitionId::FIRST,
         position,
         page_count: 0,
         key_count: 0,
@@ -264,7 +264,7 @@ impl Server {
             return self.send_error(host, origin, format!("ERR {error}; use SCAN"));
         }
         let page_cursor = cursor.as_bytes().and_then(parse_integer).expect("a page has a cursor") as u64;
-        let slots = get_slot_range(scan.partition, self.replicator.get_map().partitions.len() as u32);
+        let slots = get_slot_range(scan.partition, self.replicator.get_map().get_partition_count());
         scan.position =
             if page_cursor == 0 { u64::from(slots.end) << CURSOR_SLOT_SHIFT } else { page_cursor };
         if scan.random_key_search.is_some() {
@@ -286,8 +286,9 @@ impl Server {
     fn find_scan_partition(&self, id: ConnectionId, scan: &Scan) -> Option<PartitionId> {
         let (map, revisions) = (self.replicator.get_map(), self.clients.get_connection(id)?.revisions);
         let slot = Some(scan.position >> CURSOR_SLOT_SHIFT).filter(|&slot| slot < SLOT_COUNT.into())?;
-        let partition_count = map.partitions.len() as u32;
-        (get_partition(slot as Slot, partition_count)..partition_count).find(|&partition| {
+        let partition_count = map.get_partition_count();
+        let first_partition = get_partition(slot as Slot, partition_count);
+        (first_partition.0..partition_count).map(PartitionId).find(|&partition| {
             let is_empty = || {
                 self.store.get_key_count(partition) == Some(0)
                     && self.replicator.has_lease(partition, self.now)
@@ -411,7 +412,7 @@ impl Server {
     pub(crate) fn parse_partition(&self, argument: &[u8]) -> CommandResult<PartitionId> {
         let (partition, partition_count) =
             (crate::local::parse_integer_argument(argument)?, self.get_partition_count()?);
-        PartitionId::try_from(partition).ok().filter(|&partition| partition < partition_count).ok_or_else(
+        u32::try_from(partition).ok().filter(|&index| index < partition_count).map(PartitionId).ok_or_else(
             || format!("ERR partition {partition} is outside the range 0 to {}", partition_count - 1).into(),
         )
     }

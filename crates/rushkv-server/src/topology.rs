@@ -71,7 +71,7 @@ impl Topology {
                 || readdressed_stores.contains(&configuration.primary.store)
             {
                 *epoch = configuration.primary_epoch;
-                changed_partitions.push(partition as PartitionId);
+                changed_partitions.push(PartitionId::from_index(partition));
             }
         }
         if has_store_change || !changed_partitions.is_empty() {
@@ -150,7 +150,7 @@ fn iter_stores(map: &ClusterMap) -> impl Iterator<Item = (StoreId, &StoreInfo)> 
 fn collect_slot_ranges(map: &ClusterMap) -> Vec<(StoreId, Range<Slot>)> {
     let mut ranges: Vec<(StoreId, Range<Slot>)> = Vec::new();
     for (partition, configuration) in map.partitions.iter().enumerate() {
-        let slots = get_slot_range(partition as PartitionId, map.partitions.len() as u32);
+        let slots = get_slot_range(PartitionId::from_index(partition), map.get_partition_count());
         match ranges.last_mut() {
             Some((store, range)) if *store == configuration.primary.store => range.end = slots.end,
             _ => ranges.push((configuration.primary.store, slots)),
@@ -311,7 +311,7 @@ mod tests {
     fn only_route_changes_invalidate_the_cache() {
         let mut map = create_map(&[1, 1, 2, 1]);
         let mut topology = Topology::default();
-        assert_eq!(topology.update_routes(&map), [0, 1, 2, 3]);
+        assert_eq!(topology.update_routes(&map), [0, 1, 2, 3].map(PartitionId));
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         topology.write_reply(&mut writer, TopologyReply::Slots, &map, StoreId(1));
@@ -320,10 +320,10 @@ mod tests {
         assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![], 1));
 
         (map.revision, map.partitions[1].primary_epoch) = (3, Epoch(3));
-        assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![1], 0));
+        assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![PartitionId(1)], 0));
 
         map.revision = 4;
         map.stores.get_mut(&StoreId(2)).unwrap().info.client_address = "[::1]:8000".into();
-        assert_eq!(topology.update_routes(&map), [2]);
+        assert_eq!(topology.update_routes(&map), [PartitionId(2)]);
     }
 }

@@ -183,7 +183,7 @@ impl WaitingRequests {
             Wait::LongQueue(partition) => Some(partition),
             _ => None,
         };
-        self.queues.range(Wait::LongQueue(0)..).map_while(get_partition).collect()
+        self.queues.range(Wait::LongQueue(PartitionId::FIRST)..).map_while(get_partition).collect()
     }
 
     /// Returns whether the first request that waits for `wait` arrived by `time`.
@@ -511,7 +511,7 @@ mod tests {
         let header = RequestHeader {
             origin: Origin::new_ordered(Default::default()),
             operation: Operation::Clear,
-            partition: 0,
+            partition: PartitionId::FIRST,
             slot: 0,
             protocol: rushkv_resp::Protocol::Resp2,
             envelope: None,
@@ -537,9 +537,9 @@ mod tests {
     fn writes_wait_for_capacity_in_the_order_of_their_arrival() {
         let mut waiting = WaitingRequests::new(1);
         for arrival in [2, 3, 1] {
-            waiting.enqueue_request(Wait::WriteCapacity(0), create_request(arrival));
+            waiting.enqueue_request(Wait::WriteCapacity(PartitionId::FIRST), create_request(arrival));
         }
-        waiting.wake_partition(0);
+        waiting.wake_partition(PartitionId::FIRST);
         let woken = std::iter::from_fn(|| waiting.pop_woken_request());
         assert_eq!(woken.map(|(request, _)| request.header.received_at.0).collect::<Vec<_>>(), [1, 2, 3]);
     }

@@ -54,7 +54,7 @@ impl Simulation {
         let request = AdminRequest::Recover { partitions: vec![partition], accept_data_loss: true };
         let deadline = self.world.now + RECOVERY_DEADLINE;
         let mut result: Result<AdminReply, String> = Err("no request was sent".to_owned());
-        while !self.has_synced_primary(&self.cluster.map.partitions[partition as usize], partition) {
+        while !self.has_synced_primary(&self.cluster.map.partitions[partition], partition) {
             if self.world.now >= deadline {
                 let message = format!("admin recover appointed no primary; the last result is {result:?}");
                 return Err(Violation::new(ViolationKind::Availability, Some(partition), message));

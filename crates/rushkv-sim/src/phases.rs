@@ -60,7 +60,7 @@ impl Simulation {
             self.create_cluster(plan, machine_count)?;
         }
         if let Some(partition) = plan.lost_partition.filter(|_| !plan.has_faults_during_init) {
-            self.run_data_loss_phase(plan, partition % plan.topology.partition_count)?;
+            self.run_data_loss_phase(plan, PartitionId(partition.0 % plan.topology.partition_count))?;
         }
         let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
         self.clients.set_load_enabled(&mut self.world, true);
@@ -149,7 +149,7 @@ impl Simulation {
         })?;
         let Some(partition) = late_partition else { return Ok(()) };
         let message = format!("two members stay on one host, although there are {host_count} hosts");
-        Err(Violation::new(ViolationKind::Configuration, Some(partition as PartitionId), message))
+        Err(Violation::new(ViolationKind::Configuration, Some(PartitionId::from_index(partition)), message))
     }
 
     /// Requires every recoverable partition to complete a write and a read within [`SERVICE_DEADLINE`].
@@ -157,7 +157,7 @@ impl Simulation {
     pub fn check_service(&mut self, partition_count: u32) -> Result<bool, Violation> {
         let start_time = self.world.now;
         let create_probe = |partition| ServiceProbe::new(&self.clients, partition, start_time);
-        let mut probes: Vec<_> = (0..partition_count).map(create_probe).collect();
+        let mut probes: Vec<_> = PartitionId::iter_all(partition_count).map(create_probe).collect();
         let mut late_partition = None;
         self.wait_until(start_time + SERVICE_DEADLINE, |simulation| {
             probes.retain_mut(|probe| !probe.poll_progress(simulation));

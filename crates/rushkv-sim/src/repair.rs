@@ -33,7 +33,9 @@ impl Simulation {
     /// that. Rolls the history back to what an accepted data loss has left.
     pub(crate) fn repair_cluster(&mut self, plan: &Plan) -> Result<(), Violation> {
         let (injector, scope) = self.get_injector();
-        if !(0..plan.topology.partition_count).all(|partition| injector.is_recoverable(&scope, partition)) {
+        if !PartitionId::iter_all(plan.topology.partition_count)
+            .all(|partition| injector.is_recoverable(&scope, partition))
+        {
             self.run_until(self.world.now + DETECTION_DELAY)?;
         }
         let deadline = self.world.now + CONVERGENCE_DEADLINE;
@@ -89,7 +91,7 @@ impl Simulation {
 
     fn has_intact_member(&self, partition: PartitionId) -> bool {
         let (world, cluster) = (&self.world, &self.cluster);
-        cluster.map.partitions[partition as usize].iter_full_members().any(|member| {
+        cluster.map.partitions[partition].iter_full_members().any(|member| {
             cluster.map.get_current_member(member.store).is_some()
                 && cluster.find_intact_member(world, member).and_then(|m| cluster.get_replicator(m)).is_some()
         })

@@ -93,7 +93,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         benchmark: None,
         checks_only_safety: false,
         has_faults_during_init: seed.is_multiple_of(8),
-        lost_partition: (seed % 16 == 1).then_some(0),
+        lost_partition: (seed % 16 == 1).then_some(PartitionId::FIRST),
         faults: Vec::new(),
         outages: Vec::new(),
     };
@@ -102,7 +102,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     }
     let sequence_kind = random.draw_chance(1, 4).then(|| choose_value(&mut random, &SEQUENCE_KINDS));
     sequence_kind.inspect(|kind| kind.adapt_plan(&mut plan));
-    let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
+    let mut generator = FaultGenerator { random, plan: &plan, partition: PartitionId::FIRST };
     let has_bursts = sequence_kind.is_none() || generator.random.draw_chance(1, 3);
     let mut faults = if has_bursts { generator.draw_schedule() } else { generator.draw_background_faults() };
     faults.extend(sequence_kind.into_iter().flat_map(|kind| generator.draw_sequences(kind)));
@@ -127,7 +127,7 @@ pub fn draw_outage_plan(seed: u64) -> Plan {
     let fault_phase_ms = choose_value(&mut random, &[500, 1_500, 3_000]);
     let plan =
         Plan { fault_phase_ms, has_faults_during_init: false, lost_partition: None, ..draw_plan(seed) };
-    let mut generator = FaultGenerator { random, plan: &plan, partition: 0 };
+    let mut generator = FaultGenerator { random, plan: &plan, partition: PartitionId::FIRST };
     let (faults, outages) = (generator.draw_schedule(), generator.draw_outages(100));
     let last_fault_ms = faults.last().expect("a schedule has at least one burst").at_ms;
     let fault_phase_ms = last_fault_ms + draw_magnitude(&mut generator.random, 10, 1_000);
@@ -284,7 +284,8 @@ impl FaultGenerator<'_> {
         let mut faults = self.draw_background_faults();
         let mut burst_start_ms = self.random.draw_below(500);
         while burst_start_ms < self.plan.fault_phase_ms {
-            self.partition = self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32;
+            self.partition =
+                PartitionId(self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32);
             if self.random.draw_chance(group_percent, 100) {
                 faults.extend(self.draw_group_failure(burst_start_ms, manager_percent));
             } else {

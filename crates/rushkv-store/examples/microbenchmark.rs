@@ -14,7 +14,7 @@ use rushkv_commands::{Request, RequestBody, resolve_command};
 use rushkv_resp::{Protocol, encode_request, split_arguments};
 use rushkv_store::{Call, MemoryEngine, Outcome, Store, StoreSettings, UnappliedEntries, apply_payloads};
 use rushkv_types::storage::WriteBatch;
-use rushkv_types::{ReplicaId, Version};
+use rushkv_types::{PartitionId, ReplicaId, Version};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -48,7 +48,7 @@ impl Benchmark {
             last_version: 0,
             payloads: Box::new(|_| {}),
         };
-        store.promote_partition(&mut host, 0, entries);
+        store.promote_partition(&mut host, PartitionId(0), entries);
         let output = host.run_job(0, &MemoryEngine::new());
         store.handle_job(&mut host, output);
         let (reply, payload_bytes, payload_ends, turn_times) = Default::default();
@@ -63,13 +63,13 @@ impl Benchmark {
         for turn in frames.chunks(TURN_REQUESTS) {
             let (start, previous_version) = (read_cpu_time(), self.version);
             turn.iter().for_each(|frame| self.run_request(frame));
-            self.store.commit_version(0, previous_version);
+            self.store.commit_version(PartitionId(0), previous_version);
             self.reply.clear();
             let turn_time = read_cpu_time() - start;
             self.turn_times.push(turn_time);
             elapsed += turn_time;
         }
-        self.store.commit_version(0, self.version);
+        self.store.commit_version(PartitionId(0), self.version);
         elapsed.as_nanos() / frames.len() as u128
     }
 
@@ -79,7 +79,7 @@ impl Benchmark {
         let request = Request::new(body, None, Protocol::Resp2);
         let next_version = Some(self.version + 1);
         let call = Call {
-            partition: 0,
+            partition: PartitionId(0),
             next_version,
             wall_time: WALL_TIME,
             latest_wall_time: 0,

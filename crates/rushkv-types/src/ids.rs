@@ -2,16 +2,13 @@
 
 use std::fmt;
 use std::num::ParseIntError;
-use std::ops::{Add, AddAssign, Sub};
+use std::ops::{Add, AddAssign, Index, IndexMut, Sub};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 /// A network address in `host:port` form.
 pub type Address = String;
-
-/// The index of a partition, below the cluster's partition count.
-pub type PartitionId = u32;
 
 /// The position of an entry in its partition's log. The first version is 1.
 pub type Version = u64;
@@ -84,6 +81,56 @@ macro_rules! implement_offsets {
         }
     };
 }
+
+define_number! {
+    /// The index of a partition, below the cluster's partition count.
+    PartitionId(u32)
+}
+
+impl PartitionId {
+    /// The partition with the lowest slots.
+    pub const FIRST: Self = Self(0);
+
+    /// Returns the partition at `index` of a table with one element per partition.
+    #[inline]
+    pub const fn from_index(index: usize) -> Self {
+        Self(index as u32)
+    }
+
+    /// Returns the index of this partition in a table with one element per partition.
+    #[inline]
+    pub const fn to_index(self) -> usize {
+        self.0 as usize
+    }
+
+    /// Returns the ids below `partition_count` in ascending order.
+    pub fn iter_all(partition_count: u32) -> impl Iterator<Item = Self> + Clone {
+        (0..partition_count).map(Self)
+    }
+}
+
+macro_rules! implement_partition_index {
+    ($table:ty) => {
+        impl<T> Index<PartitionId> for $table {
+            type Output = T;
+
+            #[inline]
+            fn index(&self, partition: PartitionId) -> &T {
+                &self[partition.to_index()]
+            }
+        }
+
+        impl<T> IndexMut<PartitionId> for $table {
+            #[inline]
+            fn index_mut(&mut self, partition: PartitionId) -> &mut T {
+                &mut self[partition.to_index()]
+            }
+        }
+    };
+}
+
+implement_partition_index!([T]);
+implement_partition_index!(Vec<T>);
 
 define_number! {
     /// The version of a partition's configuration.

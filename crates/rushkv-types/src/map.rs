@@ -125,6 +125,22 @@ pub struct MapDelta {
 }
 
 impl ClusterMap {
+    /// Returns the number of partitions, which is 0 until the initial placement.
+    #[inline]
+    pub fn get_partition_count(&self) -> u32 {
+        self.partitions.len() as u32
+    }
+
+    /// Returns the ids of all partitions in ascending order. The iterator does not borrow the map.
+    pub fn iter_partition_ids(&self) -> impl Iterator<Item = PartitionId> + Clone + use<> {
+        PartitionId::iter_all(self.get_partition_count())
+    }
+
+    /// Returns each partition with its configuration, in ascending order.
+    pub fn iter_configurations(&self) -> impl Iterator<Item = (PartitionId, &Configuration)> {
+        self.iter_partition_ids().zip(&self.partitions)
+    }
+
     /// Returns a generous estimate of the time that a manager needs to send this whole map to every store.
     pub fn estimate_distribution_time(&self) -> crate::Duration {
         crate::Duration::from_micros(2 * self.partitions.len() as u64 * self.stores.len() as u64)
@@ -149,14 +165,14 @@ impl ClusterMap {
         let new_stores: BTreeSet<_> = delta.stores.iter().map(|record| record.member.store).collect();
         let is_known = |store: StoreId| self.stores.contains_key(&store) || new_stores.contains(&store);
         let is_valid = |(position, (partition, next)): (usize, &(PartitionId, Configuration))| {
-            let is_successor = match self.partitions.get(*partition as usize) {
+            let is_successor = match self.partitions.get(partition.to_index()) {
                 Some(current) => next.is_successor_of(current),
-                None => self.partitions.is_empty() && *partition as usize == position,
+                None => self.partitions.is_empty() && partition.to_index() == position,
             };
             let stores = || next.iter_members().map(|member| member.store);
             is_successor
                 && !next.backups.is_empty()
-                && (next.recovery_epoch.max(Epoch(1))..=next.epoch).contains(&next.primary_epoch)
+                && (next.recovery_epoch.max(Epoch::FIRST)..=next.epoch).contains(&next.primary_epoch)
                 && stores().enumerate().all(|(index, store)| stores().take(index).all(|other| other != store))
                 && stores().chain(next.targets.iter().copied()).all(is_known)
         };
@@ -174,11 +190,11 @@ impl ClusterMap {
         self.stores.extend(delta.stores.into_iter().map(|record| (record.member.store, record)));
         let mut changed_partitions = Vec::new();
         for (partition, configuration) in delta.partitions {
-            match self.partitions.get_mut(partition as usize) {
+            match self.partitions.get_mut(partition.to_index()) {
                 Some(current) if current.epoch == configuration.epoch => continue,
                 Some(current) => *current = configuration,
                 None => {
-                    assert_eq!(partition as usize, self.partitions.len(), "map delta skips a partition");
+                    assert_eq!(partition.to_index(), self.partitions.len(), "map delta skips a partition");
                     self.partitions.push(configuration);
                 }
             }

@@ -55,13 +55,13 @@ pub fn compute_slot(key: &[u8]) -> Slot {
 /// Returns the partition that owns `slot`.
 #[inline]
 pub fn get_partition(slot: Slot, partition_count: u32) -> PartitionId {
-    u32::from(slot) * partition_count / SLOT_COUNT
+    PartitionId(u32::from(slot) * partition_count / SLOT_COUNT)
 }
 
 /// Returns the slots that `partition` owns.
 pub fn get_slot_range(partition: PartitionId, partition_count: u32) -> Range<Slot> {
     let get_first_slot = |index: u32| (index * SLOT_COUNT).div_ceil(partition_count) as Slot;
-    get_first_slot(partition)..get_first_slot(partition + 1)
+    get_first_slot(partition.0)..get_first_slot(partition.0 + 1)
 }
 
 #[cfg(test)]

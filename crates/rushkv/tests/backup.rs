@@ -64,9 +64,7 @@ impl Database {
 
     fn find_primary(&self, key: &str) -> String {
         let partitions = self.cluster.fetch_status().unwrap().partitions;
-        partitions[get_partition(compute_slot(key.as_bytes()), partitions.len() as u32) as usize]
-            .primary
-            .clone()
+        partitions[get_partition(compute_slot(key.as_bytes()), partitions.len() as u32)].primary.clone()
     }
 
     fn kill_primary(&mut self, key: &str) {

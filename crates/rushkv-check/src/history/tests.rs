@@ -1,6 +1,6 @@
 //! The checker must accept correct histories, and reject each kind of defect.
 
-use rushkv_types::{Duration, Random};
+use rushkv_types::{Duration, PartitionId, Random};
 
 use super::state::{Call, State};
 use super::*;
@@ -70,7 +70,7 @@ fn rollback_keeps_earlier_writes_and_forbids_later_ones() {
     let script = "0 1 INCR k -> 1 \n 2 6 INCR k -> 2 \n 7 8 INCR k -> 3 \n 8 9 GET k -> \"3\"";
     for (reply, is_valid) in [("null", false), ("\"1\"", true), ("\"2\"", true), ("\"3\"", false)] {
         let mut history = parse_script(script);
-        history.roll_back_partition(0, 1, 5 * MILLISECOND);
+        history.roll_back_partition(PartitionId(0), 1, 5 * MILLISECOND);
         history.merge_history(parse_script(&format!("20 21 GET k -> {reply}")));
         assert_eq!(list_violations(&history, &settings).is_empty(), is_valid, "the final read is {reply}");
     }

@@ -81,7 +81,7 @@ impl Recorder {
         if !(self.start..self.end).contains(&label.scheduled_at) {
             return;
         }
-        let state = &mut self.wait_states[label.partition as usize][usize::from(label.is_write)];
+        let state = &mut self.wait_states[label.partition][usize::from(label.is_write)];
         if state.waiting_count == 0 && !state.has_failed {
             state.waiting_since = state.waiting_since.max(label.scheduled_at);
         }
@@ -105,7 +105,7 @@ impl Recorder {
         let totals = &mut self.measurement.totals[kind_index];
         totals.latency.record_latency(latency);
         totals.slow_count += u64::from(latency > SLOW_LATENCY);
-        let state = &mut self.wait_states[label.partition as usize][kind_index];
+        let state = &mut self.wait_states[label.partition][kind_index];
         let outage = now - state.waiting_since;
         let start_index = (state.waiting_since.0 - self.start.0) / (self.measurement.interval_ms * 1_000_000);
         if let Some(interval) = self.measurement.timeline.get_mut(start_index as usize) {

@@ -1,4 +1,4 @@
-use rushkv_types::{Duration, Instant};
+use rushkv_types::{Duration, Instant, PartitionId};
 
 use super::*;
 
@@ -13,8 +13,11 @@ fn measure_reads(reads: &[(u64, u64, bool)]) -> Measurement {
         reads.iter().flat_map(|read| [(read.0, false, read), (read.1, true, read)]).collect();
     events.sort();
     for (now, is_completion, &(scheduled_ms, _, has_succeeded)) in events {
-        let label =
-            RequestLabel { partition: 1, is_write: false, scheduled_at: convert_to_instant(scheduled_ms) };
+        let label = RequestLabel {
+            partition: PartitionId(1),
+            is_write: false,
+            scheduled_at: convert_to_instant(scheduled_ms),
+        };
         if is_completion {
             recorder.complete_request(label, convert_to_instant(now), has_succeeded.then_some(0));
         } else {
@@ -28,7 +31,7 @@ fn measure_reads(reads: &[(u64, u64, bool)]) -> Measurement {
 fn outage_excludes_idle_time_and_survives_reordered_replies() {
     let reads =
         measure_reads(&[(1000, 1001, true), (5000, 5302, true), (5299, 5300, true)]).compute_summary().reads;
-    assert_eq!(reads.longest_outage, Outage { duration_ms: 300.0, start_s: 4.0, partition: 1 });
+    assert_eq!(reads.longest_outage, Outage { duration_ms: 300.0, start_s: 4.0, partition: PartitionId(1) });
     assert_eq!((reads.count, reads.over_5ms_count), (3, 1));
 }
 

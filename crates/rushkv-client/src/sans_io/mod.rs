@@ -39,9 +39,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use rushkv_resp::native::{self, Batch, Call, Envelope, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{
-    Address, Duration, Epoch, Instant, PartitionId, Random, Slot, Version, WallTime, get_partition,
-};
+use rushkv_types::{Address, Duration, Epoch, Instant, Random, Slot, Version, WallTime, get_partition};
 
 use self::admission::{Backlog, PeakCapacity};
 use self::calls::{CallIndex, CallTable, Phase};
@@ -242,7 +240,7 @@ impl<Token> ClientCore<Token> {
     }
 
     /// Returns the client address of the last known primary of `partition`.
-    pub fn get_primary_address(&self, partition: PartitionId) -> Option<&str> {
+    pub fn get_primary_address(&self, partition: u32) -> Option<&str> {
         let state = self.partitions.get(partition as usize).filter(|state| state.epoch > Epoch::NONE)?;
         Some(self.get_server_address(state.server))
     }
@@ -279,7 +277,7 @@ impl<Token> ClientCore<Token> {
     }
 
     fn get_partition_index(&self, slot: Slot) -> usize {
-        get_partition(slot, self.partitions.len() as u32) as usize
+        get_partition(slot, self.partitions.len() as u32).to_index()
     }
 
     fn count_unserved_calls(&self) -> u64 {
@@ -333,7 +331,7 @@ impl<Token> ClientCore<Token> {
         let call = self.calls.get_call_mut(index);
         if let Some(envelope) = call.envelope.as_mut().filter(|_| !call.is_uncertain) {
             let expiry = call.deadline + self.settings.expiry_margin;
-            let partition = &self.partitions[get_partition(call.slot, self.partitions.len() as u32) as usize];
+            let partition = &self.partitions[get_partition(call.slot, self.partitions.len() as u32)];
             let lifetime_ms = (self.settings.call_timeout + self.settings.expiry_margin).as_millis() as u64;
             envelope.expires_at = self
                 .clock

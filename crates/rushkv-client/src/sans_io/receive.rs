@@ -192,7 +192,7 @@ impl<Token> ClientCore<Token> {
             let call = self.calls.get_call_mut(index);
             if let Some(time) = native::parse_expired_reply(reply) {
                 let partition = get_partition(call.slot, self.partitions.len() as u32);
-                self.partitions[partition as usize].time_floor = time;
+                self.partitions[partition].time_floor = time;
             }
             let can_renew_expiry = code == b"EXPIRED" && !call.is_uncertain;
             if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
@@ -236,7 +236,7 @@ impl<Token> ClientCore<Token> {
     }
 
     fn adopt_route(&mut self, route: Route<'_>) {
-        let partition_index = route.partition as usize;
+        let partition_index = route.partition.to_index();
         if self.partitions.get(partition_index).is_none_or(|state| state.epoch >= route.epoch) {
             return;
         }

@@ -7,7 +7,7 @@ use rushkv_resp::native::{self, Call, ClientFrame, Envelope, Route};
 use rushkv_resp::peek_request;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{
-    Duration, Epoch, Instant, Version, WallTime, compute_slot, get_partition, get_slot_range,
+    Duration, Epoch, Instant, PartitionId, Version, WallTime, compute_slot, get_partition, get_slot_range,
 };
 
 use crate::pipelines::StringStore;
@@ -135,7 +135,8 @@ impl Cluster {
 
     /// Submits a call whose command is its own index, and returns that index.
     pub fn submit_call(&mut self, partition: u32, is_write: bool) -> usize {
-        let (index, slot) = (self.results.len(), get_slot_range(partition, PARTITION_COUNT).start);
+        let (index, slot) =
+            (self.results.len(), get_slot_range(PartitionId(partition), PARTITION_COUNT).start);
         let commands = format!("{partition} {index}");
         let request = Request { slot, is_write, commands: commands.as_bytes(), ..Request::default() };
         let rejection = self.client.submit_call(self.now, request, index).err();
@@ -244,7 +245,7 @@ impl Cluster {
 
     fn execute_call(&mut self, server_index: usize, call: Call<'_>, output: &mut Vec<u8>) {
         let partition = match peek_request(call.commands).filter(|_| call.batch.is_some()) {
-            Some((key, _)) => get_partition(compute_slot(key), PARTITION_COUNT) as usize,
+            Some((key, _)) => get_partition(compute_slot(key), PARTITION_COUNT).to_index(),
             None => usize::from(call.commands[0] - b'0'),
         };
         let wall_time = self.get_wall_time();
@@ -255,7 +256,8 @@ impl Cluster {
         }
         let (epoch, primary_index) = server.routes[partition];
         if primary_index != server_index {
-            let route = Route { partition: partition as u32, epoch, address: ADDRESSES[primary_index] };
+            let route =
+                Route { partition: PartitionId(partition as u32), epoch, address: ADDRESSES[primary_index] };
             return native::write_redirect(output, call.tag, route);
         }
         if let Some(error) = server.call_error.or((epoch != state.epoch).then_some("-TRYAGAIN no lease\r\n"))
@@ -291,7 +293,7 @@ impl Cluster {
 
 fn encode_routes(server: &Server) -> Vec<u8> {
     let build_route = |(&(epoch, index), partition): (&(Epoch, usize), u32)| Route {
-        partition,
+        partition: PartitionId(partition),
         epoch,
         address: ADDRESSES[index],
     };

@@ -216,12 +216,12 @@ fn unknown_reply_sizes_stay_within_the_allowance() {
     (0..400).for_each(|index| caller.push_step(KEYS[index % 4], false));
     // The first key's server is frozen, so the replies of the others accumulate.
     let partition = rushkv_types::get_partition(compute_slot(b"a"), crate::PARTITION_COUNT);
-    caller.cluster.servers[partition as usize].is_frozen = true;
+    caller.cluster.servers[partition].is_frozen = true;
     for _ in 0..100 {
         caller.advance_time(1);
         assert!(caller.pipeline.get_reply_bytes() <= 20_000, "{} bytes", caller.pipeline.get_reply_bytes());
     }
-    caller.cluster.servers[partition as usize].is_frozen = false;
+    caller.cluster.servers[partition].is_frozen = false;
     caller.advance_time(1_000);
     caller.check_results();
 }

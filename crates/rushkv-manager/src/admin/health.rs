@@ -31,7 +31,7 @@ impl ServiceTimes {
     ) {
         self.served_at.resize(map.partitions.len(), now);
         let reports = heartbeat.report.iter().flat_map(|report| &report.primaries);
-        for index in reports.filter(|report| report.is_serving).map(|report| report.partition as usize) {
+        for index in reports.filter(|report| report.is_serving).map(|report| report.partition.to_index()) {
             if map.partitions.get(index).is_some_and(|configuration| configuration.primary == sender) {
                 self.served_at[index] = now;
             }
@@ -116,7 +116,7 @@ impl ClusterStatus {
 
 /// Returns the number of working members that hold all the data of `partition`. Every figure of redundancy comes from here.
 fn count_full_copies(view: &ClusterView, partition: PartitionId) -> usize {
-    let configuration = &view.state.map.partitions[partition as usize];
+    let configuration = &view.state.map.partitions[partition];
     configuration.iter_full_members().filter(|member| view.is_working_member(*member)).count()
 }
 
@@ -124,7 +124,8 @@ fn count_full_copies(view: &ClusterView, partition: PartitionId) -> usize {
 pub fn add_health(view: &ClusterView, plan: &Plan, mut status: ClusterStatus) -> ClusterStatus {
     for partition in &mut status.partitions {
         partition.full_copy_count = count_full_copies(view, partition.id);
-        let is_overdue = view.overdue_reports.get(partition.id as usize).copied().unwrap_or(view.is_complete);
+        let is_overdue =
+            view.overdue_reports.get(partition.id.to_index()).copied().unwrap_or(view.is_complete);
         partition.is_unavailable = !partition.is_serving && (is_overdue || partition.full_copy_count < 2);
     }
     let down_servers = status.servers.iter().filter(|server| server.state == "down");

@@ -265,7 +265,7 @@ fn decide_recovery(
 ) -> Result<Decision, String> {
     let map = &view.state.map;
     let is_stuck = |partition: &PartitionId| {
-        let mut members = map.partitions[*partition as usize].iter_full_members();
+        let mut members = map.partitions[*partition].iter_full_members();
         matches!(assess_partition(view, *partition), Assessment::Blocked(_))
             && members.all(|member| {
                 !map.is_current(member) || view.stores[&member.store].absence >= MIN_ABSENCE_BEFORE_DATA_LOSS
@@ -273,7 +273,7 @@ fn decide_recovery(
     };
     partitions.sort_unstable();
     partitions.dedup();
-    if let Some(partition) = partitions.iter().find(|partition| **partition as usize >= map.partitions.len())
+    if let Some(partition) = partitions.iter().find(|partition| partition.to_index() >= map.partitions.len())
     {
         return Err(format!(
             "partition {partition} does not exist; the cluster has {}",

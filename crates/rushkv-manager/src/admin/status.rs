@@ -76,7 +76,7 @@ pub fn build_status(
 pub fn build_plan(view: &ClusterView) -> AdminReply {
     let state = &view.state;
     let describe_move = |planned: Move| {
-        let old_targets = &state.map.partitions[planned.partition as usize].targets;
+        let old_targets = &state.map.partitions[planned.partition].targets;
         let list_difference = |left: &[StoreId], right: &[StoreId]| {
             left.iter()
                 .filter(|store| !right.contains(store))
@@ -142,7 +142,7 @@ fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<S
 
 fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -> PartitionStatus {
     let state = &view.state;
-    let configuration = &state.map.partitions[partition as usize];
+    let configuration = &state.map.partitions[partition];
     let report = view.find_report(partition);
     let is_serving = view.is_serving(partition);
     let describe_copy = |&(receiver, sent_bytes): &(StoreId, u64)| CopyStatus {
@@ -160,7 +160,7 @@ fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -
             .collect(),
         is_serving,
         operation_rate: report.map_or(0, |report| u64::from(report.read_rate) + u64::from(report.write_rate)),
-        size_bytes: view.loads.get(partition as usize).map_or(0, |load| load.size_bytes),
+        size_bytes: view.loads.get(partition.to_index()).map_or(0, |load| load.size_bytes),
         copies: report.iter().flat_map(|report| &report.copies).map(describe_copy).collect(),
         problem: diagnose_partition(view, plan, partition, is_serving),
         ..PartitionStatus::default()
@@ -174,7 +174,7 @@ fn diagnose_partition(
     partition: PartitionId,
     is_serving: bool,
 ) -> Option<String> {
-    let configuration = &view.state.map.partitions[partition as usize];
+    let configuration = &view.state.map.partitions[partition];
     match assess_partition(view, partition) {
         Assessment::NotNeeded => {}
         Assessment::Possible { .. } => {

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 
 use rushkv_types::survey::{ReplicaSummary, SurveyReport};
 use rushkv_types::{
-    ClusterMap, Configuration, EntryId, Epoch, Member, PartitionId, REPLICA_COUNT, SLOT_COUNT, StoreId,
-    StoreInfo, StoreRecord, StoreState,
+    ClusterMap, Configuration, EntryId, Epoch, Member, REPLICA_COUNT, SLOT_COUNT, StoreId, StoreInfo,
+    StoreRecord, StoreState,
 };
 
 use crate::admin::RebuildOptions;
@@ -213,8 +213,9 @@ impl Evidence {
             servers
                 .flat_map(|(store, server)| server.report.replicas.iter().map(|replica| (*store, *replica)))
         };
-        let min_count = replicas().map(|(_, replica)| replica.partition.saturating_add(1)).max().unwrap_or(1);
-        let partition_count = match (self.map.partitions.len() as PartitionId, self.options.partition_count) {
+        let min_count =
+            replicas().map(|(_, replica)| replica.partition.0.saturating_add(1)).max().unwrap_or(1);
+        let partition_count = match (self.map.get_partition_count(), self.options.partition_count) {
             (0, None) => {
                 return Err(format!(
                     "no server has a map, so add --partition-count and --servers. The logs that were found belong to a \
@@ -241,7 +242,7 @@ impl Evidence {
         }
         let mut logs = vec![Logs::new(); partition_count as usize];
         for (store, replica) in replicas() {
-            let logs = &mut logs[replica.partition as usize];
+            let logs = &mut logs[replica.partition];
             if logs.last().is_none_or(|(previous_store, _)| *previous_store != store) {
                 logs.push((store, replica));
             }

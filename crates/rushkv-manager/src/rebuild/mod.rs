@@ -214,7 +214,7 @@ fn is_map_valid(map: &ClusterMap) -> bool {
         base_revision: 0,
         revision: map.revision,
         stores: map.stores.values().cloned().collect(),
-        partitions: (0..).zip(map.partitions.iter().cloned()).collect(),
+        partitions: map.iter_partition_ids().zip(map.partitions.iter().cloned()).collect(),
     };
     ClusterMap::default().is_delta_valid(&delta)
         && map.stores.iter().all(|(store, record)| *store == record.member.store)

@@ -10,7 +10,7 @@ use crate::admin::PartitionRecovery;
 impl ClusterState {
     /// Returns the configuration of `partition` if its epoch is `epoch`.
     pub fn get_configuration_at(&self, partition: PartitionId, epoch: Epoch) -> Option<&Configuration> {
-        self.map.partitions.get(partition as usize).filter(|configuration| configuration.epoch == epoch)
+        self.map.partitions.get(partition.to_index()).filter(|configuration| configuration.epoch == epoch)
     }
 
     /// Returns the configuration that `proposal` would replace. Only a member can change it.
@@ -114,7 +114,7 @@ impl ClusterState {
     }
 
     fn appoint_primary(&self, recovery: &Recovery) -> Configuration {
-        let current = &self.map.partitions[recovery.partition as usize];
+        let current = &self.map.partitions[recovery.partition];
         let backups =
             current.iter_members().filter(|member| member.store != recovery.primary.store).collect();
         Configuration { primary: recovery.primary, backups, ..current.clone() }
@@ -218,7 +218,7 @@ impl ClusterState {
         description: String,
         effects: &mut Effects,
     ) {
-        let current = &self.map.partitions[partition as usize];
+        let current = &self.map.partitions[partition];
         next.epoch = current.epoch + 1;
         if next.primary != current.primary || next.recovery_epoch != current.recovery_epoch {
             next.primary_epoch = next.epoch;
@@ -236,11 +236,11 @@ impl ClusterState {
             }
             self.assign_succession(&mut next);
         }
-        tracing::debug!(partition, configuration = ?next, "{description}");
+        tracing::debug!(partition = partition.0, configuration = ?next, "{description}");
         self.events.record_event(description, Some(partition), effects);
         self.map.revision += 1;
-        self.partition_revisions[partition as usize] = self.map.revision;
-        self.map.partitions[partition as usize] = next;
+        self.partition_revisions[partition] = self.map.revision;
+        self.map.partitions[partition] = next;
     }
 
     /// Orders the backups so that the first is the full, verified target that succeeds this primary in the fewest

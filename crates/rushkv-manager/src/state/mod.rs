@@ -217,7 +217,7 @@ impl ClusterState {
 
     /// Returns the map revision that last changed the configuration of `partition`.
     pub fn get_partition_revision(&self, partition: PartitionId) -> u64 {
-        self.partition_revisions[partition as usize]
+        self.partition_revisions[partition]
     }
 
     /// Returns every record that changed after `base_revision`.
@@ -230,7 +230,7 @@ impl ClusterState {
             stores: stores.map(|(store, _)| self.map.stores[store].clone()).collect(),
             partitions: partitions
                 .filter(|(_, revision)| **revision > base_revision)
-                .map(|(index, _)| (index as PartitionId, self.map.partitions[index].clone()))
+                .map(|(index, _)| (PartitionId::from_index(index), self.map.partitions[index].clone()))
                 .collect(),
         }
     }

@@ -14,7 +14,7 @@ impl ClusterState {
         founder: (ManagerId, Address),
         manager_count: u32,
     ) -> Self {
-        let (partition_count, server_count) = (map.partitions.len() as u32, map.stores.len() as u32);
+        let (partition_count, server_count) = (map.get_partition_count(), map.stores.len() as u32);
         let size = InitialSize { partition_count, server_count, manager_count };
         let mut state = Self {
             group: Some(GroupId { cluster, generation: map.revision }),

@@ -1,7 +1,7 @@
 //! The manager group: creation, elections, and managers that return with old or empty disks.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
-use rushkv_types::{Configuration, Epoch, Member};
+use rushkv_types::{Configuration, Epoch, Member, PartitionId};
 
 use crate::disk::MemoryDisk;
 use crate::harness::{Cluster, ManagerNode};
@@ -14,7 +14,7 @@ pub fn advance_epoch(cluster: &mut Cluster) -> Epoch {
     let configuration = cluster.servers[0].map.partitions[0].clone();
     let members: Vec<Member> = configuration.iter_members().collect();
     let primary = cluster.find_server(configuration.primary.store);
-    assert!(cluster.run_proposal(primary, 0, &members));
+    assert!(cluster.run_proposal(primary, PartitionId(0), &members));
     cluster.servers[primary].map.partitions[0].epoch
 }
 
@@ -62,7 +62,7 @@ fn group_survives_a_crashed_leader_and_a_whole_restart() {
         let epoch = advance_epoch(&mut cluster);
         (0..manager_count).for_each(|index| cluster.start_manager(index));
         wait_for_voters(&mut cluster, manager_count);
-        assert_eq!(cluster.get_configuration(0).epoch, epoch);
+        assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
     }
 }
 
@@ -108,7 +108,7 @@ fn old_disk_does_not_form_a_majority_with_a_lagging_manager() {
     assert_eq!(cluster.find_leader(), None);
     cluster.start_manager(leader);
     wait_for_voters(&mut cluster, 3);
-    assert_eq!(cluster.get_configuration(0).epoch, epoch);
+    assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn operator_rebuilds_a_group_that_lost_its_majority() {
         "have a leader",
     );
     advance_epoch(&mut cluster);
-    let configuration = cluster.get_configuration(0);
+    let configuration = cluster.get_configuration(PartitionId(0));
     let survivor = cluster.find_leader().unwrap();
     (1..3).for_each(|offset| cluster.start_manager_with_disk((survivor + offset) % 3, MemoryDisk::default()));
     cluster.run_for(3_000);
@@ -159,7 +159,10 @@ fn operator_rebuilds_a_group_that_lost_its_majority() {
         AdminReply::Done { .. }
     ));
     wait_for_voters(&mut cluster, 3);
-    assert_eq!(cluster.get_configuration(0), Configuration { epoch: Epoch(REBUILT_EPOCH), ..configuration });
+    assert_eq!(
+        cluster.get_configuration(PartitionId(0)),
+        Configuration { epoch: Epoch(REBUILT_EPOCH), ..configuration }
+    );
     assert_eq!(advance_epoch(&mut cluster), Epoch(REBUILT_EPOCH + 1));
 }
 
@@ -170,7 +173,7 @@ fn operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list() {
     cluster.start_manager(3);
     wait_for_voters(&mut cluster, 4);
     advance_epoch(&mut cluster);
-    let configuration = cluster.get_configuration(0);
+    let configuration = cluster.get_configuration(PartitionId(0));
     cluster.run_for(100);
     (0..3).for_each(|index| cluster.start_manager_with_disk(index, MemoryDisk::default()));
     cluster.run_for(3_000);
@@ -179,7 +182,10 @@ fn operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list() {
         AdminReply::Done { .. }
     ));
     wait_for_voters(&mut cluster, 4);
-    assert_eq!(cluster.get_configuration(0), Configuration { epoch: Epoch(REBUILT_EPOCH), ..configuration });
+    assert_eq!(
+        cluster.get_configuration(PartitionId(0)),
+        Configuration { epoch: Epoch(REBUILT_EPOCH), ..configuration }
+    );
     assert_eq!(advance_epoch(&mut cluster), Epoch(REBUILT_EPOCH + 1));
 }
 
@@ -220,7 +226,7 @@ fn sole_manager_with_an_old_disk_does_not_act_until_overridden() {
         cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default())),
         AdminReply::Done { .. }
     ));
-    assert!(cluster.get_configuration(0).epoch > epoch);
+    assert!(cluster.get_configuration(PartitionId(0)).epoch > epoch);
 }
 
 #[test]
@@ -250,8 +256,8 @@ fn run_random_faults(seed: u64) {
     let manager_count = [3, 5][seed as usize % 2];
     let mut cluster = Cluster::create(seed, manager_count, 3, 4);
     let mut old_disks = vec![MemoryDisk::default(); manager_count];
-    let primary = cluster.list_members(0)[0];
-    let members: Vec<Member> = cluster.get_configuration(0).iter_members().collect();
+    let primary = cluster.list_members(PartitionId(0))[0];
+    let members: Vec<Member> = cluster.get_configuration(PartitionId(0)).iter_members().collect();
     for _ in 0..6 {
         cluster.fault_percent = cluster.random.draw_below(3) * 5;
         let disk_victim = cluster.random.draw_below(manager_count as u64) as usize;
@@ -274,7 +280,7 @@ fn run_random_faults(seed: u64) {
                 _ => {}
             }
             for _ in 0..cluster.random.draw_below(40) {
-                cluster.send_proposal(primary, 0, &members);
+                cluster.send_proposal(primary, PartitionId(0), &members);
                 cluster.run_for(15);
             }
         }

@@ -192,7 +192,7 @@ impl Cluster {
     /// Returns the leader's configuration of `partition`.
     pub fn get_configuration(&self, partition: PartitionId) -> Configuration {
         let leader = &self.managers[self.find_leader().expect("there is a leader")];
-        leader.manager.as_ref().unwrap().get_map().partitions[partition as usize].clone()
+        leader.manager.as_ref().unwrap().get_map().partitions[partition].clone()
     }
 
     pub fn find_server(&self, store: StoreId) -> usize {
@@ -209,7 +209,7 @@ impl Cluster {
 
     /// Sends one proposal from `proposer`, based on its map, and returns the base epoch.
     pub fn send_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> Epoch {
-        let base_epoch = self.servers[proposer].map.partitions[partition as usize].epoch;
+        let base_epoch = self.servers[proposer].map.partitions[partition].epoch;
         let (primary, backups) = (members[0], members[1..].to_vec());
         let committed = EntryId { epoch: Epoch(1), version: 10 };
         let proposal = Proposal {
@@ -229,13 +229,13 @@ impl Cluster {
     pub fn run_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> bool {
         let base_epoch = self.send_proposal(proposer, partition, members);
         self.wait_until(3_000, "the proposal is decided", |cluster| {
-            let is_decided = cluster.servers[proposer].map.partitions[partition as usize].epoch > base_epoch;
+            let is_decided = cluster.servers[proposer].map.partitions[partition].epoch > base_epoch;
             if !is_decided && cluster.random.draw_chance(1, 20) {
                 cluster.send_proposal(proposer, partition, members);
             }
             is_decided
         });
-        let configuration = &self.servers[proposer].map.partitions[partition as usize];
+        let configuration = &self.servers[proposer].map.partitions[partition];
         configuration.primary == members[0]
             && configuration.backups.len() + 1 == members.len()
             && configuration.backups.iter().all(|backup| members.contains(backup))
@@ -409,7 +409,7 @@ impl Cluster {
             return;
         }
         server.next_heartbeat_at = self.now + HEARTBEAT_INTERVAL + STEP * self.random.draw_below(40) as u32;
-        let positions = server.map.partitions.iter().zip(0..).filter_map(|(configuration, partition)| {
+        let positions = server.map.iter_configurations().filter_map(|(partition, configuration)| {
             let (last_entry, is_damaged) = server.position?;
             Some(ReplicaPosition {
                 partition,

@@ -1,6 +1,6 @@
 //! Prints the figures of `docs/manager.md`. Run with `--ignored --nocapture --test-threads 1`.
 
-use rushkv_types::{Duration, EntryId, Epoch, Member};
+use rushkv_types::{Duration, EntryId, Epoch, Member, PartitionId};
 
 use crate::harness::{Cluster, ManagerNode};
 
@@ -50,14 +50,14 @@ fn measure_leader_cost() {
         cluster.run_for(3_000);
         let leader = cluster.find_leader().unwrap();
         print_durations(&format!("{server_count} servers, creation"), &mut cluster.managers[leader]);
-        for partition in 0..500 {
+        for partition in PartitionId::iter_all(500) {
             let members: Vec<Member> = cluster.get_configuration(partition).iter_members().take(2).collect();
             cluster.send_proposal(cluster.find_server(members[0].store), partition, &members);
             cluster.run_for(10);
         }
         assert!(cluster.fetch_status().counters.evictions >= 450);
         print_durations(&format!("{server_count} servers, evictions"), &mut cluster.managers[leader]);
-        for partition in 0..partition_count {
+        for partition in PartitionId::iter_all(partition_count) {
             let primary = cluster.find_server(cluster.get_configuration(partition).primary.store);
             cluster.servers[primary].reported_partitions.push(partition);
         }

@@ -1,14 +1,14 @@
 //! Proposals, recovery, repair and the operator's commands.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_types::{EntryId, Epoch, Member};
+use rushkv_types::{EntryId, Epoch, Member, PartitionId};
 
 use crate::harness::Cluster;
 
 /// Creates a cluster of one partition, and returns its primary, its backups and one spare server.
 fn create_cluster(seed: u64) -> (Cluster, [usize; 4]) {
     let cluster = Cluster::create(seed, 3, 4, 1);
-    let mut servers = cluster.list_members(0);
+    let mut servers = cluster.list_members(PartitionId(0));
     servers.push((0..4).find(|server| !servers.contains(server)).unwrap());
     (cluster, servers.try_into().unwrap())
 }
@@ -19,7 +19,7 @@ fn list_members(cluster: &Cluster, servers: &[usize]) -> Vec<Member> {
 
 fn propose_servers(cluster: &mut Cluster, proposer: usize, servers: &[usize]) -> bool {
     let members = list_members(cluster, servers);
-    cluster.run_proposal(proposer, 0, &members)
+    cluster.run_proposal(proposer, PartitionId(0), &members)
 }
 
 fn restart_at_version(cluster: &mut Cluster, server: usize, version: u64, is_damaged: bool) {
@@ -29,14 +29,14 @@ fn restart_at_version(cluster: &mut Cluster, server: usize, version: u64, is_dam
 
 fn wait_for_primary(cluster: &mut Cluster, server: usize) {
     cluster.wait_until(3_000, "the primary is appointed", |cluster| {
-        cluster.get_configuration(0).primary == cluster.servers[server].member
+        cluster.get_configuration(PartitionId(0)).primary == cluster.servers[server].member
     });
 }
 
 fn assert_no_recovery(cluster: &mut Cluster) {
-    let primary = cluster.get_configuration(0).primary;
+    let primary = cluster.get_configuration(PartitionId(0)).primary;
     cluster.run_for(4_000);
-    assert_eq!(cluster.get_configuration(0).primary, primary);
+    assert_eq!(cluster.get_configuration(PartitionId(0)).primary, primary);
 }
 
 #[test]
@@ -44,12 +44,12 @@ fn competing_proposals_have_one_winner() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(1);
     let (eviction, failover) =
         (list_members(&cluster, &[primary, second]), list_members(&cluster, &[first, second]));
-    cluster.send_proposal(primary, 0, &eviction);
-    cluster.send_proposal(first, 0, &failover);
+    cluster.send_proposal(primary, PartitionId(0), &eviction);
+    cluster.send_proposal(first, PartitionId(0), &failover);
     cluster.run_for(20);
-    assert_eq!(cluster.get_configuration(0).epoch, Epoch(2));
-    assert_eq!(cluster.list_members(0), [primary, second]);
-    assert_eq!(cluster.servers[first].map.partitions[0], cluster.get_configuration(0));
+    assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, Epoch(2));
+    assert_eq!(cluster.list_members(PartitionId(0)), [primary, second]);
+    assert_eq!(cluster.servers[first].map.partitions[0], cluster.get_configuration(PartitionId(0)));
 }
 
 #[test]
@@ -67,8 +67,8 @@ fn ineligible_proposals_are_rejected_by_a_new_epoch() {
     cluster.restart_server(first);
     cluster.restart_server(second);
     cluster.run_for(500);
-    assert!(!cluster.run_proposal(primary, 0, &delayed_admission), "old incarnation");
-    assert!(!cluster.run_proposal(primary, 0, &delayed_handover), "unverified primary");
+    assert!(!cluster.run_proposal(primary, PartitionId(0), &delayed_admission), "old incarnation");
+    assert!(!cluster.run_proposal(primary, PartitionId(0), &delayed_handover), "unverified primary");
     assert!(propose_servers(&mut cluster, primary, &[primary, first, second]));
     assert_eq!(cluster.fetch_status().counters.copies, 0, "returning stores had the data");
 }
@@ -83,7 +83,7 @@ fn recovery_needs_two_witnesses_and_takes_the_latest_log() {
     assert_no_recovery(&mut cluster);
     restart_at_version(&mut cluster, first, 9, false);
     wait_for_primary(&mut cluster, first);
-    let backups = cluster.get_configuration(0).backups;
+    let backups = cluster.get_configuration(PartitionId(0)).backups;
     assert!(old_members.iter().all(|member| backups.contains(member)));
 }
 
@@ -92,10 +92,10 @@ fn verified_member_has_two_seconds_to_admit_two_restarted_ones() {
     let (mut cluster, [primary, first, ..]) = create_cluster(4);
     restart_at_version(&mut cluster, primary, 5, false);
     assert_no_recovery(&mut cluster);
-    let epoch = cluster.get_configuration(0).primary_epoch;
+    let epoch = cluster.get_configuration(PartitionId(0)).primary_epoch;
     restart_at_version(&mut cluster, first, 6, false);
     cluster.run_for(1_900);
-    assert_eq!(cluster.get_configuration(0).primary_epoch, epoch);
+    assert_eq!(cluster.get_configuration(PartitionId(0)).primary_epoch, epoch);
     wait_for_primary(&mut cluster, first);
 }
 
@@ -132,7 +132,7 @@ fn one_witness_needs_the_operator_when_the_others_came_back_empty() {
     cluster.run_admin(&AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: true });
     wait_for_primary(&mut cluster, second);
     cluster.wait_until(1_000, "both replicas are replaced", |cluster| {
-        let targets = cluster.get_configuration(0).targets;
+        let targets = cluster.get_configuration(PartitionId(0)).targets;
         targets.iter().all(|store| cluster.servers.iter().any(|server| server.member.store == *store))
     });
 }
@@ -142,7 +142,7 @@ fn two_logs_below_the_recorded_commit_need_the_operator() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(13);
     let revision = cluster.fetch_status().revision;
     for (server, version) in [(primary, 20), (first, 99)] {
-        cluster.servers[server].reported_partitions = vec![0];
+        cluster.servers[server].reported_partitions = vec![PartitionId(0)];
         cluster.servers[server].committed = Some(EntryId { epoch: Epoch(1), version });
     }
     cluster.run_for(1_500);
@@ -159,7 +159,8 @@ fn two_logs_below_the_recorded_commit_need_the_operator() {
 #[test]
 fn log_below_a_committed_entry_needs_the_operator() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(7);
-    let recover = |accept_data_loss| AdminRequest::Recover { partitions: vec![0], accept_data_loss };
+    let recover =
+        |accept_data_loss| AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss };
     assert!(propose_servers(&mut cluster, primary, &[primary, first]), "records version 10 as committed");
     assert!(matches!(cluster.run_admin(&recover(true)), AdminReply::Error { .. }));
     cluster.wipe_server(primary);
@@ -174,7 +175,7 @@ fn log_below_a_committed_entry_needs_the_operator() {
     assert_eq!((partitions[0].last_version, partitions[0].known_committed_version), (7, 10));
     assert_no_recovery(&mut cluster);
     assert!(matches!(cluster.run_admin(&recover(true)), AdminReply::Recovery { is_applied: true, .. }));
-    let configuration = cluster.get_configuration(0);
+    let configuration = cluster.get_configuration(PartitionId(0));
     assert_eq!(configuration.primary, cluster.servers[second].member);
     assert_eq!(configuration.recovery_epoch, configuration.primary_epoch);
 }
@@ -185,7 +186,7 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
         [(true, false, false), (false, true, false), (false, false, true)]
     {
         let (mut cluster, [primary, first, second, _]) = create_cluster(7);
-        let recover = AdminRequest::Recover { partitions: vec![0], accept_data_loss: true };
+        let recover = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true };
         assert!(propose_servers(&mut cluster, primary, &[primary, first]));
         cluster.wipe_server(primary);
         cluster.wipe_server(first);
@@ -206,7 +207,7 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
         (server.is_receive_blocked, server.withholds_positions, server.is_unfit) = (false, false, false);
         cluster.run_for(1_000);
         assert!(matches!(cluster.run_admin(&recover), AdminReply::Recovery { is_applied: true, .. }));
-        assert_eq!(cluster.get_configuration(0).primary, cluster.servers[second].member);
+        assert_eq!(cluster.get_configuration(PartitionId(0)).primary, cluster.servers[second].member);
     }
 }
 
@@ -214,7 +215,8 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
 fn absent_store_is_replaced_after_the_timeout_and_at_once_if_urgent() {
     let (mut cluster, [primary, first, second, spare]) = create_cluster(8);
     let spare_store = cluster.servers[spare].member.store;
-    let has_spare = |cluster: &mut Cluster| cluster.get_configuration(0).targets.contains(&spare_store);
+    let has_spare =
+        |cluster: &mut Cluster| cluster.get_configuration(PartitionId(0)).targets.contains(&spare_store);
     cluster.servers[first].is_stopped = true;
     cluster.run_for(3_000);
     assert!(!has_spare(&mut cluster));
@@ -254,7 +256,7 @@ fn drain_swaps_the_primary_first_and_removal_waits_for_it() {
     let second_drain = cluster.run_admin(&AdminRequest::Drain { server: name_server(first) });
     assert!(matches!(second_drain, AdminReply::Error { .. }), "two servers would remain");
     cluster.run_for(1_000);
-    let configuration = cluster.get_configuration(0);
+    let configuration = cluster.get_configuration(PartitionId(0));
     assert!(configuration.preferred_primary.is_some());
     assert!(!configuration.targets.contains(&configuration.primary.store));
 }
@@ -272,8 +274,9 @@ fn concurrent_drains_leave_three_servers() {
 fn successors_of_one_primary_are_spread_over_its_peers() {
     let cluster = Cluster::create(11, 1, 6, 2048);
     let mut successor_counts = [0; 6];
-    for members in
-        (0..2048).map(|partition| cluster.list_members(partition)).filter(|members| members[0] == 0)
+    for members in PartitionId::iter_all(2048)
+        .map(|partition| cluster.list_members(partition))
+        .filter(|members| members[0] == 0)
     {
         successor_counts[members[1]] += 1;
     }

@@ -1,7 +1,7 @@
 //! Managers whose disks are replaced or damaged, and the status on which an operator's script relies.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_types::Epoch;
+use rushkv_types::{Epoch, PartitionId};
 
 use crate::disk::MemoryDisk;
 use crate::group::{advance_epoch, assert_error, wait_for_voters};
@@ -141,7 +141,7 @@ fn damaged_logs_are_no_witnesses_for_each_other() {
     assert_eq!(cluster.find_leader(), None);
     cluster.start_manager(leader);
     wait_for_voters(&mut cluster, 5);
-    assert_eq!(cluster.get_configuration(0).epoch, epoch);
+    assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
 }
 
 #[test]
@@ -168,6 +168,6 @@ fn repaired_log_is_a_witness_again_after_a_restart() {
         cluster.run_for(100);
         (0..3).for_each(|index| cluster.start_manager(index));
         wait_for_voters(&mut cluster, 3);
-        assert_eq!(cluster.get_configuration(0).epoch, epoch);
+        assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
     }
 }

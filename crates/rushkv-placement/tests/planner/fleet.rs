@@ -96,7 +96,7 @@ impl Fleet {
             }
             let mut incoming_counts: BTreeMap<StoreId, usize> = BTreeMap::new();
             for planned in plan.ready {
-                let configuration = &mut self.map.partitions[planned.partition as usize];
+                let configuration = &mut self.map.partitions[planned.partition];
                 assert_eq!(planned.base_epoch, configuration.epoch, "one move per partition");
                 for store in planned.targets.iter().filter(|store| !configuration.targets.contains(store)) {
                     *incoming_counts.entry(*store).or_default() += 1;

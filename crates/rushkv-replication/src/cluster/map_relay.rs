@@ -41,7 +41,7 @@ impl MapRelay {
     /// Records the changes that have led to the current revision of `map`.
     pub fn record_changes(&mut self, map: &ClusterMap, partitions: &[PartitionId], has_store_changes: bool) {
         self.partition_revisions.resize(map.partitions.len(), 0);
-        partitions.iter().for_each(|&partition| self.partition_revisions[partition as usize] = map.revision);
+        partitions.iter().for_each(|&partition| self.partition_revisions[partition] = map.revision);
         if has_store_changes {
             self.stores_revision = map.revision;
         }
@@ -49,9 +49,9 @@ impl MapRelay {
 
     fn build_delta(&self, map: &ClusterMap, base_revision: u64) -> MapDelta {
         let stores = map.stores.values().filter(|_| self.stores_revision > base_revision);
-        let changed = (0..).zip(&self.partition_revisions).filter(|(_, revision)| **revision > base_revision);
-        let partitions =
-            changed.map(|(partition, _)| (partition, map.partitions[partition as usize].clone()));
+        let changed =
+            map.iter_configurations().filter(|(id, _)| self.partition_revisions[*id] > base_revision);
+        let partitions = changed.map(|(partition, configuration)| (partition, configuration.clone()));
         MapDelta {
             base_revision,
             revision: map.revision,

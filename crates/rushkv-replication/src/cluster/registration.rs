@@ -134,7 +134,7 @@ impl Replicator {
             self.apply_configurations(held_partitions.into_iter().chain(partitions.iter().copied()));
         } else if self.is_registered() {
             tracing::info!(member = ?self.context.member, "registered");
-            self.apply_configurations(0..self.context.map.partitions.len() as PartitionId);
+            self.apply_configurations(self.context.map.iter_partition_ids());
         }
         self.context.notify_server(Notification::MapChanged { partitions, has_store_changes });
         self.request_immediate_tick(has_store_changes);
@@ -238,7 +238,7 @@ impl Replicator {
         }
         let (mut positions, mut unsynced_partitions) = (Vec::new(), Vec::new());
         for Replica { state: replica, .. } in self.replicas.iter() {
-            let Some(configuration) = context.map.partitions.get(replica.partition as usize) else {
+            let Some(configuration) = context.map.partitions.get(replica.partition.to_index()) else {
                 continue;
             };
             if configuration.iter_members().any(|member| member == context.member) {

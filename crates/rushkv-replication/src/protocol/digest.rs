@@ -167,13 +167,14 @@ impl Primary {
         comparison.digests.retain(|known| known.0 != store);
         comparison.digests.push((store, digest));
         let has_digest = |member: Member| comparison.digests.iter().any(|known| known.0 == member.store);
-        if !context.map.partitions[partition as usize].iter_members().all(has_digest) {
+        if !context.map.partitions[partition].iter_members().all(has_digest) {
             self.comparison = Some(comparison);
             return;
         }
         let digests = comparison.digests;
         self.has_digest_mismatch = digests.iter().any(|known| known.1 != digest);
         if self.has_digest_mismatch {
+            let (partition, version) = (partition.0, version);
             tracing::error!(partition, version, ?digests, "the members of a partition hold different data");
             context.count_event("replication_digest_mismatch");
         }

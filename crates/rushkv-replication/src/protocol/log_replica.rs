@@ -62,7 +62,7 @@ impl Follower {
             if self.succession_index.is_some() || state.applied_version != state.applying_version {
                 return;
             }
-            tracing::debug!(partition = state.partition, ?base, "starting a log replica");
+            tracing::debug!(partition = state.partition.0, ?base, "starting a log replica");
             context.count_event("replication_log_replica_started");
             let stored_entry =
                 state.log.get_id(state.applied_version).expect("the applied entry is in the log");

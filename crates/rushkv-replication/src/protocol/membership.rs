@@ -39,7 +39,7 @@ impl ReplicaState {
             context.manager.retransmit_proposal(open, now);
             return false;
         }
-        let (partition, base_epoch) = (self.partition, self.epoch.0);
+        let (partition, base_epoch) = (self.partition.0, self.epoch.0);
         tracing::debug!(partition, base_epoch, ?reason, ?primary, ?backups, ?log_replicas, "proposing");
         context.count_event(match reason {
             ChangeReason::Eviction => "replication_eviction_proposed",

@@ -77,12 +77,12 @@ pub(crate) struct Replicas {
 impl Replicas {
     #[inline]
     pub fn get(&self, partition: PartitionId) -> Option<&Replica> {
-        self.slots.get(partition as usize)?.as_deref()
+        self.slots.get(partition.to_index())?.as_deref()
     }
 
     #[inline]
     pub fn get_mut(&mut self, partition: PartitionId) -> Option<&mut Replica> {
-        self.slots.get_mut(partition as usize)?.as_deref_mut()
+        self.slots.get_mut(partition.to_index())?.as_deref_mut()
     }
 
     #[inline]
@@ -97,7 +97,7 @@ impl Replicas {
     }
 
     pub fn create_replica(&mut self, partition: PartitionId) -> &mut Replica {
-        let index = partition as usize;
+        let index = partition.to_index();
         self.slots.resize_with(self.slots.len().max(index + 1), || None);
         self.partitions.insert(partition);
         let state = ReplicaState { partition, ..ReplicaState::default() };
@@ -106,7 +106,7 @@ impl Replicas {
 
     pub fn remove_replica(&mut self, partition: PartitionId) {
         self.partitions.remove(&partition);
-        self.slots[partition as usize] = None;
+        self.slots[partition] = None;
     }
 
     pub fn get_count(&self) -> usize {
@@ -119,7 +119,7 @@ impl Replicas {
 
     pub fn visit_all(&mut self, mut visit: impl FnMut(&mut Replica)) {
         for &partition in &self.partitions {
-            visit(self.slots[partition as usize].as_mut().expect("listed partition has a replica"));
+            visit(self.slots[partition].as_mut().expect("listed partition has a replica"));
         }
     }
 }

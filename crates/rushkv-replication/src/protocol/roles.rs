@@ -18,7 +18,7 @@ impl Replicator {
         let context = &mut self.context;
         let mut has_changes = false;
         for partition in partitions {
-            let Some(configuration) = context.map.partitions.get(partition as usize) else { continue };
+            let Some(configuration) = context.map.partitions.get(partition.to_index()) else { continue };
             let store = context.member.store;
             let is_involved = configuration.contains_store(store) || configuration.targets.contains(&store);
             let replica = match self.replicas.get_mut(partition) {
@@ -32,10 +32,10 @@ impl Replicator {
                 None => continue,
             };
             has_changes = true;
-            let configuration = context.map.partitions[partition as usize].clone();
+            let configuration = context.map.partitions[partition].clone();
             replica.apply_configuration(context, &configuration);
             if !is_involved && is_fully_replicated(context, &configuration) {
-                tracing::debug!(partition, "dropping the replica");
+                tracing::debug!(partition = partition.0, "dropping the replica");
                 context.count_event("replication_replica_dropped");
                 context.checkpoint.retire_replica(replica.state.id);
                 self.replicas.remove_replica(partition);
@@ -115,7 +115,7 @@ impl Replica {
         state.digest = DigestState::default();
         match std::mem::take(&mut self.role) {
             Role::Primary(mut primary) => {
-                tracing::debug!(partition = state.partition, epoch = state.epoch.0, "demoted");
+                tracing::debug!(partition = state.partition.0, epoch = state.epoch.0, "demoted");
                 primary.followers.iter_mut().for_each(|follower| follower.release_copy(context));
                 if primary.comparison.is_some() {
                     context.notify_server(Notification::Verified {
@@ -159,7 +159,7 @@ impl Primary {
             state.write_record(context, &LogRecord::Adopt { partition, recovery_epoch }, &[]);
         }
         let first_version = state.log.get_last().version + 1;
-        tracing::debug!(partition, epoch = state.epoch.0, first_version, "appointed");
+        tracing::debug!(partition = partition.0, epoch = state.epoch.0, first_version, "appointed");
         if state.is_log_replica() {
             context.count_event("replication_log_replica_appointed");
         }

@@ -56,7 +56,7 @@ pub(crate) struct ReplicaState {
 
 impl ReplicaState {
     pub fn get_configuration<'a>(&self, context: &'a Context) -> &'a Configuration {
-        &context.map.partitions[self.partition as usize]
+        &context.map.partitions[self.partition]
     }
 
     /// Returns whether this replica's history predates a recovery that accepted data loss.
@@ -110,7 +110,7 @@ impl ReplicaState {
     /// Drops the entries after `version`. The next appended entry makes that durable.
     pub fn truncate_log(&mut self, context: &mut Context, version: Version) {
         assert!(version >= self.commit_version, "partition {} truncates committed entries", self.partition);
-        tracing::debug!(partition = self.partition, version, "truncating a divergent tail");
+        tracing::debug!(partition = self.partition.0, version, "truncating a divergent tail");
         context.count_event("replication_tail_truncated");
         self.log.truncate_after(version);
         self.durable_version = self.durable_version.min(version);

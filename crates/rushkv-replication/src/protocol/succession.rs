@@ -154,7 +154,7 @@ impl Replicator {
     /// Answers [`Notification::PromotionExpected`] once the server has prepared.
     pub fn confirm_preparation(&mut self, partition: PartitionId) {
         if let Some((follower, state)) = self.replicas.find_follower(partition) {
-            tracing::debug!(partition, "prepared");
+            tracing::debug!(partition = partition.0, "prepared");
             state.send_message(&mut self.context, follower.primary, Message::SuccessorReady);
         }
     }

@@ -331,7 +331,7 @@ impl Follower {
             return copy.abort_copy(context);
         }
         let last_entry = copy.offer.last_entry;
-        tracing::debug!(partition = state.partition, version = last_entry.version, "installing a snapshot");
+        tracing::debug!(partition = state.partition.0, version = last_entry.version, "installing a snapshot");
         context.count_event("replication_snapshot_installed");
         copy.release_slots(context);
         state.size_bytes = copy.offer.size_bytes;

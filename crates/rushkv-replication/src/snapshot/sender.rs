@@ -217,7 +217,7 @@ impl Progress {
         context.count_event("replication_copy_started");
         let (partition, attempt, range) =
             (state.partition, context.copies.last_attempt, get_replica_range(state.id));
-        tracing::debug!(partition, attempt, is_urgent, "starting a snapshot copy");
+        tracing::debug!(partition = partition.0, attempt, is_urgent, "starting a snapshot copy");
         self.copy = Some(Box::new(OutgoingCopy {
             attempt,
             slot_count,

@@ -361,7 +361,7 @@ impl Replicator {
         let context = &self.context;
         let mut retained_bytes = 0;
         self.replicas.visit_all(|replica| {
-            let Some(configuration) = context.map.partitions.get(replica.state.partition as usize) else {
+            let Some(configuration) = context.map.partitions.get(replica.state.partition.to_index()) else {
                 return;
             };
             if is_fully_replicated(context, configuration) {

@@ -28,7 +28,7 @@ pub(crate) enum LogRecord {
 }
 
 /// Becomes the replica's durable version when its batch is synced.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SyncMark {
     pub partition: PartitionId,
     /// The replica's log generation. A truncation or a replacement voids earlier marks.
@@ -84,8 +84,8 @@ impl SharedLog {
 
     /// Buffers a [`LogRecord::Probe`] and returns its size.
     pub fn append_probe(&mut self, now: RunTime) -> u64 {
-        // No replica has the generation 0.
-        self.append_record(&LogRecord::Probe, &[], SyncMark { partition: 0, generation: 0, version: 0 }, now)
+        // The default mark has the generation 0, which no replica has.
+        self.append_record(&LogRecord::Probe, &[], SyncMark::default(), now)
     }
 
     pub fn pop_synced_mark(&mut self) -> Option<SyncMark> {

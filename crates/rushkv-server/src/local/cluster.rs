@@ -45,7 +45,10 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
 /// Without reports of a manager, the partitions that this server leads stand for all.
 fn choose_information_reply(server: &Server) -> TopologyReply {
     let has_failed = server.topology.is_health_outdated(server.now)
-        && server.iter_led_partitions(0).map(|partition| server.replicator.is_serving(partition)).max()
+        && server
+            .iter_led_partitions(PartitionId::FIRST)
+            .map(|partition| server.replicator.is_serving(partition))
+            .max()
             == Some(false);
     if has_failed { TopologyReply::FailedInfo } else { TopologyReply::Info }
 }
@@ -77,8 +80,9 @@ fn count_guaranteed_backups(server: &Server, arguments: &[&[u8]]) -> CommandResu
         return Err("ERR timeout is negative".into());
     }
     let map = server.replicator.get_map();
-    let backup_counts =
-        server.iter_led_partitions(0).map(|partition| map.partitions[partition as usize].backups.len());
+    let backup_counts = server
+        .iter_led_partitions(PartitionId::FIRST)
+        .map(|partition| map.partitions[partition].backups.len());
     Ok(backup_counts.min().unwrap_or(0) as u64)
 }
 

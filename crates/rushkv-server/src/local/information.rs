@@ -163,7 +163,7 @@ pub(super) fn run_hot(server: &mut Server, call: &mut Invocation<'_>) -> Command
         }),
         ("partitions", ..=3) => {
             let rates = server.hot_keys.estimate_partition_rates(server.now);
-            write_rates(call, rates, |call, partition| call.writer.write_unsigned(partition.into()))
+            write_rates(call, rates, |call, partition| call.writer.write_unsigned(partition.0.into()))
         }
         _ => Err(call.create_subcommand_error(&["keys", "partitions"])),
     }

@@ -226,8 +226,8 @@ impl Server {
     pub fn describe_server(&self, report: &mut Report) {
         let (map, own_member) = (self.replicator.get_map(), self.replicator.get_member());
         let led_partitions = self
-            .iter_led_partitions(0)
-            .filter(|&partition| map.partitions[partition as usize].primary == own_member);
+            .iter_led_partitions(PartitionId::FIRST)
+            .filter(|&partition| map.partitions[partition].primary == own_member);
         let (serving, unavailable): (Vec<_>, Vec<_>) =
             led_partitions.partition(|&partition| self.replicator.is_serving(partition));
         report.is_ready = self.is_ready() && (unavailable.is_empty() || !serving.is_empty());

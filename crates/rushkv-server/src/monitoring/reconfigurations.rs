@@ -59,7 +59,7 @@ impl Reconfigurations {
     pub(crate) fn record_map(&mut self, replicator: &Replicator, partitions: &[PartitionId], now: Instant) {
         let (map, own_member) = (replicator.get_map(), replicator.get_member());
         for &partition in partitions {
-            let configuration = &map.partitions[partition as usize];
+            let configuration = &map.partitions[partition];
             let former_members = match configuration.contains_store(own_member.store) {
                 true => self.members.insert(partition, configuration.iter_members().collect()),
                 false => self.members.remove(&partition),

@@ -94,7 +94,7 @@ mod tests {
     #[test]
     fn cause_is_the_longest_wait_unless_a_pause_covers_most_of_the_request() {
         let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
-        let mut timing = RequestTiming::new(get_time(100), 0, 0, RequestKind::Write);
+        let mut timing = RequestTiming::new(get_time(100), PartitionId::FIRST, 0, RequestKind::Write);
         timing.change_cause(DelayCause::DiskRead, get_time(101));
         timing.change_cause(DelayCause::Commit, get_time(111));
         for (pause_end_ms, reply_ms, expected) in [

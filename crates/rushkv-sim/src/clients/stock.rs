@@ -119,7 +119,7 @@ impl StockClient {
 
 impl Session for StockClient {
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request) {
-        let partition = request.compute_partition(self.routes.len() as u32) as usize;
+        let partition = request.compute_partition(self.routes.len() as u32).to_index();
         let watched_key = request.get_connection_watch().map(|(key, _)| key);
         let watch = watched_key.map(|_| request.get_commands()[0].clone());
         let server = if watch.is_some() && request.is_transaction() {
@@ -166,7 +166,7 @@ impl Session for StockClient {
     }
 
     fn set_route(&mut self, partition: PartitionId, server: Endpoint) {
-        self.routes[partition as usize] = Some(server);
+        self.routes[partition] = Some(server);
     }
 
     fn handle_stream(

@@ -43,7 +43,7 @@ impl Window {
     }
 
     pub fn set_partition_included(&mut self, partition: PartitionId, is_included: bool) {
-        self.included_flags[partition as usize] = is_included;
+        self.included_flags[partition] = is_included;
     }
 
     /// Ends the period after `now`, unless it has ended.
@@ -55,8 +55,7 @@ impl Window {
     /// Returns whether the request belongs to the window. If so, its completion must be recorded.
     #[inline]
     pub fn begin_request(&mut self, label: RequestLabel) -> bool {
-        let is_included =
-            self.period.contains(&label.scheduled_at.0) && self.included_flags[label.partition as usize];
+        let is_included = self.period.contains(&label.scheduled_at.0) && self.included_flags[label.partition];
         if is_included {
             self.recorder.begin_request(label);
             self.pending_count += 1;
@@ -68,7 +67,7 @@ impl Window {
     pub fn complete_request(&mut self, label: RequestLabel, now: Time, server_index: Option<u32>) {
         self.recorder.complete_request(label, Instant(now), server_index);
         self.pending_count -= 1;
-        self.partition_counts[label.partition as usize] += 1;
+        self.partition_counts[label.partition] += 1;
         if let Some(index) = server_index.map(|index| index as usize) {
             self.server_counts.resize(self.server_counts.len().max(index + 1), 0);
             self.server_counts[index] += 1;

@@ -1,7 +1,7 @@
 //! The effect of each kind of fault and outage.
 
 use rushkv_manager::admin::AdminRequest;
-use rushkv_types::StoreState;
+use rushkv_types::{PartitionId, StoreState};
 
 use super::{Injector, Scope, Timer};
 use crate::clients::Polling;
@@ -110,7 +110,7 @@ impl Injector {
                 scope.world.delay_connection(machine, clients, directions, end_time);
             }
             FaultKind::PollPartition(partition) if !scope.cluster.map.partitions.is_empty() => {
-                let partition = partition % scope.cluster.map.partitions.len() as u32;
+                let partition = PartitionId(partition.0 % scope.cluster.map.get_partition_count());
                 self.continue_polling(scope, Polling { partition, server: machine, end_time });
             }
             FaultKind::FillDisk => {

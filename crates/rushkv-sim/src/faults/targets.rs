@@ -27,7 +27,7 @@ impl Injector {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
         let (servers, managers) = (cluster.get_servers(), cluster.get_managers());
         let find_role = |partition: PartitionId, select_store: &dyn Fn(&Configuration) -> _| {
-            let configuration = partitions.get((partition as usize).checked_rem(partitions.len())?)?;
+            let configuration = partitions.get(partition.to_index().checked_rem(partitions.len())?)?;
             cluster.find_store(world, select_store(configuration)?)
         };
         let mut endpoints = match *target {

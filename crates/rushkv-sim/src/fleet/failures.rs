@@ -1,5 +1,7 @@
 //! Scenarios in which nodes freeze, stall or lose power.
 
+use rushkv_types::PartitionId;
+
 use super::trials::{TrialPlan, TrialResults, Victims};
 use super::{Fleet, ScriptResult, convert_to_ms, convert_to_seconds};
 use crate::clients::WindowResult;
@@ -167,7 +169,7 @@ impl Fleet<'_> {
 
     fn require_short_eviction(&mut self, results: &TrialResults) -> ScriptResult {
         let find_longest_ms = |is_swapped: bool, kind_index: usize| {
-            let outages = (0..).zip(&results.lost_backup.partition_outages);
+            let outages = (0..).map(PartitionId).zip(&results.lost_backup.partition_outages);
             let selected =
                 outages.filter(|(partition, _)| results.swapped_partitions.contains(partition) == is_swapped);
             selected.map(|(_, outages)| outages[kind_index]).max().unwrap_or_default().as_secs_f64() * 1e3

@@ -53,12 +53,13 @@ pub(crate) fn list_watched_partitions(plan: &Plan) -> Vec<PartitionId> {
         (Generator::new(&load_peak_workload(), 0, 1.0, None), vec![0; partition_count as usize]);
     for _ in 0..20_000 {
         let operation = generator.generate_operation(0, &mut Vec::new());
-        counts[get_partition(operation.slot, partition_count) as usize] += 1;
+        counts[get_partition(operation.slot, partition_count)] += 1;
     }
-    let hottest = (0..partition_count)
-        .max_by_key(|&partition| counts[partition as usize])
+    let hottest = PartitionId::iter_all(partition_count)
+        .max_by_key(|&partition| counts[partition])
         .expect("a plan has a partition");
-    let others = (0..partition_count).step_by((partition_count / watched_count).max(4) as usize);
+    let others =
+        PartitionId::iter_all(partition_count).step_by((partition_count / watched_count).max(4) as usize);
     [hottest].into_iter().chain(others.filter(|&partition| partition != hottest)).collect()
 }
 
@@ -398,12 +399,12 @@ impl Fleet<'_> {
     }
 
     fn get_configuration(&self, partition: PartitionId) -> &Configuration {
-        &self.simulation.cluster.map.partitions[partition as usize]
+        &self.simulation.cluster.map.partitions[partition]
     }
 
     /// Returns the partitions of which `store` is a target.
     fn list_partitions(&self, store: StoreId) -> Vec<PartitionId> {
-        let partitions = 0..self.plan.topology.partition_count;
+        let partitions = PartitionId::iter_all(self.plan.topology.partition_count);
         partitions.filter(|&partition| self.get_configuration(partition).targets.contains(&store)).collect()
     }
 

@@ -51,7 +51,7 @@ pub(super) fn check_by_recovery(
             )
         }
     };
-    let (name, epoch) = (world.get_name(machine), cluster.map.partitions[partition as usize].epoch);
+    let (name, epoch) = (world.get_name(machine), cluster.map.partitions[partition].epoch);
     let message = format!(
         "{entry:?} is committed, but the synced bytes of {name}, a member at epoch {epoch}, yield {finding}"
     );

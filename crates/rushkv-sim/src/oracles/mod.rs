@@ -69,7 +69,7 @@ impl WatchList {
         if !self.partitions.contains(&partition) {
             return;
         }
-        let Configuration { primary, targets, .. } = &cluster.map.partitions[partition as usize];
+        let Configuration { primary, targets, .. } = &cluster.map.partitions[partition];
         if let Some(machine) = cluster.find_store(world, primary.store) {
             self.primary_flags[machine] = true;
         }
@@ -109,7 +109,7 @@ impl Oracles {
             recovery_sample_interval,
         };
         Self {
-            partitions: (0..partition_count).map(create_record).collect(),
+            partitions: PartitionId::iter_all(partition_count).map(create_record).collect(),
             watch_list: plan.benchmark.as_ref().map(|_| WatchList {
                 partitions: crate::fleet::list_watched_partitions(plan),
                 partitions_by_machine: vec![Vec::new(); machine_count],
@@ -122,7 +122,7 @@ impl Oracles {
 
     /// Returns the committed log of `partition`.
     pub fn list_commits(&self, partition: PartitionId) -> Vec<CommittedEntry> {
-        self.partitions[partition as usize].reference.entries.clone()
+        self.partitions[partition].reference.entries.clone()
     }
 
     /// Returns whether [`Self::check_turn`] of a server needs other nodes. Only the checks of a primary do.
@@ -152,7 +152,7 @@ impl Oracles {
         let all = watched.is_none().then(|| replicator.iter_partitions());
         for partition in all.into_iter().flatten().chain(watched.into_iter().flatten().copied()) {
             let Some(status) = replicator.inspect_replica(partition) else { continue };
-            let record = &mut self.partitions[partition as usize];
+            let record = &mut self.partitions[partition];
             let replica = InspectedReplica { world, cluster, replicator, machine, partition, status };
             if !record.follow_recovery(machine, status) {
                 continue;
@@ -189,8 +189,8 @@ impl Oracles {
         }
         let map = map.clone();
         let old_map = std::mem::replace(&mut cluster.map, map);
-        for (partition, configuration) in (0..).zip(&cluster.map.partitions) {
-            let old = old_map.partitions.get(partition as usize);
+        for (partition, configuration) in cluster.map.iter_configurations() {
+            let old = old_map.partitions.get(partition.to_index());
             if old == Some(configuration) {
                 continue;
             }
@@ -203,7 +203,7 @@ impl Oracles {
             }
             check_transition(old, configuration)
                 .map_err(|message| Violation::new(ViolationKind::Configuration, Some(partition), message))?;
-            let record = &self.partitions[partition as usize];
+            let record = &self.partitions[partition];
             if record.recovery_epoch != configuration.recovery_epoch {
                 continue;
             }
@@ -238,7 +238,7 @@ fn record_configuration(world: &mut World, map: &ClusterMap, manager: Endpoint, 
     if !world.trace.has_timeline() {
         return;
     }
-    let configuration = &map.partitions[partition as usize];
+    let configuration = &map.partitions[partition];
     let get_host = |store| &map.stores[store].info.host;
     let describe = |member: Member| {
         let suffix = if map.is_current(member) { "" } else { " (unverified)" };
@@ -370,7 +370,7 @@ impl PartitionRecord {
                 self.first_commits.push((entry.epoch, self.past_primaries.iter().map(read_clock).collect()));
             }
             let is_sampled = entry.version.is_multiple_of(self.recovery_sample_interval);
-            for member in cluster.map.partitions[partition as usize].iter_members() {
+            for member in cluster.map.partitions[partition].iter_members() {
                 if is_sampled
                     || !durability::is_in_synced_log(world, cluster, member, partition, entry, payload)
                 {

@@ -3,6 +3,8 @@
 //! A sequence knows roles, links, disks and [probes](super::probes), but no message and no state of a replica. Each
 //! starts by saving the roles, so that its later faults hit the same servers after a failover.
 
+use rushkv_types::PartitionId;
+
 use super::{FaultClass, FaultGenerator, choose_value, create_fault, draw_magnitude, probes};
 use crate::driver::{JobClass, LinkEffect};
 use crate::plan::{DataLoss, Fault, FaultKind, LinkDirection, Plan, Target, Trigger};
@@ -90,7 +92,8 @@ impl FaultGenerator<'_> {
     pub(super) fn draw_sequences(&mut self, kind: SequenceKind) -> Vec<Fault> {
         let (mut faults, mut at_ms) = (Vec::new(), self.random.draw_below(1_500));
         while at_ms < self.plan.fault_phase_ms {
-            self.partition = self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32;
+            self.partition =
+                PartitionId(self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32);
             let select_saved = |target| Target::Saved(Box::new(target));
             let roles = Roles {
                 primary: select_saved(Target::Primary(self.partition)),

@@ -9,7 +9,7 @@ use rushkv_sim::plan::{Fault, FaultKind, Load, Plan, StopKind, Target, Topology,
 use rushkv_sim::report::Violation;
 use rushkv_sim::swarm::draw_plan;
 use rushkv_sim::trace::{Recorder, Recording};
-use rushkv_types::Configuration;
+use rushkv_types::{Configuration, PartitionId};
 
 pub const MANAGERS: [Endpoint; 3] = [0, 1, 2];
 pub const CRASH: FaultKind = FaultKind::Stop(StopKind::Crash);
@@ -94,7 +94,7 @@ fn create_plan(seed: u64) -> Plan {
         hardware,
         tuning,
         load,
-        lost_partition: Some(0),
+        lost_partition: Some(PartitionId(0)),
         faults: Vec::new(),
         outages: Vec::new(),
         ..draw_plan(seed)
@@ -258,7 +258,7 @@ impl Script {
 
     /// Stops all members, recovers the partition from an evicted replica, and waits for three members.
     pub fn accept_data_loss(&mut self) {
-        expect_no_violation(self.simulation.run_data_loss_phase(&self.plan, 0));
+        expect_no_violation(self.simulation.run_data_loss_phase(&self.plan, PartitionId(0)));
         assert_eq!(self.count_probe("manager_data_loss_accepted"), 1);
         self.wait_until(|script| {
             script.simulation.cluster.get_servers().all(|server| script.is_verified_member(server))
@@ -333,7 +333,7 @@ impl Script {
     }
 
     pub fn find_replica(&self, machine: Endpoint) -> Option<ReplicaStatus> {
-        self.simulation.cluster.get_replicator(machine)?.inspect_replica(0)
+        self.simulation.cluster.get_replicator(machine)?.inspect_replica(PartitionId(0))
     }
 
     #[track_caller]
@@ -344,7 +344,7 @@ impl Script {
     pub fn has_lease(&self, machine: Endpoint) -> bool {
         let Simulation { cluster, world, .. } = &self.simulation;
         let now = world.clocks[machine].read_monotonic(world.now);
-        cluster.get_replicator(machine).is_some_and(|replicator| replicator.has_lease(0, now))
+        cluster.get_replicator(machine).is_some_and(|replicator| replicator.has_lease(PartitionId(0), now))
     }
 
     pub fn is_serving(&self) -> bool {

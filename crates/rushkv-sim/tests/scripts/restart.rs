@@ -5,7 +5,7 @@ use rushkv_sim::Simulation;
 use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
 use rushkv_types::control::{FromManager, ManagerReply};
 use rushkv_types::frame::{FrameKind, encode_frame};
-use rushkv_types::{ClusterId, MapDelta};
+use rushkv_types::{ClusterId, MapDelta, PartitionId};
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 
@@ -81,7 +81,7 @@ fn recovery_with_data_loss_waits_for_the_log_of_a_server_that_froze_after_its_st
         script.run_for(450);
         script.inject_fault(&[evicted], FaultKind::Freeze, 4_000);
         script.run_for(4_250);
-        let preview = AdminRequest::Recover { partitions: vec![0], accept_data_loss: false };
+        let preview = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: false };
         let reply = script.execute_admin_request(&preview);
         assert!(
             matches!(&reply, AdminReply::Error { message } if message.contains("not reported")),
@@ -111,7 +111,7 @@ fn recovery_with_data_loss_does_not_wait_for_a_learner_of_another_partition() {
         script.run_for(4_000);
         script.inject_fault(slow_server.as_slice(), FaultKind::SlowDiskMs(100), 8_000);
         script.run_for(3_000);
-        let preview = AdminRequest::Recover { partitions: vec![0], accept_data_loss: false };
+        let preview = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: false };
         let reply = script.execute_admin_request(&preview);
         assert!(matches!(reply, AdminReply::Recovery { .. }), "{reply:?}");
     });
@@ -126,7 +126,7 @@ fn recovery_with_data_loss_waits_for_an_unsynced_log_of_its_partition() {
         script.execute_command("SET {s}:a 1");
         script.inject_fault(&[primary, first], CRASH, 6_000);
         script.run_for(4_000);
-        let preview = AdminRequest::Recover { partitions: vec![0], accept_data_loss: false };
+        let preview = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: false };
         let reply = script.execute_admin_request(&preview);
         assert!(
             matches!(&reply, AdminReply::Error { message } if message.contains("not reported")),

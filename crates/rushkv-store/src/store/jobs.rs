@@ -54,8 +54,8 @@ impl Store {
         let partition = Partition::new(promotion, applied_version, last_version);
         self.statistics.used_bytes += partition.get_byte_count();
         self.dirty_partition_count += usize::from(partition.has_unpersisted_writes());
-        self.partitions.resize_with(self.partitions.len().max(id as usize + 1), || None);
-        self.partitions[id as usize] = Some(Box::new(partition));
+        self.partitions.resize_with(self.partitions.len().max(id.to_index() + 1), || None);
+        self.partitions[id] = Some(Box::new(partition));
         let (hash_seed, chunk_entries) = (self.random.draw_u64(), self.settings.chunk_entries);
         submit_job(host, JobLane::Read, move |engine| {
             let (mut cache, known_version) = match standby {
@@ -70,7 +70,7 @@ impl Store {
 
     /// Forgets a partition and its pending writes, if it is promoted. Its waiting requests become ready.
     pub fn demote_partition(&mut self, id: PartitionId) {
-        let Some(partition) = self.partitions.get_mut(id as usize).and_then(Option::take) else { return };
+        let Some(partition) = self.partitions.get_mut(id.to_index()).and_then(Option::take) else { return };
         partition.is_demoted.store(true, Ordering::SeqCst);
         partition.cancellation.iter().for_each(|(_, flag)| flag.store(true, Ordering::Relaxed));
         self.promoted_partitions.remove(&id);
@@ -105,7 +105,7 @@ impl Store {
             Err(output) => return Some(output),
             Ok(Err(error)) => {
                 host.count_event("store_read_failed");
-                self.events.push_back((0, StoreEvent::Failed(error)));
+                self.events.push_back((PartitionId::FIRST, StoreEvent::Failed(error)));
             }
             Ok(Ok(Completion::Opened(promotion, cache, execution))) => {
                 self.open_partition(host, promotion, cache, execution)
@@ -151,7 +151,7 @@ impl Store {
     }
 
     pub(super) fn is_current(&self, promotion: Promotion) -> bool {
-        self.partitions[promotion.partition as usize]
+        self.partitions[promotion.partition]
             .as_ref()
             .is_some_and(|partition| partition.promotion == promotion)
     }

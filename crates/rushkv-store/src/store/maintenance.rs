@@ -46,7 +46,7 @@ pub(super) struct SweepState {
 impl Default for SweepState {
     fn default() -> Self {
         Self {
-            hand: (0, Keyspace::Hidden),
+            hand: (PartitionId::FIRST, Keyspace::Hidden),
             step_count: 0,
             interrupted_pass: None,
             ticket: None,
@@ -59,7 +59,7 @@ impl Store {
     /// Submits the loads of this turn, evicts and sweeps. Returns the time by which it must be called again.
     pub fn finish_turn(&mut self, host: &mut dyn Host, wall_time: WallTime) -> Instant {
         for (id, ticket) in self.ready_tickets.drain(..) {
-            if let Some(partition) = &mut self.partitions[id as usize]
+            if let Some(partition) = &mut self.partitions[id]
                 && partition.waiters.get(&ticket).is_some_and(|waiter| waiter.wait_count == 0)
             {
                 partition.waiters.remove(&ticket);
@@ -102,7 +102,7 @@ impl Store {
             }
             let id = self.eviction.partition;
             let mut is_revolution_complete = true;
-            if self.partitions.get(id as usize).is_some_and(Option::is_some) {
+            if self.partitions.get(id.to_index()).is_some_and(Option::is_some) {
                 let step = self.update_partition(id, |partition, workspace| {
                     partition.cache.run_eviction_step(partition.get_horizon(), workspace)
                 });
@@ -132,7 +132,7 @@ impl Store {
 
     /// Returns whether the sweep has read only a part of a keyspace that has keys with an expiry.
     fn is_pass_open(&self, (id, keyspace): (PartitionId, Keyspace)) -> bool {
-        self.partitions.get(id as usize).and_then(Option::as_ref).is_some_and(|partition| {
+        self.partitions.get(id.to_index()).and_then(Option::as_ref).is_some_and(|partition| {
             partition.sweep_cursors[keyspace as usize] != 0
                 && partition.cache.state.get_expiring_count(keyspace) > 0
         })

@@ -194,7 +194,7 @@ impl Store {
     /// Deletes the keys that [`StoreEvent::KeysExpired`] announced, unless they have been written meanwhile.
     /// Returns a payload that the caller must append at [`Call::next_version`].
     pub fn delete_expired_keys(&mut self, call: Call) -> Option<&[u8]> {
-        let partition = self.partitions.get_mut(call.partition as usize)?.as_mut()?;
+        let partition = self.partitions.get_mut(call.partition.to_index())?.as_mut()?;
         let expired_keys = std::mem::take(&mut partition.expired_keys);
         let version = call.next_version.filter(|_| partition.is_writable())?;
         let now = call.wall_time.max(partition.pending_state.time);
@@ -248,19 +248,19 @@ impl Store {
     /// Returns the committed number of user keys, including expired keys that have not been deleted yet.
     /// Returns `None` unless the partition is promoted and open.
     pub fn get_key_count(&self, partition_id: PartitionId) -> Option<u64> {
-        let partition = self.partitions.get(partition_id as usize)?.as_ref()?;
+        let partition = self.partitions.get(partition_id.to_index())?.as_ref()?;
         partition.is_open.then_some(partition.cache.state.key_count)
     }
 
     /// Returns how many of the keys that [`Self::get_key_count`] counts have an expiry.
     pub fn get_expiring_key_count(&self, partition_id: PartitionId) -> Option<u64> {
-        let partition = self.partitions.get(partition_id as usize)?.as_ref()?;
+        let partition = self.partitions.get(partition_id.to_index())?.as_ref()?;
         partition.is_open.then_some(partition.cache.state.expiring_key_count)
     }
 
     /// Returns whether a job or an exclusive write keeps the writes of a partition waiting.
     pub fn is_partition_occupied(&self, partition_id: PartitionId) -> bool {
-        let partition = self.partitions.get(partition_id as usize).and_then(Option::as_ref);
+        let partition = self.partitions.get(partition_id.to_index()).and_then(Option::as_ref);
         partition.is_some_and(|partition| !partition.is_writable())
     }
 
@@ -401,12 +401,12 @@ impl Store {
 
 #[inline]
 fn get_partition(partitions: &[Option<Box<Partition>>], id: PartitionId) -> &Partition {
-    let partition = partitions.get(id as usize).and_then(Option::as_deref);
+    let partition = partitions.get(id.to_index()).and_then(Option::as_deref);
     partition.unwrap_or_else(|| panic!("partition {id} is not promoted"))
 }
 
 #[inline]
 fn get_partition_mut(partitions: &mut [Option<Box<Partition>>], id: PartitionId) -> &mut Partition {
-    let partition = partitions.get_mut(id as usize).and_then(Option::as_deref_mut);
+    let partition = partitions.get_mut(id.to_index()).and_then(Option::as_deref_mut);
     partition.unwrap_or_else(|| panic!("partition {id} is not promoted"))
 }

@@ -172,8 +172,10 @@ impl Store {
 
     /// Ends the script of the request with `ticket`, if a job runs one. The request must not run again.
     pub fn cancel_request(&self, id: PartitionId, ticket: Ticket) {
-        let cancellation =
-            self.partitions.get(id as usize).and_then(|partition| partition.as_ref()?.cancellation.as_ref());
+        let cancellation = self
+            .partitions
+            .get(id.to_index())
+            .and_then(|partition| partition.as_ref()?.cancellation.as_ref());
         if let Some((_, flag)) = cancellation.filter(|(offloaded_ticket, _)| *offloaded_ticket == ticket) {
             flag.store(true, Ordering::Relaxed);
         }

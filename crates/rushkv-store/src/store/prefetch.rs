@@ -54,7 +54,7 @@ impl Store {
     ) -> Batch<(&Partition, T)> {
         let mut partitions = Batch::new();
         for (id, item) in items {
-            if let Some(Some(partition)) = self.partitions.get(id as usize) {
+            if let Some(Some(partition)) = self.partitions.get(id.to_index()) {
                 prefetch_value(&**partition);
                 partitions.push((&**partition, item));
             }

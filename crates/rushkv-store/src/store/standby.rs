@@ -95,7 +95,7 @@ impl Store {
     /// Returns the encoded keys that requests have recently used in a promoted partition, up to a limit.
     pub fn list_cached_keys(&self, id: PartitionId) -> Vec<u8> {
         let mut key_list = Vec::new();
-        let partition = self.partitions.get(id as usize).and_then(Option::as_deref);
+        let partition = self.partitions.get(id.to_index()).and_then(Option::as_deref);
         let objects = partition.into_iter().flat_map(|partition| partition.cache.iter_objects());
         for (keyspace, object) in
             objects.take(MAX_LISTED_KEYS).filter(|(_, object)| object.is_referenced.get())

@@ -12,7 +12,7 @@ use crate::{
     apply_payloads,
 };
 
-pub const PARTITION: PartitionId = 3;
+pub const PARTITION: PartitionId = PartitionId(3);
 /// Its last byte exercises the computation of prefix bounds.
 pub const REPLICA: ReplicaId = ReplicaId(0x1ff);
 

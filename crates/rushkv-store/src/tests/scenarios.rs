@@ -1,5 +1,6 @@
 //! Scripted tests of the properties that the comparison with the model cannot see: waits, loads and memory.
 
+use rushkv_types::PartitionId;
 use rushkv_types::storage::{Engine, StorageError, WriteBatch};
 
 use super::harness::{Harness, PARTITION, REPLICA, dump_replica, with_request};
@@ -277,7 +278,7 @@ fn check_sweep_duration(key_count: u64, small_count: u32, turn_count: usize) {
             last_version: 1,
             payloads: Box::new(move |visit| visit(1, &payload)),
         };
-        harness.store.promote_partition(&mut harness.host, PARTITION + offset, entries);
+        harness.store.promote_partition(&mut harness.host, PartitionId(PARTITION.0 + offset), entries);
     }
     harness.wall_time += 100;
     for _ in 0..turn_count {

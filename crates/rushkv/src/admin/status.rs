@@ -194,12 +194,12 @@ mod tests {
         let build_partition = |id: PartitionId| PartitionStatus {
             id,
             is_serving: true,
-            problem: (id % 100 == 7).then(|| "degraded: start server-250:7000".to_owned()),
+            problem: (id.0 % 100 == 7).then(|| "degraded: start server-250:7000".to_owned()),
             ..PartitionStatus::default()
         };
         let status = ClusterStatus {
             servers: (0..300).map(build_server).collect(),
-            partitions: (0..2048).map(build_partition).collect(),
+            partitions: PartitionId::iter_all(2048).map(build_partition).collect(),
             ..ClusterStatus::default()
         };
         let text = format_status(&status, false, 0).unwrap();

@@ -53,13 +53,16 @@ pub async fn verify_partitions(
 ) -> anyhow::Result<()> {
     let status = client.fetch_status().await?;
     let partition_count = status.partitions.len();
-    let selected =
-        if partitions.is_empty() { (0..partition_count as PartitionId).collect() } else { partitions };
+    let selected = if partitions.is_empty() {
+        PartitionId::iter_all(partition_count as u32).collect()
+    } else {
+        partitions
+    };
     ensure!(!selected.is_empty(), "the cluster has no partitions yet");
     let mut queues: BTreeMap<&Address, Vec<PartitionId>> = BTreeMap::new();
     let mut largest_bytes = 1;
     for &id in &selected {
-        let partition = status.partitions.get(id as usize);
+        let partition = status.partitions.get(id.to_index());
         let partition = partition
             .with_context(|| format!("partition {id} does not exist; there are {partition_count}"))?;
         queues.entry(&partition.primary).or_default().push(id);
@@ -192,7 +195,9 @@ mod tests {
         });
         let mut config = ClientConfig::new(vec![address.clone()]);
         config.settings.call_timeout = rushkv_types::Duration::from_millis(500);
-        let found = fetch_digests(&AdminClient::new(config), &address, 0, retry_timeout).await.unwrap();
+        let found = fetch_digests(&AdminClient::new(config), &address, PartitionId::FIRST, retry_timeout)
+            .await
+            .unwrap();
         assert_eq!(found.version, 7);
     }
 }

@@ -29,7 +29,7 @@ impl<'a> Keyspace<'a> {
     /// Waits until `client` knows the partition count.
     pub async fn open(client: &'a Client) -> CommandResult<Self> {
         if client.get_partition_count().is_none() {
-            Self { client, partition_count: 1 }.call_partition(0, &[b"DBSIZE"]).await?;
+            Self { client, partition_count: 1 }.call_partition(PartitionId::FIRST, &[b"DBSIZE"]).await?;
         }
         Ok(Self { client, partition_count: client.get_partition_count().ok_or(UNEXPECTED_REPLY)? })
     }
@@ -86,8 +86,9 @@ impl<'a> Keyspace<'a> {
     }
 
     async fn call_all_partitions(&self, name: &[u8]) -> Vec<CommandResult<Reply<'static>>> {
-        let calls: Vec<_> =
-            (0..self.partition_count).map(|partition| self.call_partition(partition, &[name])).collect();
+        let calls: Vec<_> = PartitionId::iter_all(self.partition_count)
+            .map(|partition| self.call_partition(partition, &[name]))
+            .collect();
         let mut results = Vec::new();
         for call in calls {
             results.push(call.await);
@@ -129,7 +130,7 @@ impl<'a> Keyspace<'a> {
             }
             let position_text = position.to_string();
             let arguments = [&[b"SCAN", position_text.as_bytes()], options].concat();
-            let reply = self.call_partition(partition as PartitionId, &arguments).await?;
+            let reply = self.call_partition(PartitionId(partition as u32), &arguments).await?;
             position = parse_scan_reply(&reply, &mut keys).ok_or(UNEXPECTED_REPLY)?;
             partition += u64::from(position == 0);
         }

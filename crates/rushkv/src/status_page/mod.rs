@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::sessions::{Sessions, Snapshot};
 use crate::frontend::FrontendOptions;
 use crate::latency::{ClusterLatency, Period, parse_time, read_wall_clock};
+use rushkv_types::PartitionId;
 
 /// A frozen server delays a page by this much, and a frozen zone by a few times as much.
 const HISTORY_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -55,7 +56,7 @@ struct Query {
     /// Selects the partitions in a state, of a server, or with the problem of one partition.
     state: Option<String>,
     server: Option<String>,
-    like: Option<u32>,
+    like: Option<PartitionId>,
 }
 
 impl Query {

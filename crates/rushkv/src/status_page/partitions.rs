@@ -53,7 +53,7 @@ pub fn render_partition_grid(partitions: &[PartitionStatus]) -> Markup {
 pub fn render_partition_list(snapshot: &Snapshot, query: &Query) -> String {
     let partitions = &snapshot.status.partitions;
     let problem =
-        query.like.map(|id| partitions.get(id as usize).and_then(|partition| partition.problem.as_ref()));
+        query.like.map(|id| partitions.get(id.to_index()).and_then(|partition| partition.problem.as_ref()));
     let is_selected = |partition: &&PartitionStatus| {
         query.state.as_ref().is_none_or(|state| get_state(partition).1 == state)
             && query

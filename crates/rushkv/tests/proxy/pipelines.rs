@@ -37,7 +37,7 @@ fn pipeline_on_one_slot_keeps_its_order_while_the_primary_fails() {
     let mut cluster = TestCluster::start(5);
     let proxy = Proxy::start(&cluster, &[]);
     let mut client = proxy.connect();
-    let partition = rushkv_types::get_partition(rushkv_types::compute_slot(b"n"), 32) as usize;
+    let partition = rushkv_types::get_partition(rushkv_types::compute_slot(b"n"), 32).to_index();
     let (pipeline, repetition_count) = ("GET n\r\nINCR n\r\nMULTI\r\nINCR n\r\nGET n\r\nEXEC\r\n", 20_000);
     client.assert_replies(&[("SET n 0", "OK")]);
     let mut count = 0;

@@ -52,7 +52,7 @@ fn endless_script_with_slow_instructions_is_cancelled_and_delays_no_other_partit
     let partitions = cluster.fetch_status().unwrap().partitions;
     let address = &partitions[0].primary;
     let keys_by_partition: BTreeMap<_, _> = (0..2000)
-        .map(|index| (get_partition(compute_slot(index.to_string().as_bytes()), 64) as usize, index))
+        .map(|index| (get_partition(compute_slot(index.to_string().as_bytes()), 64).to_index(), index))
         .filter(|&(partition, _)| partitions[partition].primary == *address)
         .collect();
     let [busy_key, idle_key, ..] = keys_by_partition.into_values().collect::<Vec<_>>()[..] else {

@@ -57,7 +57,7 @@ pub async fn create_backup(
     let partitions = workers.map_partitions(create_source, async |source, partition| {
         let path = build_partition_path(directory, partition);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            match source.save_partition(&workers, partition, min_versions[partition as usize], &path).await? {
+            match source.save_partition(&workers, partition, min_versions[partition], &path).await? {
                 Ok(record) => return Ok(record),
                 Err(error) => eprintln!("restarting partition {partition}: {error:#}"),
             }

@@ -68,7 +68,7 @@ impl Manifest {
         let manifest: Self = serde_json::from_value(document).with_context(describe_error)?;
         let ids = manifest.partitions.iter().map(|record| record.id);
         ensure!(
-            manifest.partition_count > 0 && ids.eq(0..manifest.partition_count),
+            manifest.partition_count > 0 && ids.eq(PartitionId::iter_all(manifest.partition_count)),
             "{}: it does not list each of {} partitions once",
             describe_error(),
             manifest.partition_count

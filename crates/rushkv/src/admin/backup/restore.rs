@@ -25,7 +25,7 @@ pub fn check_backup(options: &BackupOptions, is_json: bool) -> anyhow::Result<()
 fn check_files(options: &BackupOptions, manifest: &Manifest) -> anyhow::Result<()> {
     let workers = Workers::new("checking", manifest.partition_count, options).remove_rate_limit();
     let check_file = async |(): &mut (), partition| {
-        let record = &manifest.partitions[partition as usize];
+        let record = &manifest.partitions[partition];
         visit_commands(&options.directory, record, async |_, _| Ok(())).await?;
         workers.record_bytes(record.size_bytes as usize).await
     };
@@ -50,22 +50,18 @@ pub async fn restore_backup(
         (Workers::new("restoring", manifest.partition_count, options), client.get_config());
     let restore_file = async |client: &mut Client, partition| {
         let mut batch = Batch::default();
-        visit_commands(
-            &options.directory,
-            &manifest.partitions[partition as usize],
-            async |slot, command| {
-                if slot != batch.slot
-                    || batch.command_count >= BATCH_COMMANDS
-                    || batch.commands.len() >= BATCH_BYTES
-                {
-                    batch.send_commands(client, &workers).await?;
-                }
-                batch.slot = slot;
-                batch.command_count += 1;
-                batch.commands.extend_from_slice(command);
-                Ok(())
-            },
-        )
+        visit_commands(&options.directory, &manifest.partitions[partition], async |slot, command| {
+            if slot != batch.slot
+                || batch.command_count >= BATCH_COMMANDS
+                || batch.commands.len() >= BATCH_BYTES
+            {
+                batch.send_commands(client, &workers).await?;
+            }
+            batch.slot = slot;
+            batch.command_count += 1;
+            batch.commands.extend_from_slice(command);
+            Ok(())
+        })
         .await?;
         batch.send_commands(client, &workers).await
     };

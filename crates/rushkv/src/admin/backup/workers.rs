@@ -66,8 +66,8 @@ impl Workers {
             Builder::new_current_thread().enable_all().build()?.block_on(async {
                 let (mut state, mut results) = (create_state(), Vec::new());
                 loop {
-                    let partition = next_partition.fetch_add(1, Ordering::Relaxed);
-                    if partition >= self.partition_count || self.has_failed.load(Ordering::Relaxed) {
+                    let partition = PartitionId(next_partition.fetch_add(1, Ordering::Relaxed));
+                    if partition.0 >= self.partition_count || self.has_failed.load(Ordering::Relaxed) {
                         return Ok(results);
                     }
                     match process(&mut state, partition).await {
