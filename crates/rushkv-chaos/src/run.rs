@@ -218,7 +218,7 @@ impl<'a> Planner<'a> {
             self.remaining_faults = if faults.is_empty() { Fault::value_variants() } else { faults }.to_vec();
             self.remaining_faults.sort_by_cached_key(|_| self.random.draw_u64());
         }
-        // Short faults race with the eviction timeout, the lease and the grace period.
+        // Short faults race with the failure timeout, the lease and the fence.
         let max_duration_ms = (MAX_FAULT_DURATION.as_millis() as u64) >> self.random.draw_below(5);
         let duration = Duration::from_millis(self.random.draw_between(max_duration_ms / 4, max_duration_ms));
         Some((self.remaining_faults.pop()?, duration))

@@ -1,7 +1,7 @@
 //! The event loop. Each turn handles, in this order: job completions, peers, clients, the node's timers.
 //!
 //! Client work is limited per turn, and what remains waits in the sockets. Under overload, clients
-//! therefore get TCP backpressure while beacons and acknowledgements still flow every millisecond or two.
+//! therefore get TCP backpressure while probes and acknowledgements still flow every millisecond or two.
 
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
@@ -142,7 +142,7 @@ impl Host for RuntimeHost {
     }
 
     fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
-        // Prepares and beacons must not wait behind one system call per client.
+        // Prepares and probes must not wait behind one system call per client.
         if std::mem::take(&mut self.should_flush_peers_first) {
             self.peers.flush_connections(&mut self.counters);
         }

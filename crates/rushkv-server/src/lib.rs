@@ -17,7 +17,7 @@
 //!
 //! - `MOVED`, `TRYAGAIN` and `TIMEDOUT` answer only requests that have had no effect and never will.
 //! - The requests of one RESP connection take effect in order within a partition, and are answered in order.
-//! - A turn executes a bounded number of requests, so client load cannot starve beacons and acknowledgements.
+//! - A turn executes a bounded number of requests, so client load cannot starve probes and acknowledgements.
 
 mod blocking;
 mod clients;

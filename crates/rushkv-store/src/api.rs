@@ -103,7 +103,7 @@ pub enum Outcome<'a> {
     Read,
     /// The caller must append this payload at [`Call::next_version`], and reply when that version commits.
     Write(&'a [u8]),
-    /// The reply logs nothing but depends on a pending write. It needs that commit, and then the lease.
+    /// The reply logs nothing but depends on a pending write. It needs that commit, and the lease.
     WaitForCommit(Version),
     /// Nothing happened and there is no reply. Run the request again after [`StoreEvent::Ready`], before the
     /// next [`crate::Store::finish_turn`]. A ticket that is not used again needs no cleanup.

@@ -66,7 +66,7 @@ pub enum JobLane {
 /// Selects the connection that carries a frame, so that copies never delay replication.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FrameLane {
-    /// Replication, beacons and manager traffic.
+    /// Replication, probes and manager traffic.
     Control,
     /// Snapshot chunks.
     Bulk,

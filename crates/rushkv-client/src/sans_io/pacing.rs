@@ -2,7 +2,7 @@
 //!
 //! With many clients, each call travels in its own packet, and a server with a hot key runs out of packets
 //! per second long before it runs out of CPU. TCP does not react: every sender is far below its window. The
-//! queue then delays the server's beacons until it loses its leases. So a client that sees its reads queue
+//! queue then delays the server's answers to probes until it loses its roles. So a client that sees its reads queue
 //! up spaces its packets by a part of the queueing delay, and each packet carries more calls. See
 //! `journal/fleet.md`.
 
