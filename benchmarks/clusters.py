@@ -52,8 +52,8 @@ def add_tuning_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--tuning",
         choices=["none", "pinned", "io-uring", "both"],
-        default="both",
-        help="whether each event loop has its own core, and whether RushKV writes its log through io_uring",
+        default="none",
+        help="whether each event loop has its own core, and whether RushKV requires io_uring",
     )
 
 

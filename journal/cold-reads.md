@@ -86,3 +86,31 @@ primaries use about 85% of the device, so any other load queues them. The rows d
 
 Reads per miss rise as appends spread collections over the levels: 1.08 to 1.23 within a minute. With one partition they were
 1.5 from the start, which was not diagnosed.
+
+## Loads on the event loop
+
+With ten times the keys of `peak.json`, 20 to 35% of the requests miss right after the preload. The figures are from the scale model of
+`compaction-debt.md` at 100,000 ops/s, one run each, as p99 of reads / writes in ms.
+
+**Roofline.** A miss in the page cache needs about 13 filter probes and 10 index probes, each a miss of the processor's cache and of the TLB
+(0.3 µs in a virtual machine), and one copy, checksum and decompression of 16 KiB (6 µs): 13 µs. It took 140 µs on the read threads.
+Half of that was the search for the filter partition, and the creation of an iterator, for each table of level 0. A seventh was wake-ups.
+
+| Change | Result | Kept |
+|---|---|---|
+| Level 0 with unpartitioned filters and fewer tables, reused iterators, the lock-free block cache | 140 to 75-80 µs on the read threads. Measured only together | Yes |
+| Loads on the event loop | Loops and read threads together: 3.0 to 2.3 cores. 11 / 25 and 7.6 / 19 became 7.4 / 19 and 6.0 / 17 | Yes |
+| At most 4 instead of 16 per turn (six servers on 9 cores, 200,000 ops/s) | 1.5 / 4.4 against 1.6 / 4.9, and 3.5 / 8.5 against 2.3 / 7.8 with a cold cache | 10 |
+| Run them after the turn's output; at least 6 loads per job while loads need no device | Not measured alone | Yes |
+| Seven scans in eight do not fill the block cache | Within the noise | Yes |
+| Blocks of 8 KiB; no partitions in any level | Within the noise | No |
+| Huge pages at 1 GiB | The memory monitor splits them, or else shrinks the cache by a third | No |
+
+A miss still costs about 50 µs, four times the roofline, spread evenly over RocksDB's read path.
+
+The loop must never wait for the device. RocksDB's C API cannot replace its file system, and its "block cache only" mode would serve 3% of
+the loads. With `mmap`, an evicted page blocks and a bad sector is a signal. So the executable defines `pread`, which uses `RWF_NOWAIT`
+on the event loop. Workers create and drop the loop's iterator, since that takes the mutex of the database. The loop can still open a table that
+no load has used since a restart.
+
+Not built: writes without a prior read. A `SET` needs the old header for the key count, and to delete the elements of a collection.

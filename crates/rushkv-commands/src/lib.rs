@@ -17,6 +17,7 @@ mod error;
 mod execute;
 mod export;
 mod glob;
+mod growth;
 mod handlers;
 mod list;
 mod mutation;

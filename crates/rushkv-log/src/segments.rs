@@ -13,6 +13,9 @@ use crate::{BatchNumber, LogPosition, LogSettings};
 /// Preparation syncs after this many bytes, so that a batch's sync never queues behind a large write.
 const PREPARATION_CHUNK_BYTES: u64 = 1 << 20;
 const PREPARATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A log that has not been trimmed for this long is idle, and keeps only [`IDLE_SPARE_COUNT`] spares.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
+const IDLE_SPARE_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Segment {
@@ -61,6 +64,8 @@ pub(crate) struct SegmentPool {
     preparation_time: Instant,
     /// A moving estimate of the number of segments that are filled between two trims.
     demand_estimate: usize,
+    /// When the spares of a burst are removed, unless another trim comes first.
+    shrink_time: Instant,
 }
 
 impl SegmentPool {
@@ -91,6 +96,7 @@ impl SegmentPool {
             next_segment_bytes: settings.initial_segment_bytes.min(settings.segment_bytes),
             preparation_time: Instant::ZERO,
             demand_estimate: 0,
+            shrink_time: Instant::NEVER,
         };
         let first_segment = match pool.spares.pop() {
             // An interrupted preparation may have left files whose names are not durable.
@@ -133,13 +139,21 @@ impl SegmentPool {
 
     /// Returns the time at which [`Self::prepare_spare`] has work to do.
     pub fn get_deadline(&self) -> Instant {
+        self.get_preparation_deadline().min(self.shrink_time)
+    }
+
+    fn get_preparation_deadline(&self) -> Instant {
         let required_count = if self.live.len() > 2 { 2 } else { 1 };
         if self.spares.len() < required_count { self.preparation_time } else { Instant::NEVER }
     }
 
-    /// Starts the preparation of a spare segment if one is due.
+    /// Starts the preparation of a spare segment if one is due, or removes those of an idle log.
     pub fn prepare_spare(&mut self, host: &mut dyn Host) {
-        let deadline = self.get_deadline();
+        if self.shrink_time != Instant::NEVER && host.read_clock() >= self.shrink_time {
+            (self.demand_estimate, self.shrink_time) = (0, Instant::NEVER);
+            self.remove_spares(host, IDLE_SPARE_COUNT);
+        }
+        let deadline = self.get_preparation_deadline();
         if deadline == Instant::NEVER || host.read_clock() < deadline {
             return;
         }
@@ -176,6 +190,9 @@ impl SegmentPool {
         self.spares.extend(self.live.drain(..trimmed_count).map(|(_, segment)| segment));
         self.demand_estimate = trimmed_count.max(self.demand_estimate.saturating_sub(1));
         self.remove_spares(host, (self.demand_estimate + 3).min(self.settings.max_spare_segments));
+        if self.spares.len() > IDLE_SPARE_COUNT {
+            self.shrink_time = host.read_clock() + IDLE_TIMEOUT;
+        }
     }
 
     /// Removes the smallest spares until `retained_count` remain.

@@ -1,7 +1,8 @@
 //! The calls that the server makes on behalf of client requests.
 
 use rushkv_types::{
-    ClusterMap, Duration, EntryId, Instant, Member, PartitionId, ReplicaId, Version, WallTime, prefetch_value,
+    ClusterMap, Duration, EntryId, Instant, Member, PartitionId, ReplicaId, StoreId, Version, WallTime,
+    prefetch_value,
 };
 
 use crate::protocol::replica::{Replica, Role};
@@ -135,6 +136,18 @@ impl Replicator {
         primary.has_held_write = true;
         state.request_tick(&mut self.context);
         None
+    }
+
+    /// Returns a member of a served partition whose disk has no room for new data.
+    #[inline]
+    pub fn find_full_member(&mut self, partition: PartitionId) -> Option<StoreId> {
+        let context = &self.context;
+        if context.checkpoint.is_disk_full() {
+            return Some(context.member.store);
+        }
+        let (primary, _) = self.replicas.find_primary(partition).filter(|_| context.health.has_full_peer)?;
+        let mut members = primary.iter_required().map(|member| &context.peers[member.peer]);
+        members.find(|peer| peer.has_full_disk()).map(|peer| peer.member.store)
     }
 
     /// Logs and replicates `payload` at the version that [`Self::get_next_version`] returned.

@@ -13,6 +13,7 @@ use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
 use rushkv_metrics::Report;
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
+use rushkv_types::storage::{DiskSpace, Engine, Scan, SpaceLevel, Visit};
 use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, LARGE_OUTPUT_BYTES, TurnShare, WallTime};
 
 use crate::affinity::LoopCpu;
@@ -26,6 +27,7 @@ use crate::metrics::{Counters, LogWriteTimer};
 
 use crate::peers::Peers;
 use crate::security::Security;
+use crate::space::SpaceMonitor;
 use crate::stream::ReadBuffers;
 use crate::system::{self, read_clock, spawn_thread};
 
@@ -58,11 +60,11 @@ pub struct DriverSettings {
     pub fault_file: Option<PathBuf>,
     /// The core on which the event loop runs alone.
     pub loop_cpu: Option<LoopCpu>,
-    /// Submit log writes from the event loop instead of the log thread. It is off by default because the submission
-    /// updates the time of the file, for which a journaling file system may block the loop unless it is mounted with
-    /// `lazytime`, and because containers often forbid io_uring. Turn it on when cores are scarce: it saves a sixth
-    /// of a core at full load and shortens the tail of writes. See `journal/throughput.md`.
+    /// Submit log writes from the event loop instead of the log thread, which saves a sixth of a core at full load and
+    /// shortens the tail of writes. See `journal/throughput.md`.
     pub uses_io_uring: bool,
+    /// The source of [`Host::get_disk_space`].
+    pub space_monitor: Option<SpaceMonitor>,
 }
 
 /// Lets other threads control a running [`Driver`].
@@ -104,6 +106,9 @@ struct RuntimeHost {
     peers: Peers,
     clients: Clients,
     lanes: Lanes,
+    engine: Arc<dyn Engine + Send + Sync>,
+    disk_faults: Arc<DiskFaults>,
+    space_monitor: Option<SpaceMonitor>,
     ring: Option<WriteRing>,
     counters: Counters,
     /// The node is finishing its turn and has not yet written to a client.
@@ -139,6 +144,19 @@ impl Host for RuntimeHost {
         if let Err(write) = result {
             self.lanes.submit_job(JobLane::Log, write.into_job());
         }
+    }
+
+    fn scan_cached_object(&mut self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
+        !self.disk_faults.is_active() && self.engine.scan_cached_object(scan, visit)
+    }
+
+    fn record_engine_backlog(&mut self) {
+        self.engine.record_backlog();
+    }
+
+    fn get_disk_space(&mut self) -> DiskSpace {
+        let space = self.space_monitor.as_ref().map(SpaceMonitor::get_space).unwrap_or_default();
+        if self.disk_faults.is_full() { DiskSpace { level: SpaceLevel::Full, ..space } } else { space }
     }
 
     fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
@@ -219,6 +237,9 @@ impl Driver {
                 settings.max_clients,
             ),
             lanes: Lanes::new(storage, &mailbox, &disk_faults),
+            engine: storage.engine.clone(),
+            disk_faults,
+            space_monitor: settings.space_monitor,
             ring: ring.transpose()?,
             counters: Counters::default(),
             should_flush_peers_first: false,
@@ -333,6 +354,7 @@ impl Driver {
                 Message::ReportRequested(sender) => {
                     let mut report = host.counters.build_report(&host.peers, &host.clients);
                     describe_node(node, &mut report);
+                    host.space_monitor.iter().for_each(|monitor| monitor.describe_space(&mut report));
                     report.is_ready &= self.shutdown_deadline == Instant::NEVER;
                     sender.try_send(report).ok();
                 }

@@ -26,11 +26,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct DiskFaults {
     is_stalled: AtomicBool,
     log_delay_ms: AtomicU64,
+    is_full: AtomicBool,
 }
 
 impl DiskFaults {
     pub fn is_active(&self) -> bool {
         self.is_stalled.load(Relaxed) || self.log_delay_ms.load(Relaxed) > 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
     }
 
     /// Blocks the calling worker for as long as the active faults require.
@@ -63,10 +68,12 @@ pub(crate) struct NetworkFaults {
 
 fn apply_faults(text: &str, disk: &DiskFaults, mailbox: &Mailbox) {
     let (mut network, mut is_stalled, mut log_delay_ms) = (NetworkFaults::default(), false, 0);
+    let mut is_full = false;
     for line in text.lines() {
         match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] => {}
             ["stall-disk"] => is_stalled = true,
+            ["full-disk"] => is_full = true,
             ["delay-disk", value] if let Ok(delay_ms) = value.parse() => log_delay_ms = delay_ms,
             [verb @ ("block" | "block-send" | "block-receive"), peer] => {
                 if verb != "block-receive" {
@@ -80,6 +87,7 @@ fn apply_faults(text: &str, disk: &DiskFaults, mailbox: &Mailbox) {
         }
     }
     disk.is_stalled.store(is_stalled, Relaxed);
+    disk.is_full.store(is_full, Relaxed);
     disk.log_delay_ms.store(log_delay_ms, Relaxed);
     mailbox.post_message(Message::FaultsChanged(network));
     tracing::warn!(faults = text.trim(), "injected faults changed");

@@ -12,6 +12,7 @@ use crate::disk::FileDisk;
 
 use crate::delays::DelayLogger;
 use crate::faults::DiskFaults;
+use crate::idle_priority::IdlePriority;
 use crate::mailbox::{Mailbox, Message};
 use crate::system::{lower_thread_priority, read_clock, request_time_slice, spawn_thread};
 
@@ -107,7 +108,11 @@ impl Lane {
         while let Some(job) = self.wait_for_job() {
             let start_time = read_clock();
             self.faults.delay_job(self.settings.lane);
-            self.mailbox.post_message(Message::JobFinished(job(self.storage.borrow_storage())));
+            let priority = (self.settings.lane == JobLane::Bulk).then(IdlePriority::enter);
+            let output = job(self.storage.borrow_storage());
+            // The event loop needs the locks of the mailbox and of the queue.
+            drop(priority);
+            self.mailbox.post_message(Message::JobFinished(output));
             if let Some(logger) = &mut delay_logger {
                 logger.record_work(self.settings.thread_name, read_clock() - start_time);
             }

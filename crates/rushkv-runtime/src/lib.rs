@@ -15,6 +15,7 @@ mod engine;
 mod event_loop;
 mod faults;
 pub mod http;
+mod idle_priority;
 mod lanes;
 mod listener;
 mod logging;
@@ -24,6 +25,7 @@ mod monitoring;
 
 mod peers;
 pub mod security;
+mod space;
 mod stream;
 mod system;
 mod write_ring;
@@ -34,11 +36,14 @@ pub use data_directory::DataDirectory;
 pub use disk::FileDisk;
 pub use engine::{EngineSettings, RocksEngine};
 pub use event_loop::{Driver, DriverHandle, DriverSettings};
+pub use idle_priority::enable_idle_priority;
 pub use lanes::SharedStorage;
 pub use listener::{
     ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, bind_listener, compute_max_clients,
 };
 pub use logging::LogWriter;
 pub use monitoring::serve_monitoring;
+pub use space::SpaceMonitor;
 pub use stream::{ReadBuffers, Stream};
 pub use system::{generate_random_bytes, raise_file_limit};
+pub use write_ring::check_io_uring;

@@ -21,6 +21,20 @@ use crate::system::read_clock;
 const MAX_WRITE_BYTES: usize = 256 << 10;
 const RESUBMIT_INTERVAL: Duration = Duration::from_millis(1);
 
+/// Fails if the kernel lacks io_uring, or forbids it to this process.
+pub fn check_io_uring() -> io::Result<()> {
+    create_ring().map(drop)
+}
+
+fn create_ring() -> io::Result<IoUring> {
+    let ring = IoUring::builder().setup_coop_taskrun().build(1);
+    let ring = ring.map_err(|error| io::Error::other(format!("io_uring is unavailable: {error}")))?;
+    // The kernel's worker threads would otherwise ignore the cores to which this process is restricted.
+    let cpus = list_allowed_cpus().map_err(io::Error::other)?;
+    ring.submitter().register_iowq_aff(&build_libc_set(&cpus))?;
+    Ok(ring)
+}
+
 /// Runs one [`SyncedWrite`] at a time.
 pub(crate) struct WriteRing {
     ring: IoUring,
@@ -35,12 +49,8 @@ pub(crate) struct WriteRing {
 impl WriteRing {
     /// Creates a ring whose completions wake the poll of `registry`.
     pub fn new(disk: Arc<FileDisk>, faults: Arc<DiskFaults>, registry: &Registry) -> io::Result<Self> {
-        let ring = IoUring::builder().setup_coop_taskrun().build(1);
-        let ring = ring.map_err(|error| io::Error::other(format!("io_uring is unavailable: {error}")))?;
+        let ring = create_ring()?;
         registry.register(&mut SourceFd(&ring.as_raw_fd()), Source::Mailbox.into(), Interest::READABLE)?;
-        // The kernel's worker threads would otherwise ignore the cores to which this process is restricted.
-        let cpus = list_allowed_cpus().map_err(io::Error::other)?;
-        ring.submitter().register_iowq_aff(&build_libc_set(&cpus))?;
         let buffer = vec![0; MAX_WRITE_BYTES + DIRECT_ALIGNMENT].leak();
         let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
         Ok(Self {

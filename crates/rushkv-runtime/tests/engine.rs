@@ -1,15 +1,20 @@
 //! The contract of [`Engine`], checked for RocksDB and for the in-memory engine that the simulator uses.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use rushkv_runtime::{EngineSettings, RocksEngine};
 use rushkv_store::MemoryEngine;
 use rushkv_types::Random;
 use rushkv_types::storage::{AppendPart, Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, WriteBatch};
+use rustix::fs::{Advice, fadvise};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
-const SETTINGS: EngineSettings = EngineSettings { block_cache_bytes: 8 << 20, uses_direct_io: false };
+const SETTINGS: EngineSettings =
+    EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 4 << 20, uses_direct_io: false };
 
 /// Half of the keys are about as long as an object prefix, so that some scans stay within one prefix.
 fn draw_key(random: &mut Random) -> Vec<u8> {
@@ -135,8 +140,7 @@ fn a_staging_link_left_by_a_crash_does_not_damage_the_live_table() {
         }
     };
     write_key(b"first", false);
-    let mut paths = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
-    let table_path = paths.find(|path| path.extension().is_some_and(|extension| extension == "sst")).unwrap();
+    let table_path = list_tables(directory.path()).remove(0);
     for (file_name, is_import) in [("batch.staging", false), ("import.0", true)] {
         std::fs::hard_link(&table_path, directory.path().join(file_name)).unwrap();
         write_key(b"second", is_import);
@@ -176,7 +180,108 @@ fn concurrent_imports_survive_a_restart() {
 fn import_respects_its_rate_limit() {
     let directory = tempfile::tempdir().unwrap();
     let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
-    let start_time = std::time::Instant::now();
+    let start_time = Instant::now();
     import_values(&engine, 1, Some(10_000_000));
     assert!(start_time.elapsed().as_millis() >= 190);
+}
+
+fn build_object_key(index: u32) -> Vec<u8> {
+    [&[1; OBJECT_PREFIX_BYTES - 4][..], &index.to_be_bytes(), &[1]].concat()
+}
+
+/// Sets each object of `indexes` to incompressible bytes that depend on `seed`, or deletes it without one.
+fn write_objects(engine: &RocksEngine, indexes: impl Iterator<Item = u32>, seed: Option<u64>) {
+    let (mut batch, mut random) = (WriteBatch::default(), seed.map(Random::new));
+    for index in indexes {
+        let value: Option<Vec<u8>> =
+            random.as_mut().map(|random| (0..128).flat_map(|_| random.draw_u64().to_le_bytes()).collect());
+        batch.push_operation(&[&build_object_key(index)], value.as_deref());
+    }
+    engine.write_batch(&batch).unwrap();
+}
+
+/// Returns the values of an object, or `None` if `is_inline` is set and the scan needs a worker.
+fn scan_object(engine: &RocksEngine, index: u32, is_inline: bool) -> Option<Vec<Vec<u8>>> {
+    let (start, mut values) = (build_object_key(index), Vec::new());
+    let end = [&start[..OBJECT_PREFIX_BYTES], &[2]].concat();
+    let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: None };
+    let mut collect_value = |_: &[u8], value: &[u8]| {
+        values.push(value.to_vec());
+        true
+    };
+    let is_complete = match is_inline {
+        true => engine.scan_cached_object(scan, &mut collect_value),
+        false => engine.scan_range(scan, &mut collect_value).is_ok(),
+    };
+    is_complete.then_some(values)
+}
+
+fn list_tables(directory: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension() == Some("sst".as_ref())).collect()
+}
+
+#[test]
+fn reused_iterators_see_every_finished_write() {
+    // A file system in memory does not support reads that fail instead of blocking.
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (engine, mut inline_count) = (RocksEngine::open(directory.path(), SETTINGS).unwrap(), 0);
+    for seed in 0..30 {
+        write_objects(&engine, 0..20, (seed % 4 != 3).then_some(seed));
+        for index in 0..20 {
+            let inline_values = scan_object(&engine, index, true);
+            let expected = Vec::from_iter(engine.get_value(&build_object_key(index)).unwrap());
+            assert_eq!(scan_object(&engine, index, false).as_ref(), Some(&expected));
+            inline_count +=
+                usize::from(inline_values.inspect(|values| assert_eq!(*values, expected)).is_some());
+        }
+    }
+    assert!(inline_count >= 300, "only {inline_count} of 600 scans ran inline");
+}
+
+#[test]
+fn an_inline_scan_refuses_data_outside_the_page_cache() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
+    write_objects(&engine, 0..20_000, Some(1));
+    let mut refusal_count = 0;
+    // The read that a refused scan starts may finish before the kernel gives up on it.
+    for index in (0..20_000).step_by(1_000) {
+        scan_object(&engine, index + 500, false).unwrap();
+        for path in list_tables(directory.path()) {
+            fadvise(File::open(path).unwrap(), 0, None, Advice::DontNeed).unwrap();
+        }
+        refusal_count += usize::from(scan_object(&engine, index, true).is_none());
+        assert_eq!(scan_object(&engine, index, false).unwrap().len(), 1);
+    }
+    assert!(refusal_count > 0);
+}
+
+#[test]
+fn an_idle_engine_returns_the_space_of_deleted_data() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
+    let wait_for_size = |max_bytes: u64| {
+        let measure_bytes = || -> u64 {
+            list_tables(directory.path()).iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+        };
+        let deadline = Instant::now() + Duration::from_secs(90);
+        while measure_bytes() > max_bytes {
+            assert!(
+                Instant::now() < deadline,
+                "the tables have {} bytes, expected {max_bytes}",
+                measure_bytes()
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    write_objects(&engine, 0..9_000, Some(1));
+    write_objects(&engine, (0..9_000).step_by(2), None);
+    wait_for_size(5_000_000);
+    let mut batch = WriteBatch::default();
+    batch.delete_range(build_object_key(2_000)..build_object_key(9_000));
+    engine.write_batch(&batch).unwrap();
+    wait_for_size(1_500_000);
+    let value_counts = [0, 1, 2_001].map(|index| scan_object(&engine, index, false).unwrap().len());
+    assert_eq!(value_counts, [0, 1, 0]);
 }

@@ -151,6 +151,14 @@ impl Server {
         let predecessors = self.waiting.get_predecessors(origin, partition);
         let wait = match predecessors.is_any_parked {
             true => Some(Wait::Predecessor),
+            // Otherwise new writes would take the capacity for which others have waited.
+            false
+                if self.waiting.has_queue(Wait::WriteCapacity(partition))
+                    && frames.len() < LARGE_TRANSFER_BYTES
+                    && request.is_write() =>
+            {
+                Some(Wait::WriteCapacity(partition))
+            }
             false => self.attempt_request(host, &request, predecessors.is_any_uncommitted),
         };
         if let Some(wait) = wait {
@@ -192,6 +200,7 @@ impl Server {
             return wait;
         }
         match self.replicator.get_route(*partition, header.ready_at, request.is_write()) {
+            Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::Redirect(_) => {

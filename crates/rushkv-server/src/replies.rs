@@ -5,7 +5,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, Slot, Version};
 
 use crate::Server;
-use crate::request::{Destination, Origin};
+use crate::request::{Destination, Origin, Request, RequestHeader};
 use crate::topology::split_address;
 
 impl Server {
@@ -86,6 +86,25 @@ impl Server {
             origin,
             format!("{code} partition {partition} {reason}; the request was not applied"),
         );
+    }
+
+    /// Refuses `request` if it may add data and a member has a full disk, and returns whether it did. Clients do not
+    /// retry this error. A request with a ticket may already have logged fragments, and continues.
+    #[inline]
+    pub(crate) fn refuse_new_data(&mut self, host: &mut dyn Host, request: &Request<'_>) -> bool {
+        let RequestHeader { origin, partition, ticket, .. } = request.header;
+        let Some(store) = self.replicator.find_full_member(partition) else { return false };
+        if ticket.is_some() || !request.commands.iter().any(|command| command.may_add_data()) {
+            return false;
+        }
+        host.count_event("server_full_disk_refusal");
+        let record = self.replicator.get_map().stores.get(&store);
+        let address = record.map_or("a member", |record| &record.info.client_address);
+        let message = format!(
+            "OOM the disk of {address} is full, so partition {partition} only reads and deletes; the request was not applied"
+        );
+        self.send_error(host, origin, message);
+        true
     }
 
     /// Sends the client to the primary in the map. The request has had no effect and never will.

@@ -450,6 +450,9 @@ impl Node for Server {
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
         self.run_scheduled_connections(host);
+        if self.store.is_write_throttled() {
+            host.record_engine_backlog();
+        }
         if self.store.is_mostly_unpersisted() {
             self.replicator.ensure_checkpoint();
         }
@@ -458,9 +461,10 @@ impl Node for Server {
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
         self.start_long_requests();
-        let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
         let departure_deadline = self.announce_departures();
         self.flush_clients(host);
+        // No output of this turn waits for its loads and its eviction.
+        let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
 
         let turn_duration = host.read_clock() - started_at;
         // Frames and large replies can saturate a server whose execution stays within its budget.

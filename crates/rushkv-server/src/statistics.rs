@@ -89,6 +89,11 @@ impl ServerStatistics {
             counter("client_output_bytes", "Bytes sent to clients.", self.output_bytes),
             counter("cache_hits", "Request attempts that needed no load.", store.hit_count),
             counter("cache_misses", "Request attempts that needed a load.", store.miss_count),
+            counter(
+                "cache_inline_loads",
+                "Loads that the event loop read from the page cache.",
+                store.inline_load_count,
+            ),
             counter("cache_evictions", "Objects and chunks evicted from the cache.", store.eviction_count),
             counter("swept_keys", "Expired keys deleted by the sweep.", store.swept_key_count),
             gauge("cache_bytes", "Memory of the object cache.", store.used_bytes as u64),

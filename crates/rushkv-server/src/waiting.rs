@@ -8,7 +8,7 @@
 //! Later ones wait for it as their predecessor. Requests for other partitions pass, and their replies are
 //! delayed in the connection's reply queue. Native calls have no order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hashbrown::hash_map::Entry;
 use rushkv_store::{KeyPage, Ticket};
@@ -80,6 +80,9 @@ pub(crate) struct WaitingRequests {
     queues: BTreeMap<Wait, WaitQueue>,
     /// The queues whose first request should be tried again.
     woken: VecDeque<Wait>,
+    /// The same for [`Wait::WriteCapacity`], by the arrival of the first request. Partitions compete for the capacity
+    /// of the engine, and in any fixed order the last ones would starve.
+    woken_writes: BTreeSet<(Instant, Wait)>,
     loading: HashMap<Ticket, ParkedRequest>,
     /// Requests that wait only for turn budget.
     pub runnable: VecDeque<ParkedRequest>,
@@ -100,6 +103,7 @@ impl WaitingRequests {
         Self {
             queues: BTreeMap::new(),
             woken: VecDeque::new(),
+            woken_writes: BTreeSet::new(),
             loading: create_hash_map(seed),
             runnable: VecDeque::new(),
             blocked: BlockedRequests::default(),
@@ -132,7 +136,7 @@ impl WaitingRequests {
     /// Returns whether any request is ready for another attempt.
     #[inline]
     pub(crate) fn has_woken(&self) -> bool {
-        !self.woken.is_empty() || !self.runnable.is_empty()
+        !self.woken.is_empty() || !self.woken_writes.is_empty() || !self.runnable.is_empty()
     }
 
     #[inline]
@@ -232,7 +236,14 @@ impl WaitingRequests {
         if let Some(queue) = self.queues.get_mut(&wait)
             && !std::mem::replace(&mut queue.is_woken, true)
         {
-            self.woken.push_back(wait);
+            self.schedule_queue(wait);
+        }
+    }
+
+    fn schedule_queue(&mut self, wait: Wait) {
+        match (wait, self.queues[&wait].requests.front()) {
+            (Wait::WriteCapacity(_), Some(first)) => _ = self.woken_writes.insert((first.held_since, wait)),
+            _ => self.woken.push_back(wait),
         }
     }
 
@@ -283,12 +294,12 @@ impl WaitingRequests {
             return Some((request, None));
         }
         loop {
-            let wait = self.woken.pop_front()?;
+            let wait = self.woken.pop_front().or_else(|| Some(self.woken_writes.pop_first()?.1))?;
             let Some(queue) = self.queues.get_mut(&wait).filter(|queue| queue.is_woken) else { continue };
             let request = queue.requests.pop_front().expect("a stored queue is not empty");
             match queue.requests.is_empty() {
                 true => drop(self.queues.remove(&wait)),
-                false => self.woken.push_back(wait),
+                false => self.schedule_queue(wait),
             }
             return Some((request, Some(wait)));
         }
@@ -531,6 +542,17 @@ mod tests {
         waiting.wake_output_waiters(connection, Instant(9));
         let request = waiting.runnable.pop_front().unwrap();
         assert_eq!((request.held_since, request.output_ready_at), (Instant(1), Instant(9)));
+    }
+
+    #[test]
+    fn partitions_get_write_capacity_in_the_order_of_their_writes() {
+        let mut waiting = WaitingRequests::new(1);
+        for (partition, arrival) in [(0, 3), (0, 5), (1, 1), (1, 2), (1, 4)] {
+            waiting.enqueue_request(Wait::WriteCapacity(PartitionId(partition)), create_request(arrival));
+        }
+        (0..2).for_each(|index| waiting.wake_partition(PartitionId(index)));
+        let woken = std::iter::from_fn(|| waiting.pop_woken_request());
+        assert!(woken.map(|(request, _)| request.header.received_at.0).eq(1..=5));
     }
 
     #[test]

@@ -169,6 +169,8 @@ pub struct StoreStatistics {
     pub hit_count: u64,
     /// The number of request attempts that started or joined a load.
     pub miss_count: u64,
+    /// The number of loads that ran on the event loop.
+    pub inline_load_count: u64,
     /// The number of objects and chunks that were evicted.
     pub eviction_count: u64,
     /// The number of keys that the sweep deleted.

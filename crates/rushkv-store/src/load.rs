@@ -5,7 +5,8 @@
 
 use rushkv_commands::{Header, Key, Keyspace};
 use rushkv_types::ReplicaId;
-use rushkv_types::storage::{Engine, Scan, StorageResult};
+use rushkv_types::driver::Host;
+use rushkv_types::storage::{Engine, Scan, StorageResult, Visit};
 
 use crate::Ticket;
 use crate::cache::Cache;
@@ -17,6 +18,8 @@ use crate::object::{OwnedHeader, Workspace};
 /// A page ends early once it has this many bytes per requested element, or [`MAX_PAGE_BYTES`].
 const PAGE_BYTES_PER_ELEMENT: usize = 2048;
 const MAX_PAGE_BYTES: usize = 2 << 20;
+/// The event loop leaves a larger object to a job.
+const MAX_INLINE_BYTES: usize = 128 << 10;
 
 /// Up to `limit` elements from one end of `start..end`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,13 +85,7 @@ impl Load {
         replica: ReplicaId,
         whole_load_elements: usize,
     ) -> StorageResult<Loaded> {
-        let mut header_key = Vec::new();
-        layout::write_header_key(
-            &mut header_key,
-            replica,
-            self.get_key(),
-            layout::compute_position(&self.name),
-        );
+        let header_key = self.build_header_key(replica);
         if let Some(request) = &self.page {
             return read_page(engine, &header_key, request).map(Loaded::Page);
         }
@@ -100,7 +97,42 @@ impl Load {
                 return Ok(Loaded::Header(header.map(OwnedHeader::new), None));
             }
         }
-        read_object(engine, &header_key, whole_load_elements)
+        read_object(|scan, visit| engine.scan_range(scan, visit), &header_key, whole_load_elements)
+    }
+
+    /// Like [`Self::read_engine`], but on the event loop. Returns `None` if a job must do it, which also reports errors.
+    pub fn read_inline(
+        &self,
+        host: &mut dyn Host,
+        replica: ReplicaId,
+        whole_load_elements: usize,
+    ) -> Option<Loaded> {
+        if self.page.is_some() {
+            return None;
+        }
+        let mut is_complete = false;
+        let run_scan = |scan: Scan<'_>, visit: Visit<'_>| {
+            let mut byte_count = 0;
+            is_complete = host.scan_cached_object(scan, &mut |key, value| {
+                byte_count += key.len() + value.len();
+                byte_count <= MAX_INLINE_BYTES && visit(key, value)
+            }) && byte_count <= MAX_INLINE_BYTES;
+            Ok(())
+        };
+        read_object(run_scan, &self.build_header_key(replica), whole_load_elements)
+            .ok()
+            .filter(|_| is_complete)
+    }
+
+    fn build_header_key(&self, replica: ReplicaId) -> Vec<u8> {
+        let mut header_key = Vec::new();
+        layout::write_header_key(
+            &mut header_key,
+            replica,
+            self.get_key(),
+            layout::compute_position(&self.name),
+        );
+        header_key
     }
 }
 
@@ -144,7 +176,11 @@ fn is_loaded_whole(header: Header<'_>, whole_load_elements: usize) -> bool {
 }
 
 /// Reads the header at `header_key`, and the elements of a small collection, with one scan.
-fn read_object(engine: &dyn Engine, header_key: &[u8], whole_load_elements: usize) -> StorageResult<Loaded> {
+fn read_object(
+    run_scan: impl FnOnce(Scan<'_>, Visit<'_>) -> StorageResult<()>,
+    header_key: &[u8],
+    whole_load_elements: usize,
+) -> StorageResult<Loaded> {
     let request =
         PageRequest { start: Vec::new(), end: None, is_reverse: false, limit: whole_load_elements + 1 };
     let scan = Scan {
@@ -154,7 +190,7 @@ fn read_object(engine: &dyn Engine, header_key: &[u8], whole_load_elements: usiz
         snapshot: None,
     };
     let (mut header, mut builder) = (Ok(None), None);
-    engine.scan_range(scan, &mut |key, value| {
+    run_scan(scan, &mut |key, value| {
         if let Some(element) = key.get(header_key.len() + 1..) {
             return builder
                 .as_mut()

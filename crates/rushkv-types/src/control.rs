@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::storage::DiskSpace;
 use crate::survey::{SurveyReport, SurveyRequest};
 use crate::{
     Address, ClusterId, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo, WallTime,
@@ -89,6 +90,8 @@ pub struct StoreReport {
     pub replaced_replica_count: u64,
     /// Clients send more than the server can execute, so the rates show its capacity and not the demand.
     pub is_saturated: bool,
+    /// The state of the disk.
+    pub disk_space: DiskSpace,
 }
 
 /// The state of one partition, as its primary sees it.

@@ -5,7 +5,7 @@
 
 use std::any::Any;
 
-use crate::storage::{Storage, StorageResult};
+use crate::storage::{DiskSpace, Scan, Storage, StorageResult, Visit};
 use crate::{Instant, WallTime};
 
 /// Identifies a client connection. A driver never reuses an id within one run of a node.
@@ -111,6 +111,19 @@ pub trait Host {
     /// Performs `write` like a job of [`JobLane::Log`]. That lane must be idle, so a driver may bypass it.
     fn submit_write(&mut self, write: SyncedWrite) {
         self.submit_job(JobLane::Log, write.into_job());
+    }
+
+    /// Calls [`crate::storage::Engine::scan_cached_object`], or returns false.
+    fn scan_cached_object(&mut self, _scan: Scan<'_>, _visit: Visit<'_>) -> bool {
+        false
+    }
+
+    /// Calls [`crate::storage::Engine::record_backlog`].
+    fn record_engine_backlog(&mut self) {}
+
+    /// Returns the latest measurement of the disk.
+    fn get_disk_space(&mut self) -> DiskSpace {
+        DiskSpace::default()
     }
 
     /// Writes a prefix of `bytes` and returns its length. A short write is followed by

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::ReplicaId;
 
 /// The reason why a storage operation failed.
@@ -53,6 +55,27 @@ pub trait Disk {
     fn sync_directory(&self) -> StorageResult<()>;
 }
 
+/// How close the disk of a server is to being full.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SpaceLevel {
+    /// There is room to grow.
+    #[default]
+    Ample,
+    /// The data can grow by less than a quarter.
+    Low,
+    /// Only the reserve for deletions, compactions and restarts is left, so writes that add data are refused.
+    Full,
+}
+
+/// The latest measurement of the disk of a server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    /// The assessment.
+    pub level: SpaceLevel,
+    /// The free bytes of the file system, or `None` if the driver does not measure them.
+    pub free_bytes: Option<u64>,
+}
+
 /// Identifies a point-in-time view of the engine. It does not survive a restart.
 pub type SnapshotId = u64;
 
@@ -69,6 +92,9 @@ pub struct Scan<'a> {
     pub snapshot: Option<SnapshotId>,
 }
 
+/// Receives each key and value of a scan, and returns whether to continue.
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
 /// Adds one part to an engine write. Its keys follow those of the earlier parts.
 pub type AppendPart<'a> = &'a mut dyn FnMut(&WriteBatch) -> StorageResult<()>;
 
@@ -81,6 +107,11 @@ pub trait Engine {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>>;
     /// Calls `visit` with each key and value in the range, until it returns false.
     fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()>;
+    /// Like [`Self::scan_range`] for all keys that start with a key of one object, but never blocks. Returns false,
+    /// possibly after some calls of `visit`, if the scan fails or needs the device.
+    fn scan_cached_object(&self, _scan: Scan<'_>, _visit: Visit<'_>) -> bool {
+        false
+    }
     /// Applies all `parts` as one atomic write, which is durable on success and absent after `NoSpace`. Parts keep
     /// the memory of a large write small. While `parts` runs, reads see the state before the write.
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()>;
@@ -99,6 +130,8 @@ pub trait Engine {
     fn close_snapshot(&self, snapshot: SnapshotId);
     /// Returns the approximate number of stored bytes in `start..end`.
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64;
+    /// Records that clients wait for engine writes, so that these and compaction get priority. It does not block.
+    fn record_backlog(&self) {}
 }
 
 /// The length of the prefix that [`get_replica_prefix`] returns.

@@ -185,6 +185,9 @@ pub struct ServerStatus {
     pub operation_rate: u64,
     /// The approximate size of its replicas.
     pub size_bytes: u64,
+    /// The free space of its disk, while it is up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub free_bytes: Option<u64>,
     /// How much longer a server that started or failed recently must work before the balancer uses it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stable_in_seconds: Option<u64>,

@@ -5,6 +5,7 @@ mod leaderless;
 mod managers;
 mod messages;
 mod requests;
+mod space;
 mod status;
 
 use rushkv_types::SLOT_COUNT;

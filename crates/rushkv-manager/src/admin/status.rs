@@ -7,6 +7,7 @@ use rushkv_types::{Address, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
 use super::health::add_health;
 use super::managers::is_group_complete;
+use super::space::{describe_exhausted_disks, list_space_warnings};
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
@@ -33,6 +34,7 @@ pub fn build_status(
                 .to_owned(),
         );
     }
+    warnings.extend(list_space_warnings(view));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {
         warnings.push(format!(
@@ -130,6 +132,7 @@ fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<S
             host: record.info.host.clone(),
             zone: record.info.zone.clone(),
             state: state.to_owned(),
+            free_bytes: activity.report.disk_space.free_bytes.filter(|_| activity.is_up),
             ..totals.unwrap_or_default()
         })
     });
@@ -175,6 +178,9 @@ fn diagnose_partition(
     is_serving: bool,
 ) -> Option<String> {
     let configuration = &view.state.map.partitions[partition];
+    if let Some(cause) = describe_exhausted_disks(view, partition) {
+        return Some(format!("{}: {cause}", if is_serving { "degraded" } else { "not serving" }));
+    }
     match assess_partition(view, partition) {
         Assessment::NotNeeded => {}
         Assessment::Possible { .. } => {
@@ -268,7 +274,7 @@ fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, eviden
     )
 }
 
-fn join_addresses(view: &ClusterView, stores: &[StoreId]) -> String {
+pub(super) fn join_addresses(view: &ClusterView, stores: &[StoreId]) -> String {
     let mut addresses: Vec<_> = stores.iter().map(|store| view.state.get_address(*store)).collect();
     addresses.sort_unstable();
     addresses.join(", ")

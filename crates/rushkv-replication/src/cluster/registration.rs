@@ -223,6 +223,7 @@ impl Replicator {
             primaries,
             replaced_replica_count: context.copies.replaced_replica_count,
             is_saturated: context.health.saturation.is_saturated(context.get_run_time()),
+            disk_space: context.checkpoint.disk_space,
         }
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct SelfReport {
     pub is_saturated: bool,
     /// The engine is so far behind the log that new writes must wait.
     pub is_backlogged: bool,
+    /// The disk has only its reserve left, so writes that add data must be refused.
+    pub is_disk_full: bool,
     /// The latest and the largest recent latency of log writes, rounded up, or 0 before the first write.
     pub disk_latency_ms: u8,
     pub disk_peak_ms: u8,

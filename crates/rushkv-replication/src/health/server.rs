@@ -47,6 +47,8 @@ pub(crate) struct ServerHealth {
     pub placement_pending_until: RunTime,
     /// Some peer needs backpressure, so writes must check the members of their partition.
     pub has_backlogged_peer: bool,
+    /// The same for a full disk.
+    pub has_full_peer: bool,
     pub has_watched_peer: bool,
     /// A primary has found a late member or disk since the last classification.
     pub has_new_lag: bool,
@@ -75,6 +77,7 @@ impl Context {
             is_isolated: self.is_isolated(),
             is_saturated: self.health.saturation.is_saturated(now),
             is_backlogged: self.checkpoint.is_backlogged(&self.settings),
+            is_disk_full: self.checkpoint.is_disk_full(),
             disk_latency_ms: disk.get_latest().map_or(0, round_up_milliseconds),
             disk_peak_ms: round_up_milliseconds(disk.get_peak(now)),
         }
@@ -167,7 +170,7 @@ impl Context {
     fn update_peer_health(&mut self, max_floor: Duration) -> bool {
         let (now, timeouts) = (self.get_run_time(), self.settings.timeouts);
         let (mut has_changes, mut watched_count, mut late_count) = (false, 0, 0);
-        self.health.has_backlogged_peer = false;
+        (self.health.has_backlogged_peer, self.health.has_full_peer) = (false, false);
         for position in 0..self.peers.linked.len() {
             let index = self.peers.linked[position];
             let monitor = &self.peers[index].monitor;
@@ -192,6 +195,7 @@ impl Context {
                 has_changes = true;
             }
             self.health.has_backlogged_peer |= peer.needs_backpressure();
+            self.health.has_full_peer |= peer.has_full_disk();
             if peer.is_current && peer.monitor.is_watched(now) {
                 watched_count += 1;
                 late_count += usize::from(!peer.monitor.is_prompt(now));

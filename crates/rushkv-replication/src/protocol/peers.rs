@@ -59,6 +59,10 @@ impl Peer {
         self.monitor.report.is_backlogged && self.health.is_working()
     }
 
+    pub fn has_full_disk(&self) -> bool {
+        self.monitor.report.is_disk_full && self.health.is_working()
+    }
+
     #[inline]
     pub fn handle_header(&mut self, header: &FrameHeader, clock: &Clock, revision: u64) -> HeaderChanges {
         let FrameHeader { sent_at, echo, .. } = *header;

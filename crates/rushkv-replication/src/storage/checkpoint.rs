@@ -4,8 +4,8 @@
 use rushkv_log::{BatchNumber, LogPosition};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{
-    ApplyPayloads, Engine, SnapshotId, StorageError, StorageResult, WriteBatch, get_replica_range,
-    is_continued_payload,
+    ApplyPayloads, DiskSpace, Engine, SnapshotId, SpaceLevel, StorageError, StorageResult, WriteBatch,
+    get_replica_range, is_continued_payload,
 };
 use rushkv_types::{ClusterId, Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
 use serde_bytes::ByteBuf;
@@ -23,6 +23,12 @@ use crate::storage::catalog::{
 };
 use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
 
+/// Writes wait while the unapplied entries have this many times [`ReplicationSettings::checkpoint_bytes`].
+const MAX_UNAPPLIED_CHECKPOINTS: u64 = 3;
+/// A longer checkpoint has met a fault, and predicts nothing about the next.
+const MAX_EXPECTED_DURATION: Duration = Duration::from_secs(10);
+/// Memory is released in steps. The local primaries would use up a small one before the other members learn of it.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(300);
 const NO_SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long the space of a retired replica may stay in use, so that many retirements share one write.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
@@ -75,10 +81,15 @@ pub(crate) struct CheckpointState {
     pub logged_bytes: u64,
     /// The bytes that the checkpoint in progress covers.
     captured_bytes: u64,
+    /// The part of the memory for entries that may not be used yet. See [`Self::release_memory`].
+    withheld_bytes: u64,
+    /// The duration of the previous checkpoint, or half of the previous value if that is more.
+    expected_duration: Duration,
     pub has_changes: bool,
     pub is_requested: bool,
     pub has_due_digest: bool,
     pub is_out_of_space: bool,
+    pub disk_space: DiskSpace,
     /// A stored position before which the log has not been trimmed yet.
     stored_position: Option<LogPosition>,
     retired: Vec<ReplicaId>,
@@ -105,13 +116,32 @@ impl CheckpointState {
     /// Returns whether the engine is so far behind that the partitions of this server must hold new writes.
     #[inline]
     pub fn is_backlogged(&self, settings: &ReplicationSettings) -> bool {
-        self.get_unapplied_bytes() >= settings.checkpoint_bytes * 3
+        self.get_unapplied_bytes() + self.withheld_bytes
+            >= settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS
+    }
+
+    /// Releases the memory that the checkpoint in progress leaves for new entries in step with its expected progress.
+    /// Writers that outrun the engine are thus slowed evenly, instead of being stopped until it ends.
+    fn release_memory(&mut self, now: RunTime, settings: &ReplicationSettings) {
+        let free_bytes =
+            (settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS).saturating_sub(self.captured_bytes);
+        let step_count = (now - self.captured_at).as_millis() / RELEASE_INTERVAL.as_millis();
+        let elapsed = RELEASE_INTERVAL.saturating_mul(step_count as u32);
+        self.withheld_bytes = match self.stage {
+            Stage::Idle => 0,
+            _ => compute_withheld_bytes(free_bytes / 8 * 7, elapsed, self.expected_duration),
+        };
     }
 
     /// Returns whether the engine is so far behind that the server must stop accepting entries.
     #[inline]
     pub fn is_overfull(&self, settings: &ReplicationSettings) -> bool {
         self.get_unapplied_bytes() > settings.checkpoint_bytes * 4 + (64 << 20)
+    }
+
+    #[inline]
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_space.level == SpaceLevel::Full
     }
 
     fn has_reached_age(&self, now: RunTime, limit: Duration) -> bool {
@@ -127,6 +157,17 @@ impl CheckpointState {
             || ((self.has_changes || self.logged_bytes > 0)
                 && self.has_reached_age(now, settings.checkpoint_interval))
     }
+}
+
+/// Returns the part of `byte_count` that is still withheld after `elapsed`. It falls linearly to a third at
+/// `expected_duration`, and then ever more slowly, so that writes continue however long the checkpoint takes.
+fn compute_withheld_bytes(byte_count: u64, elapsed: Duration, expected_duration: Duration) -> u64 {
+    let (elapsed, expected) = (elapsed.as_micros(), expected_duration.as_micros());
+    let (numerator, denominator) = match elapsed < expected {
+        true => (3 * expected - 2 * elapsed, 3 * expected),
+        false => (expected, 3 * (2 * elapsed - expected)),
+    };
+    (u128::from(byte_count) * numerator).checked_div(denominator).unwrap_or(0) as u64
 }
 
 impl Checkpoint {
@@ -266,6 +307,10 @@ impl Replicator {
         }
         self.estimate_sizes(now);
         let state = &mut self.context.checkpoint;
+        let old_level = std::mem::replace(&mut state.disk_space, host.get_disk_space()).level;
+        if old_level != state.disk_space.level {
+            self.context.peers.queue_frames_to_all();
+        }
         if let Some(log_position) = state.stored_position.take() {
             self.context.log.file.trim_segments(host, log_position);
         }
@@ -286,6 +331,15 @@ impl Replicator {
             }
             stage => stage,
         };
+        let was_backlogged = context.checkpoint.is_backlogged(&context.settings);
+        context.checkpoint.release_memory(now, &context.settings);
+        if was_backlogged {
+            host.record_engine_backlog();
+        }
+        if was_backlogged && !context.checkpoint.is_backlogged(&context.settings) {
+            context.peers.queue_frames_to_all();
+            self.request_immediate_tick(false);
+        }
     }
 
     pub(crate) fn handle_checkpoint_result(
@@ -309,7 +363,9 @@ impl Replicator {
     pub(crate) fn finish_checkpoint(&mut self, checkpoint: Box<Checkpoint>, snapshots: Vec<SnapshotId>) {
         let context = &mut self.context;
         context.checkpoint.stage = Stage::Idle;
-        context.checkpoint.captured_bytes = 0;
+        (context.checkpoint.captured_bytes, context.checkpoint.withheld_bytes) = (0, 0);
+        let duration = (context.clock.run_time - context.checkpoint.captured_at).min(MAX_EXPECTED_DURATION);
+        context.checkpoint.expected_duration = duration.max(context.checkpoint.expected_duration / 2);
         context.checkpoint.has_changed_sizes = true;
         context.checkpoint.stored_cluster = checkpoint.store_record.cluster;
         context.checkpoint.has_unbounded_damage =

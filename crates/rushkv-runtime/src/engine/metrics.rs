@@ -3,6 +3,7 @@
 use rushkv_metrics::Report;
 
 use super::RocksEngine;
+use crate::idle_priority::get_starvation_count;
 
 /// The name and the help text of each gauge, and the RocksDB property that it shows.
 const GAUGES: [(&str, &str, &str); 3] = [
@@ -23,5 +24,10 @@ impl RocksEngine {
                 report.add_gauge(name, help, value);
             }
         }
+        let max_write_rate = self.pacer.lock_state().debt.get_max_write_rate() as u64;
+        let help = "The bytes per second at which the compaction debt lets checkpoints be written.";
+        report.add_gauge("engine_max_write_rate", help, max_write_rate);
+        let help = "Times that background threads were starved in SCHED_IDLE, and left it for a while.";
+        report.add_counter("background_starvations", help, get_starvation_count());
     }
 }

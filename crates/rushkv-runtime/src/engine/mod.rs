@@ -1,7 +1,12 @@
 //! The [`Engine`] implementation on RocksDB.
 
 mod damage;
+mod debt;
+mod garbage;
+mod iterators;
 mod metrics;
+mod nonblocking;
+mod pacing;
 mod read;
 mod reclaim;
 mod table_writer;
@@ -13,9 +18,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
-use rushkv_types::storage::{Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult};
+use rushkv_types::storage::{
+    AppendPart, Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult, Visit,
+};
 use rust_rocksdb::{DB, LogLevel, Options, Range, Snapshot};
 
+use self::garbage::{Garbage, GarbageCollector};
+use self::iterators::{IteratorPool, PoolListener};
+use self::pacing::{Pacer, WritePacing};
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
 
 /// The settings of a [`RocksEngine`].
@@ -23,6 +33,8 @@ use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
 pub struct EngineSettings {
     /// The size of the block cache, which also holds the indexes and the filters.
     pub block_cache_bytes: usize,
+    /// The size of the largest usual write, from which the sizes of the levels follow.
+    pub checkpoint_bytes: u64,
     /// Keep tables out of the page cache, so that the memory budget covers all cached data. It is off by default,
     /// because spare memory makes loads several times faster. Turn it on when the machine is shared, or to measure
     /// reads from the device. See `journal/cold-reads.md`.
@@ -31,10 +43,15 @@ pub struct EngineSettings {
 
 /// One RocksDB instance with one column family.
 pub struct RocksEngine {
-    // Declared before `database`, because the snapshots borrow from it and must be dropped first.
+    // Declared before `database`, because the collector and the snapshots borrow from it and must be dropped first.
+    collector: Option<GarbageCollector>,
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
-    options: Options,
+    iterators: Arc<IteratorPool>,
+    pacer: Pacer,
+    /// The formats of the tables that are written for level 0, and for the last level.
+    checkpoint_options: Options,
+    import_options: Options,
     uses_direct_io: bool,
     /// Gives each write its own file name.
     staging_file_count: AtomicU64,
@@ -51,21 +68,48 @@ impl RocksEngine {
     pub fn open(path: &Path, settings: EngineSettings) -> StorageResult<Self> {
         fs::create_dir_all(path).map_err(convert_io_error)?;
         damage::check_current_file(path)?;
-        let options = build_options(settings);
-        let database = Box::new(write::open_database(path, &options, settings)?);
+        let import_options = build_options(settings);
+        let (iterators, pacer) =
+            (Arc::<IteratorPool>::default(), Pacer::new(write::compute_base_level_bytes(settings)));
+        let mut options = import_options.clone();
+        options.add_event_listener(PoolListener(iterators.clone()));
+        options.set_compaction_filter_factory(pacer.clone());
+        let database = Box::new(write::open_database(path, options)?);
+        pacer.measure_debt(&database);
         write::remove_staging_files(path).map_err(convert_io_error)?;
-        Ok(Self {
+        let mut engine = Self {
+            collector: None,
             snapshots: Mutex::default(),
             database,
-            options,
+            iterators,
+            pacer,
+            checkpoint_options: read::build_checkpoint_options(),
+            import_options,
             uses_direct_io: settings.uses_direct_io,
             staging_file_count: AtomicU64::new(0),
-        })
+        };
+        let collector = GarbageCollector::start(engine.borrow_database(), engine.pacer.clone());
+        engine.collector = Some(collector.map_err(convert_io_error)?);
+        Ok(engine)
+    }
+
+    /// Returns the database for a value that is stored in `self`.
+    fn borrow_database(&self) -> &'static DB {
+        // SAFETY: the database is boxed, so its address is stable. The field order drops the collector and the
+        // snapshots before it, and `drop` clears the iterators.
+        unsafe { &*std::ptr::from_ref(&*self.database) }
+    }
+}
+
+impl Drop for RocksEngine {
+    fn drop(&mut self) {
+        self.iterators.clear_iterators();
     }
 }
 
 impl Engine for RocksEngine {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
+        self.prepare_inline_iterator();
         self.database.get(key).map_err(convert_error)
     }
 
@@ -73,22 +117,42 @@ impl Engine for RocksEngine {
         self.scan_tables(scan, visit)
     }
 
+    fn scan_cached_object(&self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
+        read::is_object_scan(scan) && self.iterators.scan_object_inline(scan, visit)
+    }
+
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
         let direct_write_bytes = self.uses_direct_io.then_some(WRITEBACK_BYTES);
-        self.ingest_table(parts, TableOutput { direct_write_bytes, max_rate: None })
+        let pacing = Some(WritePacing::start(&self.pacer, &self.database));
+        let options = &self.checkpoint_options;
+        let mut garbage = Garbage::default();
+        let mut measured_parts = |append_part: AppendPart<'_>| {
+            parts(&mut |batch| {
+                garbage.record_batch(self, batch);
+                append_part(batch)
+            })
+        };
+        self.ingest_table(
+            &mut measured_parts,
+            TableOutput { options, direct_write_bytes, max_rate: None, pacing },
+        )?;
+        if let Some(collector) = &self.collector {
+            collector.add_garbage(garbage);
+        }
+        Ok(())
     }
 
     fn import_parts(&self, parts: PartSource<'_>, max_rate: Option<u64>) -> StorageResult<()> {
         // The data of a new backup must not displace that of the primaries from the page cache.
         let direct_write_bytes = Some(if max_rate.is_some() { WRITEBACK_BYTES } else { MAX_BUFFERED_BYTES });
-        self.ingest_table(parts, TableOutput { direct_write_bytes, max_rate })
+        // An import usually enters the last level, and then adds no debt.
+        let max_write_rate = self.pacer.lock_state().debt.get_max_write_rate() as u64;
+        let (options, max_rate) = (&self.import_options, max_rate.map(|rate| rate.min(max_write_rate)));
+        self.ingest_table(parts, TableOutput { options, direct_write_bytes, max_rate, pacing: None })
     }
 
     fn open_snapshot(&self) -> SnapshotId {
-        // SAFETY: the database is boxed, so its address is stable. Snapshots are reachable only through `self`,
-        // and the field order drops them before the database.
-        let database: &'static DB = unsafe { &*std::ptr::from_ref(&*self.database) };
-        let snapshot = Arc::new(database.snapshot());
+        let snapshot = Arc::new(self.borrow_database().snapshot());
         let mut table = lock_mutex(&self.snapshots);
         table.last_id += 1;
         let id = table.last_id;
@@ -103,6 +167,10 @@ impl Engine for RocksEngine {
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64 {
         let sizes = self.database.get_approximate_sizes(&[Range::new(start, end)]);
         sizes.map_or(0, |sizes| sizes.iter().sum())
+    }
+
+    fn record_backlog(&self) {
+        self.pacer.record_backlog();
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, Options, ReadOptions,
-    SliceTransform, Snapshot,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, Options,
+    ReadOptions, SliceTransform, Snapshot,
 };
 
 use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
@@ -19,6 +19,10 @@ impl RocksEngine {
         let snapshot = scan.snapshot.map(|id| self.find_snapshot(id)).transpose()?;
         if scan.start >= scan.end {
             return Ok(());
+        }
+        if is_object_scan(scan) {
+            self.prepare_inline_iterator();
+            return self.iterators.scan_object(self.borrow_database(), scan, visit).map_err(convert_error);
         }
         let mut options = ReadOptions::default();
         options.set_iterate_lower_bound(scan.start);
@@ -44,31 +48,67 @@ impl RocksEngine {
         iterator.status().map_err(convert_error)
     }
 
+    /// Direct I/O bypasses the page cache, so the event loop then reads nothing.
+    pub(super) fn prepare_inline_iterator(&self) {
+        if !self.uses_direct_io {
+            self.iterators.prepare_inline_iterator(self.borrow_database());
+        }
+    }
+
     fn find_snapshot(&self, id: SnapshotId) -> StorageResult<Arc<Snapshot<'static>>> {
         let snapshot = lock_mutex(&self.snapshots).open.get(&id).cloned();
         snapshot.ok_or_else(|| StorageError::Io(format!("snapshot {id} is not open")))
     }
 }
 
-pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
+/// Returns whether `scan` visits, in ascending order, exactly the latest keys that start with a key of one object. Without an
+/// upper bound, an iterator would skip the deleted keys beyond any other range.
+pub(super) fn is_object_scan(scan: Scan<'_>) -> bool {
+    let (Some((start_byte, start)), Some((end_byte, end))) = (scan.start.split_last(), scan.end.split_last())
+    else {
+        return false;
+    };
+    let is_prefix_range = start == end && start_byte.checked_add(1) == Some(*end_byte);
+    is_prefix_range && start.len() >= OBJECT_PREFIX_BYTES && !scan.is_reverse && scan.snapshot.is_none()
+}
+
+fn build_table_format() -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_lru_cache(settings.block_cache_bytes));
     // A device limits reads per second long before bytes per second. A small collection rarely spans two such blocks.
     table.set_block_size(16 << 10);
     // The filters have one entry per object, not per element. Level 0 alone has several to consult per load.
     table.set_bloom_filter(16.0, false);
     table.set_whole_key_filtering(false);
+    table
+}
+
+/// Returns the format of level 0. Every load consults the filters of all its tables, and a filter without partitions
+/// needs no search for one.
+pub(super) fn build_checkpoint_options() -> Options {
+    let mut table = build_table_format();
+    table.disable_cache();
+    let mut options = Options::default();
+    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
+    options.set_compression_type(DBCompressionType::None);
+    options.set_block_based_table_factory(&table);
+    options
+}
+
+pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
+    let mut table = build_table_format();
+    // This cache has no locks, which a preempted background thread could hold.
+    table.set_block_cache(&Cache::new_hyper_clock_cache(settings.block_cache_bytes, 0));
     // Partitioned indexes and filters keep a cache miss small when the data is much larger than the memory.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_top_level_index_and_filter(true);
-    // Every load consults the filters of all level-0 tables. Pinned partitions need no cache lookup.
-    table.set_partition_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
+    // The pinned filters and indexes of level 0 need no cache lookup.
+    table.set_unpartitioned_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
 
     options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
     options.set_use_direct_reads(settings.uses_direct_io);
     options.set_block_based_table_factory(&table);
     options.set_max_file_opening_threads(2);
-    options.set_max_open_files(2048);
+    options.set_max_open_files(3072);
 }

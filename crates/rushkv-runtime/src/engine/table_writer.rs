@@ -16,6 +16,7 @@ use rushkv_types::storage::{PartSource, StorageResult, WriteBatch};
 use rust_rocksdb::{EnvOptions, Options, SstFileWriter};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
+use super::pacing::WritePacing;
 use super::{convert_error, convert_io_error};
 
 /// The size of one write to the device. A sync of the log may have to wait behind it.
@@ -25,18 +26,21 @@ pub(super) const WRITEBACK_BYTES: u64 = 256 << 10;
 pub(super) const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 
 /// How a table reaches the device.
-#[derive(Clone, Copy)]
-pub(super) struct TableOutput {
+pub(super) struct TableOutput<'a> {
+    /// The format of the table.
+    pub options: &'a Options,
     /// The size of each direct write, or `None` to keep the table in the page cache.
     pub direct_write_bytes: Option<u64>,
     /// The limit in bytes per second.
     pub max_rate: Option<u64>,
+    pub pacing: Option<WritePacing<'a>>,
 }
 
 struct TableWriter<'a> {
     writer: SstFileWriter<'a>,
     /// `None` if `writer` has opened the real file.
     mover: Option<PieceMover>,
+    pacing: Option<WritePacing<'a>>,
     is_empty: bool,
 }
 
@@ -48,10 +52,9 @@ struct PieceMover {
 
 /// Writes `parts` as a durable table at `path`. Returns false if it has no operation, and so is no valid table.
 pub(super) fn write_table(
-    options: &Options,
     path: &Path,
     parts: PartSource<'_>,
-    output: TableOutput,
+    output: TableOutput<'_>,
 ) -> StorageResult<bool> {
     let direct_options = output.direct_write_bytes.map(|byte_count| {
         let mut direct_options = EnvOptions::default();
@@ -59,7 +62,8 @@ pub(super) fn write_table(
         direct_options.set_writable_file_max_buffer_size(byte_count as usize);
         direct_options
     });
-    let mut table = TableWriter::create(options, direct_options.as_ref(), path)?;
+    let mut table = TableWriter::create(output.options, direct_options.as_ref(), path)?;
+    table.pacing = output.pacing;
     let mut next_part_time = Instant::now();
     parts(&mut |part| {
         if let Some(rate) = output.max_rate {
@@ -85,7 +89,7 @@ impl<'a> TableWriter<'a> {
         if let Some(direct_options) = direct_options {
             let mut writer = SstFileWriter::create_with_env_options(options, direct_options);
             match writer.open(path) {
-                Ok(()) => return Ok(Self { writer, mover: None, is_empty: true }),
+                Ok(()) => return Ok(Self { writer, mover: None, pacing: None, is_empty: true }),
                 Err(error) if is_direct_io_unsupported(error.as_ref()) => {}
                 Err(error) => return Err(convert_error(error)),
             }
@@ -93,7 +97,7 @@ impl<'a> TableWriter<'a> {
         let mover = PieceMover::create(path).map_err(convert_io_error)?;
         let mut writer = SstFileWriter::create(options);
         writer.open(format!("/proc/self/fd/{}", mover.memory_file.as_raw_fd())).map_err(convert_error)?;
-        Ok(Self { writer, mover: Some(mover), is_empty: true })
+        Ok(Self { writer, mover: Some(mover), pacing: None, is_empty: true })
     }
 
     fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
@@ -115,8 +119,12 @@ impl<'a> TableWriter<'a> {
 
     fn finish_operation(&mut self) -> StorageResult<()> {
         self.is_empty = false;
+        let byte_count = self.writer.file_size();
+        if let Some(pacing) = &mut self.pacing {
+            pacing.record_progress(byte_count);
+        }
         if let Some(mover) = &mut self.mover
-            && self.writer.file_size() >= mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES
+            && byte_count >= mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES
         {
             mover.move_piece().map_err(convert_io_error)?;
         }
@@ -168,24 +176,27 @@ mod tests {
 
     use super::*;
 
-    const DIRECT_OUTPUT: TableOutput =
-        TableOutput { direct_write_bytes: Some(WRITEBACK_BYTES), max_rate: None };
+    fn write_empty_direct_table(path: &Path) -> StorageResult<bool> {
+        let (options, direct_write_bytes) = (&Options::default(), Some(WRITEBACK_BYTES));
+        write_table(
+            path,
+            &mut |_| Ok(()),
+            TableOutput { options, direct_write_bytes, max_rate: None, pacing: None },
+        )
+    }
 
     #[test]
     fn direct_write_falls_back_if_the_file_refuses_direct_io() {
         // Linux refuses to open a pipe with `O_DIRECT`, as it does on a file system without direct I/O.
         let (_reader, writer) = io::pipe().unwrap();
         let path = format!("/proc/self/fd/{}", writer.as_raw_fd());
-        assert_eq!(
-            write_table(&Options::default(), path.as_ref(), &mut |_| Ok(()), DIRECT_OUTPUT),
-            Ok(false)
-        );
+        assert_eq!(write_empty_direct_table(path.as_ref()), Ok(false));
     }
 
     #[test]
     fn direct_write_reports_any_other_error_of_its_open() {
         let directory = tempfile::tempdir().unwrap();
-        let result = write_table(&Options::default(), directory.path(), &mut |_| Ok(()), DIRECT_OUTPUT);
+        let result = write_empty_direct_table(directory.path());
         // Only RocksDB's errors have this prefix, so the fallback did not run.
         assert!(
             matches!(&result, Err(StorageError::Io(message)) if message.starts_with("IO error")),

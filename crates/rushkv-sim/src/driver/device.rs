@@ -64,6 +64,11 @@ impl Device {
         &self.engine
     }
 
+    /// Returns the contents of the engine, unless a read of it may fail.
+    pub fn copy_readable_engine(&self) -> Option<MemoryEngine> {
+        (self.table_damage.is_none() && !self.has_pending_read_error.get()).then(|| self.engine.clone())
+    }
+
     /// Damages the block of a random key, and returns whether the engine has any.
     pub fn damage_table(&mut self, random: &mut Random) -> bool {
         let mut keys = Vec::new();

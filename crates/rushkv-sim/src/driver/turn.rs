@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use rushkv_store::MemoryEngine;
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
+use rushkv_types::storage::{Engine, Scan, Visit};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES, WallTime, prefetch_value};
 
 use super::machine::Input;
@@ -58,6 +60,8 @@ pub struct Turn {
     was_frozen: bool,
     trace: Trace,
     clock_freeze: Option<ClockFreeze>,
+    /// The contents of the engine at the start of the turn, if the page cache holds them.
+    cached_engine: Option<MemoryEngine>,
     stop_result: Option<Result<(), String>>,
     spare_buffers: Vec<Vec<u8>>,
     is_sampling_frames: bool,
@@ -84,6 +88,10 @@ impl World {
         (turn.clock, turn.clock_freeze) = (self.clocks[index].clone(), machine.clock_freeze);
         turn.max_client_time = CLIENT_TIME_PER_TURN * Time::from(process.client_share.get_factor());
         (turn.client_time, turn.has_client_data, turn.was_frozen) = (0, false, false);
+        // Calibrated hardware models loads as jobs. Otherwise every second machine has a warm page cache.
+        let is_cached =
+            self.hardware.calibration.is_none() && index % 2 == 1 && self.now >= machine.disk_stalled_until;
+        turn.cached_engine = is_cached.then(|| machine.device.copy_readable_engine()).flatten();
         turn.bulk_scale = machine.device.padding.map_or(1, |padding| padding.scale);
         turn
     }
@@ -122,6 +130,7 @@ impl World {
         prefetch_value(turn.effects.as_slice());
         let (index, machine) = (turn.machine, &mut self.machines[turn.machine]);
         self.deferred_turns.remove_turn(index);
+        turn.cached_engine = None;
         let process = machine.process.as_mut().expect("a process outlives its turn");
         std::mem::swap(&mut turn.inbox, &mut process.inbox);
         std::mem::swap(&mut turn.sockets, &mut process.sockets);
@@ -215,6 +224,7 @@ impl Turn {
             was_frozen: false,
             trace: world.trace.create_branch(),
             clock_freeze: None,
+            cached_engine: None,
             stop_result: None,
             spare_buffers: Vec::new(),
             is_sampling_frames: world.sample_frames.is_some(),
@@ -385,6 +395,18 @@ impl Host for Turn {
         bytes.clear();
         bytes.extend_from_slice(frame);
         self.push_effect(Effect::SendFrame { destination, accounted_bytes, frame: Frame { bytes, lane } });
+    }
+
+    /// One key in four is missing from the page cache, also in the middle of a collection.
+    fn scan_cached_object(&mut self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
+        let Some(engine) = &self.cached_engine else { return false };
+        let mut is_cached = true;
+        let result = engine.scan_range(scan, &mut |key, value| {
+            is_cached = key.last().is_some_and(|byte| byte % 4 != 0);
+            is_cached && visit(key, value)
+        });
+        self.count_event(if is_cached { "sim_inline_scan_completed" } else { "sim_inline_scan_failed" });
+        result.is_ok() && is_cached
     }
 
     fn submit_job(&mut self, lane: JobLane, job: rushkv_types::driver::Job) {

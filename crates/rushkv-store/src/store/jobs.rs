@@ -20,6 +20,10 @@ use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntrie
 /// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
 const LOAD_JOBS_PER_TURN: usize = 8;
 const MAX_LOADS_PER_JOB: usize = 32;
+/// A turn with more loads than this leaves all of them to jobs. The event loop is then busy.
+const MAX_INLINE_LOADS: usize = 10;
+/// While loads need no device read, waking a thread for fewer than this many costs more than it saves.
+const MIN_CACHED_LOADS_PER_JOB: usize = 6;
 /// Enough to occupy every thread of the read lane. Further loads wait in the store, which can still reorder them.
 const MAX_SUBMITTED_LOADS: usize = 512;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.
@@ -132,10 +136,31 @@ impl Store {
         None
     }
 
+    /// Performs the queued loads that need no device read, which saves each of them two wake-ups of a thread. Returns
+    /// whether there were any.
+    pub(super) fn run_inline_loads(&mut self, host: &mut dyn Host) -> bool {
+        let queued_count = self.queued_loads.len();
+        if !(1..=MAX_INLINE_LOADS).contains(&queued_count) {
+            return false;
+        }
+        for _ in 0..queued_count {
+            let (promotion, load) = self.queued_loads.pop_front().expect("each queued load is visited once");
+            match load.read_inline(host, promotion.replica, self.settings.whole_load_elements) {
+                Some(loaded) => self.finish_load(promotion, load, loaded),
+                None => self.queued_loads.push_back((promotion, load)),
+            }
+        }
+        let loaded_count = queued_count - self.queued_loads.len();
+        self.statistics.inline_load_count += loaded_count as u64;
+        self.are_loads_cached = loaded_count == queued_count;
+        loaded_count > 0
+    }
+
     pub(super) fn submit_loads(&mut self, host: &mut dyn Host) {
         let load_count = self.queued_loads.len().min(MAX_SUBMITTED_LOADS - self.submitted_load_count);
         self.submitted_load_count += load_count;
-        let job_size = load_count.div_ceil(LOAD_JOBS_PER_TURN).min(MAX_LOADS_PER_JOB);
+        let min_job_size = if self.are_loads_cached { MIN_CACHED_LOADS_PER_JOB } else { 1 };
+        let job_size = load_count.div_ceil(LOAD_JOBS_PER_TURN).clamp(min_job_size, MAX_LOADS_PER_JOB);
         let whole_load_elements = self.settings.whole_load_elements;
         let mut queued_loads = self.queued_loads.drain(..load_count);
         while queued_loads.len() > 0 {

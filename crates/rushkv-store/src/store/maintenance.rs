@@ -56,7 +56,7 @@ impl Default for SweepState {
 }
 
 impl Store {
-    /// Submits the loads of this turn, evicts and sweeps. Returns the time by which it must be called again.
+    /// Runs or submits the loads of this turn, evicts and sweeps. Returns the time by which it must be called again.
     pub fn finish_turn(&mut self, host: &mut dyn Host, wall_time: WallTime) -> Instant {
         for (id, ticket) in self.ready_tickets.drain(..) {
             if let Some(partition) = &mut self.partitions[id]
@@ -65,6 +65,7 @@ impl Store {
                 partition.waiters.remove(&ticket);
             }
         }
+        let has_loaded = self.run_inline_loads(host);
         self.submit_loads(host);
         self.submit_offloads(host);
         let now = host.read_clock();
@@ -73,7 +74,7 @@ impl Store {
         if self.workspace.header_buffer.capacity() > MAX_BUFFER_BYTES {
             self.workspace.header_buffer = Vec::new();
         }
-        if self.workspace.garbage.free_items() { now } else { deadline }
+        if self.workspace.garbage.free_items() || has_loaded { now } else { deadline }
     }
 
     /// Returns whether eviction has found three quarters of the budget pinned by unpersisted writes. A checkpoint

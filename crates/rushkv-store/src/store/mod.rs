@@ -44,6 +44,8 @@ pub struct Store {
     /// The loads that have not been submitted, and the number of those that jobs are running.
     queued_loads: VecDeque<(Promotion, Load)>,
     submitted_load_count: usize,
+    /// The last attempt to run loads on the event loop completed all of them.
+    are_loads_cached: bool,
     /// The caches that the end of this turn hands to jobs.
     queued_offloads: Vec<(Promotion, Box<Cache>, Offload)>,
     fragmented_writes: BTreeMap<PartitionId, fragmenting::FragmentedWrite>,
@@ -78,6 +80,7 @@ impl Store {
             ready_tickets: Vec::new(),
             queued_loads: VecDeque::new(),
             submitted_load_count: 0,
+            are_loads_cached: false,
             queued_offloads: Vec::new(),
             fragmented_writes: BTreeMap::new(),
             last_fragment: Vec::new(),
@@ -264,7 +267,7 @@ impl Store {
         partition.is_some_and(|partition| !partition.is_writable())
     }
 
-    /// Returns the next event. Events arise in [`Self::handle_job`], [`Self::commit_version`] and
+    /// Returns the next event. Events arise in [`Self::handle_job`], [`Self::commit_version`], [`Self::finish_turn`] and
     /// [`Self::demote_partition`].
     #[inline]
     pub fn poll_event(&mut self) -> Option<StoreEvent> {

@@ -1,7 +1,7 @@
 //! A [`Host`] that only queues jobs. The microbenchmark includes this file too.
 
 use rushkv_types::driver::{ConnectionId, FrameLane, Host, Job, JobLane, JobOutput};
-use rushkv_types::storage::{Disk, Engine, Storage, StorageResult};
+use rushkv_types::storage::{Disk, Engine, Scan, Storage, StorageResult, Visit};
 use rushkv_types::{Instant, WallTime};
 
 #[derive(Default)]
@@ -9,6 +9,8 @@ pub struct TestHost {
     pub now: Instant,
     pub jobs: Vec<Job>,
     pub job_count: usize,
+    /// The engine for scans on the event loop, and the number of entries after which such a scan fails.
+    pub cached_engine: Option<(Box<dyn Engine>, u64)>,
 }
 
 impl TestHost {
@@ -24,6 +26,15 @@ impl Host for TestHost {
     fn submit_job(&mut self, _: JobLane, job: Job) {
         self.jobs.push(job);
         self.job_count += 1;
+    }
+    fn scan_cached_object(&mut self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
+        let Some((engine, max_entry_count)) = &self.cached_engine else { return false };
+        let mut entry_count = 0;
+        let result = engine.scan_range(scan, &mut |key, value| {
+            entry_count += 1;
+            entry_count <= *max_entry_count && visit(key, value)
+        });
+        result.is_ok() && entry_count <= *max_entry_count
     }
     fn count_event(&mut self, _: &'static str) {}
     fn read_wall_clock(&mut self) -> WallTime {

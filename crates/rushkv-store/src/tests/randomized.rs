@@ -384,7 +384,12 @@ impl Simulation {
                     self.outputs.remove(random.draw_below(self.outputs.len() as u64) as usize),
                 );
             }
-            660..760 => harness.finish_turn(),
+            660..720 => harness.finish_turn(),
+            720..760 => {
+                harness.host.cached_engine = Some((Box::new(harness.engine.clone()), random.draw_below(12)));
+                harness.finish_turn();
+                harness.host.cached_engine = None;
+            }
             760..820 => {
                 harness.finish_turn();
                 (0..random.draw_between(1, 4)).for_each(|_| self.append_fragment());

@@ -174,6 +174,7 @@ impl<'a> NodeProcess<'a> {
             fault_file: options.fault_file.clone(),
             loop_cpu: None,
             uses_io_uring: false,
+            space_monitor: None,
         };
         Ok(Self { options, role, log_writer, directory, driver_settings, described_engine: None })
     }

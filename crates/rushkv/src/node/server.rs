@@ -8,7 +8,10 @@ use anyhow::{Context, bail, ensure};
 use rushkv_replication::{
     CopyPacing, DAMAGED_MARKER, MAX_LEASE, Quarantine, ReplicationSettings, has_marker, mark_damage,
 };
-use rushkv_runtime::{AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine};
+use rushkv_runtime::{
+    AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine, SpaceMonitor, check_io_uring,
+    enable_idle_priority,
+};
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 use rushkv_types::storage::Storage;
@@ -87,15 +90,25 @@ struct TuningOptions {
     // servers share a host: it removes their waits for a core. See `journal/throughput.md`.
     #[arg(long, value_name = "CORE")]
     loop_cpu: Option<usize>,
-    /// Submit log writes through io_uring. Mount a journaling file system with `lazytime`.
+    /// Refuse to start where io_uring is unavailable, instead of writing the log from a thread.
     #[arg(long)]
     io_uring: bool,
+    /// Write the log from a thread, although io_uring is available.
+    // It is off by default, because the thread doubles the tail of writes on busy cores. Turn it on if the file system
+    // blocks the event loop while it updates the time of a file. See `journal/throughput.md`.
+    #[arg(long, conflicts_with = "io_uring")]
+    no_io_uring: bool,
     /// Read and compact tables without the page cache, and evict each new table from it.
     #[arg(long)]
     direct_io: bool,
 }
 
 impl TuningOptions {
+    fn select_io_uring(&self) -> bool {
+        let log_error = |error: &std::io::Error| tracing::info!("a thread writes the log, because {error}");
+        self.io_uring || (!self.no_io_uring && check_io_uring().inspect_err(log_error).is_ok())
+    }
+
     fn apply_options(&self, settings: &mut ServerSettings) -> anyhow::Result<()> {
         settings.max_connections = self.max_clients.map_or(settings.max_connections, NonZero::get);
         let replication = &mut settings.replication;
@@ -156,14 +169,24 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     configure_allocators(memory_bytes);
     let loop_cpu = options.tuning.loop_cpu.map(LoopCpu::reserve).transpose()?;
     settings.store.memory_limit = Some(start_memory_monitor(memory_bytes, settings.store.memory_bytes)?);
-    let engine_settings = EngineSettings { block_cache_bytes, uses_direct_io: options.tuning.direct_io };
+    let engine_settings = EngineSettings {
+        block_cache_bytes,
+        checkpoint_bytes: settings.replication.checkpoint_bytes,
+        uses_direct_io: options.tuning.direct_io,
+    };
     settings.process_id = std::process::id();
     settings.users = options.node.credentials.as_deref().map(read_users).transpose()?.unwrap_or_default();
     options.tuning.apply_options(&mut settings)?;
 
     let mut process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
     process.driver_settings.loop_cpu = loop_cpu;
-    process.driver_settings.uses_io_uring = options.tuning.io_uring;
+    process.driver_settings.uses_io_uring = options.tuning.select_io_uring();
+    if let Err(error) = enable_idle_priority() {
+        tracing::info!(%error, "background work cannot use SCHED_IDLE, which needs an RLIMIT_NICE of 20");
+    }
+    let space_monitor = SpaceMonitor::start(&options.node.data_dir, engine_settings.get_max_working_bytes());
+    process.driver_settings.space_monitor =
+        Some(space_monitor.context("cannot measure the free disk space")?);
     let engine_path = process.directory.create_subdirectory("engine")?;
     let disk = FileDisk::new(&process.directory.create_subdirectory("log")?);
     empty_released_store(&disk, &engine_path).context("cannot empty the damaged store")?;

@@ -10,7 +10,7 @@
 
 #ifdef BAD_SECTOR
 /* The middle byte of each table of at least 64 KiB cannot be read. */
-ssize_t pread(int descriptor, void *buffer, size_t count, off_t offset) {
+ssize_t pread64(int descriptor, void *buffer, size_t count, off_t offset) {
     char link[32], path[4096] = {0};
     struct stat status;
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);

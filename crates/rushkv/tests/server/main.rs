@@ -3,6 +3,7 @@
 mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
+mod disk_space;
 mod limits;
 mod protocol;
 mod reconfiguration;

@@ -1,0 +1,82 @@
+# Compaction debt and write overload
+
+**Problem.** Ingestion is exempt from RocksDB's write stalls. A checkpoint waited 2 s at 32 level-0 tables and then went ahead, compaction
+had a rate limit that needed a minute to rise, and writers ran at full speed until three checkpoints were unapplied, and then stopped.
+After a bulk load, level 0 made a miss cost 140 µs, and the read threads then starved the compaction that would have cured it.
+
+Unless a figure says otherwise, it is measured on a *scale model*: half the keys of `peak.json` times ten (3.3 GB per server), three servers
+of 1 GiB on five cores of an 8-core virtual machine, and one run. Such machines vary by a factor of two. Latencies are p99 of reads / writes in ms.
+
+## Roofline of a written byte
+
+| Step | Times per byte | CPU per GB |
+|---|---|---|
+| Log | 1 | In the event loops' 12 s, with the requests |
+| Checkpoint | 1 | 7 s |
+| Level 0 into the base level | 1 + base ÷ batch, about 2.2 | 20 to 25 s each time, with entries of about 60 bytes |
+| Each further level | 1 + about half the ratio of the sizes: 3.5 at 3.3 GB, and 11 at 30 GB (calculated) | The same |
+
+A preload wrote 27 GB to the disks before the change, and left its debt unpaid. It now writes 58 to 60 GB. Compaction is bound by CPU, not by
+the disk, and its profile is flat. One core therefore sustains about 8 MB/s of small entries at 3.3 GB, and 3.5 MB/s at 30 GB (calculated).
+
+## Options for the shape
+
+| Option | Result | Kept |
+|---|---|---|
+| Size-tiered runs with our own picker | Calculated: 8 rewrites instead of 13 at 30 GB, and 4 during a pure load. It needs 1.5 times the disk instead of 1.15, and each load consults up to six runs instead of three | Not built. It is the way to a constant preload rate |
+| RocksDB's universal style | A full compaction needs the size of the data in free space | No |
+| A base level of 16 or 20 checkpoints instead of 8 | A preload of 98 s against 109 s, and 82 s against 99 s. But one compaction of level 0 then took a minute, with 13 to 17 tables for loads to consult | No |
+| Level 0 compacted at 4 or at 10 tables | 4: no gain. 10: requests failed right after the preload | 6 |
+| LZ4 only in the last level | LZ4 was a sixth of a checkpoint's CPU time. Tables grew by a tenth. Not measured alone | Yes |
+| Three subcompactions | Level 0 was compacted by one thread, for 17 s at a time. Not measured alone | Yes |
+
+## The controller
+
+A compaction filter that keeps every entry is the hook through which compactions sleep and change their priority.
+
+| Rule for urgency | 100,000 ops/s right after the preload |
+|---|---|
+| The release | 499 / 534 and 671 / 729, after 13 s at half that rate |
+| Checkpoints use half, or a quarter, of the permitted rate | 340 to 2,000, and failed requests in 13 of 20 runs. The average rate outlasts the load by seconds, during which unlimited compaction meets a cold cache |
+| The server has just held a write (kept) | 5.3 / 11, 21 / 28, 12 / 19, 22 / 34, 2.4 / 17, 7.6 / 22. These builds also have io_uring and the last changes of `cold-reads.md` |
+
+A debt that holds no writer and is not in level 0 harms nobody, so it is paid slowly.
+
+The first law halved the write rate per unit of debt, and counted each level's excess separately. Moving level 0 into the base level then
+*raised* the debt by up to two units. With 512 MiB of memory the rate fell below 5 MB/s, and a preload failed. The excess is now that of the
+sum of the upper levels, the law is quadratic, and a unit is at least 512 MiB.
+
+## Admission
+
+Memory for new entries is released during a checkpoint, linearly up to two thirds at the duration of the previous one, and then
+hyperbolically. It needs no progress report from the job, so it also works with one partition, and in the simulator.
+
+Longest time for which a partition completed none of 2,000 small writes per second, beside the preload (`benchmarks/write_overload.py`):
+
+| Version | Stall | Requests held for 4 s |
+|---|---|---|
+| The release, which never pays its debt | 2.7 s | Not counted |
+| Release in every turn | Not measured | 0 to 2,155. New writes took each byte before a held one woke |
+| Steps of 40 ms | 7.5 s; one preload of two failed | 1,444 to 5,761 |
+| Also arrival order across partitions, and no passing | 8.0 and 11.6 s | 59 and 2,083 |
+| Steps of 300 ms, and the quadratic law (kept) | 1.6, 1.7, 1.8 and 7.9 s. In the last, the small client refused its own calls as overloaded | 0 |
+
+The wrong guess was that smaller steps are smoother. The slowest member's own primaries use up a small step before the other primaries
+hear of it. What remains is the queue of the bulk load itself, 13 MB at 10 to 25 MB/s, behind which a small write waits. Fair queues per
+connection would remove that, and were not built.
+
+With six servers of 512 MiB on the five cores, the release took 135 s with a stall of 0.3 s, and this version 162 s with 7.5 s. The minimum
+unit of 512 MiB followed from that run, and has not been measured there.
+
+## 15 GB per server
+
+Three servers of 4 GiB, each on its own 8-core machine, with 10 partitions, before the quadratic law. The preload took 350 s.
+Tables grew by 55 MB/s in the first minute, and by 25 MB/s during the sorted sets at the end. Level 0 never had more than 9 tables.
+With the page cache then limited to about 4 GiB, and a network whose round trip is 2 ms at least:
+
+| Load per server | Reads p50 / p99 | Writes p50 / p99 | Level 0 | Data directory |
+|---|---|---|---|---|
+| 2,833 ops/s for 100 s | 2.6 / 8.4 | 7.4 / 17 | 10 to 14 | 15.6 to 16.9 GB |
+| 28,333 ops/s for 240 s | 4.3 / 19 | 13 / 33 | 5 to 17 | 14.6 to 17.6 GB |
+
+No request failed, and the peak resident size was 3,970 MiB. After `SIGKILL`, a server was ready in 0.3 s.

@@ -1,0 +1,25 @@
+# A reserve of disk space
+
+**Problem.** A server with a full disk was unfit. When all were, status called them down and suggested `recover --accept-data-loss`, `DEL` was
+refused, a restart failed, and no partition could move. Deleted space returned only with later writes.
+
+| Option | Why not, or why |
+|---|---|
+| Only a threshold of free space | Another program can use up the rest |
+| Only an allocated file of the whole working space | It doubles the disk use of a small store, and once it is released, new data takes it |
+| A threshold, and a file of a quarter (chosen) | The server stays fit, so reads, deletions and moves need no special case |
+
+The primary refuses by command, before it executes, for its own disk or that of any member. `OOM` is not retried, so the caller learns the
+cause at once. A native call with an earlier uncertain attempt stays uncertain, as after any refusal.
+
+The bytes that a checkpoint deletes are estimated by reading a logarithmic sample of its deleted keys. The mean size of an entry would
+miss a few large values among many small ones.
+
+## What failed in `benchmarks/full_disk.py`
+
+- After another program had filled the disk, an automatic compaction ran out of space. RocksDB then demands the size of the *inputs* in free
+  space, also of a compaction that would write nothing, so the deleted data stayed. Automatic compactions now pause while one would not fit.
+- The reserve file was released whole while the server ran. Another program took that space, and the restart failed. The file now
+  shrinks gradually, grows again, and keeps its last 4 MiB for a start.
+
+Not built: a planner that weighs free space, and a receiver that declines copies.
