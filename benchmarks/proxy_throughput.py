@@ -136,10 +136,14 @@ def measure_pipelines(arguments: argparse.Namespace, cluster: Cluster, proxy: Cl
 def measure_rates(arguments: argparse.Namespace, cluster: Cluster, proxy: Cluster) -> None:
     workload = ["--workload", arguments.workload]
     run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
+    time.sleep(arguments.pause)
     for rate in arguments.rates:
-        options = [*workload, "--preloaded", "--stock", "--connections", 16, "--rate", rate, "--seed", rate]
+        options = [*workload, "--preloaded", "--stock", "--rate", rate, "--warmup", 1]
+        options += ["--duration", arguments.duration, "--connections", arguments.connections]
+        result = run_bench(arguments, cluster, [*options, "--seed", time.time_ns()])
+        print("direct:", format_percentiles(result))
         cpu_seconds, start_time = proxy.read_cpu_seconds(), time.monotonic()
-        result = run_bench(arguments, proxy, [*options, "--warmup", 1, "--duration", arguments.duration])
+        result = run_bench(arguments, proxy, [*options, "--seed", time.time_ns()])
         core_count = (proxy.read_cpu_seconds() - cpu_seconds) / (time.monotonic() - start_time)
         print(f"one thread, {core_count:.2f} cores:", format_percentiles(result))
 
@@ -189,6 +193,10 @@ def main() -> None:
         "--rates", type=int, nargs="+", default=[200_000, 300_000], help="operations per second"
     )
     parser.add_argument("--duration", type=int, default=5, help="seconds for each rate")
+    parser.add_argument("--connections", type=int, default=24, help="connections for each rate")
+    parser.add_argument(
+        "--pause", type=int, default=10, help="seconds between the preload and the first rate"
+    )
     arguments = parser.parse_args()
     with start_rushkv(arguments, ["--memory", "4GiB"]) as cluster:
         # A pipeline that is sent directly follows no redirects.

@@ -83,6 +83,11 @@ impl<Token> Pipeline<Token> {
         table_bytes + 2 * self.get_request_bytes() + self.get_reply_bytes()
     }
 
+    /// Returns false if [`Self::send_batches`] would send nothing, whatever the allowance.
+    pub fn has_sendable_steps(&self) -> bool {
+        !self.sendable_steps.is_empty()
+    }
+
     /// Adds a step whose keys are in `slot`: one RESP array, or several between `MULTI` and `EXEC`.
     pub fn push_step(&mut self, slot: Slot, is_write: bool, commands: &[u8], token: Token) {
         let index = self.steps.push_unanswered_step(is_write, commands, token);

@@ -82,13 +82,13 @@ pub async fn serve_connection(
 impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     async fn serve_requests(&mut self) -> io::Result<()> {
         loop {
-            let pressure = self.account.get_pressure();
-            let limits = match pressure {
-                _ if !self.session.is_authenticated() => Limits::UNAUTHENTICATED,
-                Pressure::Low => Limits::LOW_PRESSURE,
-                Pressure::Moderate => Limits::MODERATE_PRESSURE,
-                Pressure::High => Limits::HIGH_PRESSURE,
-            };
+            // The servers then work on the next batches while the replies to the previous ones are forwarded.
+            if self.session.requests.has_backlog() {
+                self.send_requests();
+                self.update_charge(0);
+                tokio::task::yield_now().await;
+            }
+            let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
             self.session.requests.collect_replies(&mut self.socket.output);
             let stop = self.execute_input(limits);
             self.session.requests.metrics.finish_pass();
@@ -97,12 +97,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Box::pin(self.execute_exclusive_request(&frame)).await?;
                 continue;
             }
-            let allowance = ReplyAllowance {
-                total_bytes: limits.pipeline_bytes,
-                oldest_bytes: self.account.get_max_reply_bytes().max(LARGE_TRANSFER_BYTES),
-            };
-            let has_reply_memory = self.socket.output.get_byte_count() >= limits.output_bytes
-                || self.session.send_requests(allowance);
+            let has_reply_memory = self.send_requests();
             let is_input_finished =
                 self.session.is_closing || (self.socket.input.is_closed && stop == Stop::NeedsInput);
             if is_input_finished
@@ -125,6 +120,23 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.wait_for_progress(should_read, is_throttled || !has_reply_memory || !has_input_memory)
                 .await?;
         }
+    }
+
+    fn get_limits(&self) -> Limits {
+        match self.account.get_pressure() {
+            _ if !self.session.is_authenticated() => Limits::UNAUTHENTICATED,
+            Pressure::Low => Limits::LOW_PRESSURE,
+            Pressure::Moderate => Limits::MODERATE_PRESSURE,
+            Pressure::High => Limits::HIGH_PRESSURE,
+        }
+    }
+
+    /// Sends the calls whose replies have room. Returns false if the oldest request waits for spare memory.
+    fn send_requests(&mut self) -> bool {
+        let Limits { pipeline_bytes: total_bytes, output_bytes, .. } = self.get_limits();
+        let oldest_bytes = self.account.get_max_reply_bytes().max(LARGE_TRANSFER_BYTES);
+        self.socket.output.get_byte_count() >= output_bytes
+            || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes })
     }
 
     /// Starts and removes complete requests.

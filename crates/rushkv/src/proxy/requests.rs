@@ -14,6 +14,8 @@ use super::metrics::{RequestTiming, ThreadMetrics};
 use super::multi_key::{MergePlan, PartResults, SplitRequest};
 use super::socket::Output;
 
+const MIN_BACKLOG_STEP_COUNT: usize = 256;
+
 /// What the result of a step is for.
 enum Purpose {
     /// It is the reply to a request.
@@ -56,6 +58,11 @@ impl Requests {
         self.pipeline.get_step_count() >= max_step_count
             || self.pipeline.get_request_bytes() + self.plan_bytes >= max_bytes
             || self.pipeline.get_reply_bytes() >= 2 * max_bytes
+    }
+
+    /// Returns whether the pipeline is long, and has steps that may be sendable.
+    pub fn has_backlog(&self) -> bool {
+        self.pipeline.get_step_count() >= MIN_BACKLOG_STEP_COUNT && self.pipeline.has_sendable_steps()
     }
 
     /// Returns whether any call is unfinished. Each holds a clone of the sender.
