@@ -27,7 +27,7 @@ The first version stopped reading the pipeline at the first conflict. With Zipf 
 commands, and the proxy saturated at 102,000 to 126,000 ops/s on 16 connections while using 1.2 cores. Now only the
 conflicting command is deferred. In alternating runs under heavier contention for cores, throughput was 32,000, 30,000 and
 32,000 ops/s before, and 31,000, 39,000 and 47,000 after. Not tried: merging consecutive commands on one slot into one
-transaction, which would help pipelines on a single key.
+transaction, which would help pipelines on a single key. [Batches](proxy-pipelining.md) later replaced this scheme.
 
 ## Cluster-wide commands
 
