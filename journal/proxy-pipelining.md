@@ -47,6 +47,9 @@ oldest command that waited for memory, and only unsent output counted as a reaso
 all memory of a connection without a call in flight counts, the oldest command may use up to three quarters of the budget, and one
 timeout closes connections until a quarter is free. Memory that ends with a call never counts, so an outage closes no connection that waits for it.
 
+A reservation is charged like real memory, so a guess must not be able to close a connection. The first version let every connection
+reserve 256 KiB however full the budget was. That is now 4 KiB, and beyond its allowance a connection gets only a size that a server has reported.
+
 ## `WATCH`
 
 A key's version is 0 both before its creation and after its deletion. The server already compares an absent key's deletion with the partition's

@@ -152,7 +152,9 @@ impl<Token> Pipeline<Token> {
                 if !is_oldest || required_bytes > allowance.oldest_bytes {
                     return !is_oldest;
                 }
-                reserved_bytes = reserved_bytes.min(allowance.oldest_bytes);
+                // A mere expectation must not exceed the allowance by much.
+                let max_bytes = required_bytes.max(2 * allowance.total_bytes);
+                reserved_bytes = reserved_bytes.min(max_bytes).min(allowance.oldest_bytes);
             }
             self.sendable_steps.pop();
             self.sendable_steps.extend(next_index.map(|index| Reverse((index, slot))));

@@ -18,8 +18,10 @@ use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// The size from which a request or a reply needs spare memory.
-const LARGE_TRANSFER_BYTES: usize = 256 << 10;
+/// The size from which a request needs spare memory.
+const LARGE_REQUEST_BYTES: usize = 256 << 10;
+/// The size up to which the oldest reply never waits for memory. Every connection may reserve it at once.
+const SMALL_REPLY_BYTES: usize = 4 << 10;
 
 /// The limits at which a connection gets backpressure.
 #[derive(Clone, Copy)]
@@ -107,7 +109,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 return Ok(());
             }
             let input_bytes = self.socket.input.get_bytes().len();
-            let is_request_large = stop == Stop::NeedsInput && input_bytes >= LARGE_TRANSFER_BYTES;
+            let is_request_large = stop == Stop::NeedsInput && input_bytes >= LARGE_REQUEST_BYTES;
             self.has_input_grant = is_request_large && (self.has_input_grant || pressure < Pressure::High);
             let has_input_memory = !is_request_large || self.has_input_grant;
             let has_input_room = match stop {
@@ -134,7 +136,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     /// Sends the calls whose replies have room. Returns false if the oldest request waits for spare memory.
     fn send_requests(&mut self) -> bool {
         let Limits { pipeline_bytes: total_bytes, output_bytes, .. } = self.get_limits();
-        let oldest_bytes = self.account.get_max_reply_bytes().max(LARGE_TRANSFER_BYTES);
+        let oldest_bytes = self.account.get_max_reply_bytes().max(SMALL_REPLY_BYTES);
         self.socket.output.get_byte_count() >= output_bytes
             || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes })
     }
