@@ -50,6 +50,10 @@ timeout closes connections until a quarter is free. Memory that ends with a call
 A reservation is charged like real memory, so a guess must not be able to close a connection. The first version let every connection
 reserve 256 KiB however full the budget was. That is now 4 KiB, and beyond its allowance a connection gets only a size that a server has reported.
 
+Requests first followed the server's rule: 256 KiB are read freely, and the rest needs a grant. With 900 clients that each wrote 400 kB, those
+first parts alone filled the budget, and 668 connections were closed. A grant is now needed from 4 KiB on, and charges the size that
+the request declares.
+
 ## `WATCH`
 
 A key's version is 0 both before its creation and after its deletion. The server already compares an absent key's deletion with the partition's

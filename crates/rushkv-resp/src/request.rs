@@ -93,6 +93,11 @@ impl RequestParser {
         self.max_request_bytes = max_request_bytes;
     }
 
+    /// After [`ParsedRequest::Incomplete`], returns the size that the request is known to have at least, within the limit.
+    pub fn get_expected_bytes(&self) -> usize {
+        if self.skipped_bytes > 0 { 0 } else { self.offset.min(self.max_request_bytes) }
+    }
+
     /// Frames the request at the start of `input`, which holds the bytes not yet consumed.
     #[inline]
     pub fn parse_request<'a>(&mut self, input: &'a [u8]) -> Result<ParsedRequest<'a>, ProtocolError> {

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use rushkv_client::ReplyAllowance;
-use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use rushkv_resp::{ParsedRequest, RequestParser};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Sleep;
@@ -18,10 +18,8 @@ use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// The size from which a request needs spare memory.
-const LARGE_REQUEST_BYTES: usize = 256 << 10;
-/// The size up to which the oldest reply never waits for memory. Every connection may reserve it at once.
-const SMALL_REPLY_BYTES: usize = 4 << 10;
+/// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
+const SMALL_TRANSFER_BYTES: usize = 4 << 10;
 
 /// The limits at which a connection gets backpressure.
 #[derive(Clone, Copy)]
@@ -32,6 +30,7 @@ struct Limits {
     output_bytes: usize,
     /// The limit for unexecuted requests while the client is not reading.
     blocked_input_bytes: usize,
+    read_bytes: usize,
 }
 
 impl Limits {
@@ -41,10 +40,16 @@ impl Limits {
         pipeline_bytes: 8 << 20,
         output_bytes: 64 << 20,
         blocked_input_bytes: 32 << 20,
+        read_bytes: CHUNK_BYTES,
     };
     const MODERATE_PRESSURE: Self = Self { output_bytes: 1 << 20, ..Self::LOW_PRESSURE };
-    const HIGH_PRESSURE: Self =
-        Self { step_count: 32, pipeline_bytes: 16 << 10, output_bytes: 16 << 10, blocked_input_bytes: 0 };
+    const HIGH_PRESSURE: Self = Self {
+        step_count: 32,
+        pipeline_bytes: 16 << 10,
+        output_bytes: 16 << 10,
+        blocked_input_bytes: 0,
+        read_bytes: SMALL_TRANSFER_BYTES,
+    };
     const UNAUTHENTICATED: Self = Self { output_bytes: MAX_UNAUTHENTICATED_BYTES, ..Self::HIGH_PRESSURE };
 }
 
@@ -63,7 +68,7 @@ struct Connection<Stream> {
     parser: RequestParser,
     session: Session,
     account: MemoryAccount,
-    /// Whether the connection may receive the rest of a large request, and is charged for a value of the maximum size.
+    /// Whether the connection may receive the rest of a large request, and is charged for it and its copy in advance.
     has_input_grant: bool,
     authentication_timer: Option<Pin<Box<Sleep>>>,
 }
@@ -109,7 +114,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 return Ok(());
             }
             let input_bytes = self.socket.input.get_bytes().len();
-            let is_request_large = stop == Stop::NeedsInput && input_bytes >= LARGE_REQUEST_BYTES;
+            let is_request_large =
+                stop == Stop::NeedsInput && self.parser.get_expected_bytes() > SMALL_TRANSFER_BYTES;
             self.has_input_grant = is_request_large && (self.has_input_grant || pressure < Pressure::High);
             let has_input_memory = !is_request_large || self.has_input_grant;
             let has_input_room = match stop {
@@ -117,6 +123,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 _ => self.socket.is_write_blocked && input_bytes < limits.blocked_input_bytes,
             };
             self.update_charge(0);
+            self.socket.max_read_bytes = if self.has_input_grant { CHUNK_BYTES } else { limits.read_bytes };
             let should_read = has_input_room && !self.session.is_closing && !self.socket.input.is_closed;
             let is_throttled = stop == Stop::Backpressure && pressure == Pressure::High;
             self.wait_for_progress(should_read, is_throttled || !has_reply_memory || !has_input_memory)
@@ -136,7 +143,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     /// Sends the calls whose replies have room. Returns false if the oldest request waits for spare memory.
     fn send_requests(&mut self) -> bool {
         let Limits { pipeline_bytes: total_bytes, output_bytes, .. } = self.get_limits();
-        let oldest_bytes = self.account.get_max_reply_bytes().max(SMALL_REPLY_BYTES);
+        let oldest_bytes = self.account.get_max_reply_bytes().max(SMALL_TRANSFER_BYTES);
         self.socket.output.get_byte_count() >= output_bytes
             || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes })
     }
@@ -180,6 +187,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             }
             session.requests.collect_replies(output);
         };
+        // A grant covers one request.
+        self.has_input_grant &= offset == 0;
         self.socket.input.consume_bytes(offset);
         stop
     }
@@ -205,7 +214,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     fn update_charge(&self, extra_bytes: usize) {
-        let granted_bytes = if self.has_input_grant { MAX_VALUE_BYTES } else { 0 };
+        let granted_bytes = if self.has_input_grant { 2 * self.parser.get_expected_bytes() } else { 0 };
         let buffered_bytes = self.socket.input.get_memory_bytes().max(granted_bytes)
             + self.socket.output.get_byte_count()
             + self.session.get_transaction_bytes();

@@ -85,6 +85,8 @@ pub struct Socket<Stream> {
     pub output: Output,
     /// Whether the last attempt to send was refused, because the client is not reading.
     pub is_write_blocked: bool,
+    /// At most [`CHUNK_BYTES`].
+    pub max_read_bytes: usize,
     needs_flush: bool,
 }
 
@@ -95,6 +97,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             input: Input::default(),
             output: Output::default(),
             is_write_blocked: false,
+            max_read_bytes: CHUNK_BYTES,
             needs_flush: false,
         }
     }
@@ -129,7 +132,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
     /// Appends one read to the input, and returns its size.
     pub fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         READ_BUFFER.with_borrow_mut(|buffer| {
-            let mut buffer = ReadBuf::new(buffer);
+            let mut buffer = ReadBuf::new(&mut buffer[..self.max_read_bytes]);
             match ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer)) {
                 // A TLS client may shut down its side without announcing that.
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
