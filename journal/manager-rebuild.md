@@ -47,7 +47,7 @@ first phase of Paxos, to accept no lower revision.
 - **The floor is a multiple of 2^30, not random.** With a random floor, a server that was declared gone after an aborted attempt could return
   with a higher promise, and stop the new managers. A floor from the wall clock would cost 8 bytes for the epoch of every log entry.
 
-## Found by the tests
+## Found on the way
 
 - With three stale managers that had a leader, the leader forwarded the request to the follower with the most recent log. That follower saw
   a leader and dropped it. Any manager that is behind the servers now accepts it.

@@ -92,6 +92,8 @@ fn running_servers_follow_managers_that_move_one_by_one() {
     run_health_loop(&cluster);
     let leader = cluster.find_node(&cluster.fetch_status().unwrap().manager_leader).unwrap();
     cluster.kill_nodes(&[&leader]).unwrap();
+    // The servers were started with neither of the remaining addresses.
+    wait_until(TIMEOUT, || cluster.fetch_status()).unwrap();
     cluster.restart_nodes(&[&leader]).unwrap();
     check_cluster(&mut cluster);
 }
