@@ -249,6 +249,22 @@ class ProxyClientTest(unittest.TestCase):
         keys = [f"{{user}}:{name}" for name in ["redis-py", "ioredis", "node-redis", "valkey-cli"]]
         self.assertEqual(client.mget(keys), [b"%d" % increment_count] * len(keys))
 
+    def test_half_closed_tls_connection_gets_all_replies(self) -> None:
+        cluster = self.enterContext(DevCluster(is_secure=True))
+        options = [f"--address={cluster.address}", f"--credentials={cluster.secrets}/node"]
+        line = self.enterContext(run_subcommand("proxy", "--listen=127.0.0.1:0", *options))
+        connection = socket.create_connection(("127.0.0.1", int(line.rsplit(":", 1)[1])), timeout=90)
+        context = ssl.create_default_context(cafile=cluster.secrets / "node/ca.pem")
+        stream = self.enterContext(context.wrap_socket(connection, server_hostname="127.0.0.1"))
+        password = (cluster.secrets / "clients/default/password").read_text().strip()
+        stream.sendall(f"AUTH {password}\r\nSETRANGE k 3999999 x\r\n".encode() + b"GET k\r\n" * 8)
+        # The base class shuts down only TCP, without the close notification of TLS.
+        socket.socket.shutdown(stream, socket.SHUT_WR)
+        time.sleep(1)  # The replies fill the socket buffers.
+        expected = b"+OK\r\n:4000000\r\n" + (b"$4000000\r\n" + bytes(3_999_999) + b"x\r\n") * 8
+        with stream.makefile("rb") as reader:
+            self.assertTrue(reader.read() == expected, "the replies are incomplete")
+
 
 class TlsVersionTest(unittest.TestCase):
     def test_documented_versions_are_accepted(self) -> None:
