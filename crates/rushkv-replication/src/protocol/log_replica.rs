@@ -141,11 +141,16 @@ impl Primary {
     }
 
     /// Returns the followers that do not work, if the partition needs another target.
+    /// The silence of a former incarnation says nothing about its store.
     pub fn list_failed_stores(&self, context: &Context) -> Vec<StoreId> {
         let failed = self
             .followers
             .iter()
             .filter(|follower| self.needs_target && !follower.get_health(context).is_working());
-        failed.map(|follower| context.peers[follower.peer].member.store).collect()
+        let members = failed.map(|follower| context.peers[follower.peer].member);
+        members
+            .filter(|&member| context.map.get_current_member(member.store) == Some(member))
+            .map(|member| member.store)
+            .collect()
     }
 }
