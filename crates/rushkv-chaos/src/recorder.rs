@@ -19,7 +19,7 @@ use rushkv_check::history::{
 };
 use rushkv_client::{CallError, Client, ClientConfig};
 use rushkv_resp::native::Watches;
-use rushkv_types::{Random, get_hash_key};
+use rushkv_types::{Random, Version, get_hash_key};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
@@ -202,7 +202,7 @@ async fn execute_native_request(client: &Client, request: &Request) -> Outcome {
         ..Default::default()
     });
     match call.await {
-        Ok(response) => Outcome::from_resp(&response.bytes, response.version),
+        Ok(response) => Outcome::from_resp(&response.bytes, Version(response.version)),
         Err(CallError::NotApplied(_)) => Outcome::Failed,
         Err(CallError::Uncertain(_)) => Outcome::Uncertain,
     }

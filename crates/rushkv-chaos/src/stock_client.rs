@@ -51,7 +51,7 @@ impl StockClient {
             {
                 self.lock_slot_map().insert(slot, address.to_owned());
             }
-            Outcome::from_reply(reply, 0)
+            Outcome::from_reply(reply, Version::NONE)
         };
         replies.into_iter().map(classify_reply).collect()
     }
@@ -97,7 +97,7 @@ impl StockClient {
 async fn watch_key(connection: &mut Connection, key: &str, version: Version) -> io::Result<Option<Reply>> {
     let replies =
         exchange_commands(connection, &[&format!("WATCH {key}"), &format!("RKV.VERSION {key}")]).await?;
-    let is_unchanged = matches!(replies[1], Reply::Integer(current) if current.try_into() == Ok(version));
+    let is_unchanged = matches!(replies[1], Reply::Integer(current) if current.try_into() == Ok(version.0));
     let error = replies.into_iter().find(|reply| reply.get_error_code().is_some());
     Ok(error.or((!is_unchanged).then_some(Reply::Null)))
 }

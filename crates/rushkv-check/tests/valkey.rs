@@ -13,6 +13,7 @@ use rushkv_check::history::{
     CheckSettings, GeneratorSettings, History, Outcome, Reply, Request, RequestGenerator,
     build_audit_requests, check_history,
 };
+use rushkv_types::Version;
 
 const CLIENT_COUNT: u64 = 4;
 const REQUESTS_PER_CLIENT: usize = 25_000;
@@ -71,7 +72,7 @@ impl Client {
 
     fn record_request(&mut self, request: Request) {
         let index = self.history.begin_operation(self.id, request.clone(), self.read_clock());
-        let outcome = Outcome::from_reply(self.exchange_request(&request), 0);
+        let outcome = Outcome::from_reply(self.exchange_request(&request), Version::NONE);
         self.history.complete_operation(index, outcome, self.read_clock());
     }
 

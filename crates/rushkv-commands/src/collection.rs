@@ -8,7 +8,7 @@
 //! A hash's fields count as members. Ordering members by hash makes a 32-bit number a valid scan cursor, and
 //! makes a seek to a random hash a random sample. Scores are encoded so that byte order is numeric order.
 
-use rushkv_types::WallTime;
+use rushkv_types::{Version, WallTime};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -216,7 +216,10 @@ impl<'a> Context<'a> {
         if member_count == 0 {
             self.mutations.push_change(key, Change::DeleteHeader);
         } else {
-            self.put_header(key, Header { object_type, expires_at, version: 0, member_count, value: &[] });
+            self.put_header(
+                key,
+                Header { object_type, expires_at, version: Version::NONE, member_count, value: &[] },
+            );
         }
     }
 
@@ -309,7 +312,7 @@ impl<'a> Context<'a> {
         if member_count > 0 {
             self.put_header(
                 key,
-                Header { object_type, expires_at: None, version: 0, member_count, value: &[] },
+                Header { object_type, expires_at: None, version: Version::NONE, member_count, value: &[] },
             );
         }
         self.reply.write_unsigned(member_count);

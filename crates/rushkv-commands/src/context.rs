@@ -103,7 +103,13 @@ impl<'a> Context<'a> {
     pub(crate) fn put_string(&mut self, key: Key<'_>, value: &[u8], expires_at: Option<WallTime>) {
         self.put_header(
             key,
-            Header { object_type: ObjectType::String, expires_at, version: 0, member_count: 0, value },
+            Header {
+                object_type: ObjectType::String,
+                expires_at,
+                version: Version::NONE,
+                member_count: 0,
+                value,
+            },
         );
     }
 

@@ -129,7 +129,11 @@ pub fn execute_request(
         execution.discard_output();
         return Err(Miss);
     };
-    let version = if mutations.is_empty() { repeated_version.unwrap_or(0) } else { environment.next_version };
+    let version = if mutations.is_empty() {
+        repeated_version.unwrap_or(Version::NONE)
+    } else {
+        environment.next_version
+    };
     Ok(Outcome { version })
 }
 
@@ -301,7 +305,7 @@ impl<'a> Execution<'a> {
             }
             None => view.get_deletion_version(key),
         };
-        Ok(watch.key_version == 0 && last_version <= watch.partition_version)
+        Ok(watch.key_version == Version::NONE && last_version <= watch.partition_version)
     }
 
     #[inline]

@@ -6,6 +6,7 @@
 //! The header holds the [`Extent`] of the positions. A push therefore reads no element, and a pop never scans
 //! the deletion markers of earlier pops.
 
+use rushkv_types::Version;
 use smallvec::SmallVec;
 
 use crate::collection::{Collection, MEMBERS_START};
@@ -297,7 +298,7 @@ impl<'a> List<'a> {
         let value = &self.extent.encode_bytes();
         context.put_header(
             key,
-            Header { object_type, expires_at, version: 0, member_count: self.length, value },
+            Header { object_type, expires_at, version: Version::NONE, member_count: self.length, value },
         );
     }
 }

@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use rushkv_types::Version;
+
 use crate::view::{Header, Key, Keyspace, ObjectType};
 
 /// The version of the encoding of mutations and headers, and of the layout of elements.
@@ -66,7 +68,7 @@ impl<'a> Header<'a> {
     pub fn encode_into(&self, output: &mut Vec<u8>) {
         output.push(self.object_type as u8);
         write_varint(output, self.expires_at.map_or(0, |expires_at| expires_at.saturating_add(1)));
-        write_varint(output, self.version);
+        write_varint(output, self.version.0);
         match self.object_type {
             ObjectType::String => write_bytes(output, self.value),
             ObjectType::List => {
@@ -235,7 +237,7 @@ fn read_mutation<'a>(
 fn read_header<'a>(input: &mut &'a [u8]) -> Option<Header<'a>> {
     let object_type = ObjectType::from_byte(*input.split_off_first()?)?;
     let expires_at = read_varint(input)?.checked_sub(1);
-    let version = read_varint(input)?;
+    let version = Version(read_varint(input)?);
     let (member_count, value) = match object_type {
         ObjectType::String => (0, read_bytes(input)?),
         ObjectType::List => (read_varint(input)?, read_bytes(input)?),

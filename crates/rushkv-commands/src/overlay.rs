@@ -186,6 +186,6 @@ impl View for EmptyView {
     }
 
     fn get_deletion_version(&self, _: Key<'_>) -> Version {
-        0
+        Version::NONE
     }
 }

@@ -212,7 +212,7 @@ impl Replicator {
     /// Returns a summary of the local replica of `partition`.
     pub fn inspect_replica(&self, partition: PartitionId) -> Option<ReplicaStatus> {
         let replica = self.replicas.get(partition)?;
-        let configuration = self.context.map.partitions.get(partition.to_index());
+        let configuration = self.context.map.find_configuration(partition);
         let role = match &replica.role {
             Role::Primary(_) => ReplicaRole::Primary,
             Role::Follower(follower) if follower.succession_index.is_some() => ReplicaRole::Backup,

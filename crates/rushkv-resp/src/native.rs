@@ -145,7 +145,7 @@ impl<'a> Iterator for Watches<'a> {
 
     fn next(&mut self) -> Option<Self::Item> {
         let mut reader = Reader(self.0);
-        let watch = (reader.read_bytes().ok()?, reader.read_u64().ok()?);
+        let watch = (reader.read_bytes().ok()?, Version(reader.read_u64().ok()?));
         self.0 = reader.0;
         Some(watch)
     }
@@ -165,7 +165,7 @@ pub struct Route<'a> {
 impl<'a> Route<'a> {
     /// Returns the route of `partition`, or `None` if `map` has no configuration for it.
     pub fn from_map(map: &'a ClusterMap, partition: PartitionId) -> Option<Self> {
-        let configuration = map.partitions.get(partition.to_index())?;
+        let configuration = map.find_configuration(partition)?;
         let address = &map.stores.get(&configuration.primary.store)?.info.client_address;
         Some(Self { partition, epoch: configuration.primary_epoch, address })
     }
@@ -276,7 +276,7 @@ fn parse_call(mut reader: Reader<'_>) -> Result<Call<'_>, FrameError> {
         call.watches = Watches::parse_watches(reader.read_bytes()?)?;
     }
     if flags & FLAG_WATCH_VERSION != 0 {
-        call.watch_version = Some(reader.read_u64()?);
+        call.watch_version = Some(Version(reader.read_u64()?));
     }
     if flags & FLAG_BATCH != 0 {
         call.batch = Some(Batch { max_reply_bytes: reader.read_u32()?, predecessor: None });
@@ -298,9 +298,11 @@ fn parse_call(mut reader: Reader<'_>) -> Result<Call<'_>, FrameError> {
 pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize)>, FrameError> {
     let Some((mut reader, size)) = split_frame(input, MAX_SERVER_FRAME_BYTES)? else { return Ok(None) };
     let frame = match reader.read_u8()? {
-        KIND_REPLY => {
-            ServerFrame::Reply { tag: reader.read_u64()?, version: reader.read_u64()?, reply: reader.0 }
-        }
+        KIND_REPLY => ServerFrame::Reply {
+            tag: reader.read_u64()?,
+            version: Version(reader.read_u64()?),
+            reply: reader.0,
+        },
         KIND_REDIRECT => {
             let (tag, partition, epoch) =
                 (reader.read_u64()?, PartitionId(reader.read_u32()?), Epoch(reader.read_u64()?));

@@ -1,7 +1,7 @@
 //! Round trips and malformed input of the native protocol.
 
 use rushkv_resp::native::*;
-use rushkv_types::{Epoch, PartitionId, Random};
+use rushkv_types::{Epoch, PartitionId, Random, Version};
 
 const ROUTES: [Route<'static>; 3] = [
     Route { partition: PartitionId(0), epoch: Epoch(4), address: "a:1" },
@@ -11,15 +11,15 @@ const ROUTES: [Route<'static>; 3] = [
 
 fn encode_transaction() -> Vec<u8> {
     let (mut watches, mut frame) = (Vec::new(), Vec::new());
-    Watches::append_watch(&mut watches, b"key", 17);
-    Watches::append_watch(&mut watches, b"", 0);
+    Watches::append_watch(&mut watches, b"key", Version(17));
+    Watches::append_watch(&mut watches, b"", Version::NONE);
     let call = Call {
         tag: u64::MAX,
         envelope: Some(Envelope { client_id: 1, session_slot: 2, sequence: 3, expires_at: 4 }),
         is_resp3: true,
         is_transaction: true,
         watches: Watches::parse_watches(&watches).unwrap(),
-        watch_version: Some(5),
+        watch_version: Some(Version(5)),
         batch: Some(Batch {
             max_reply_bytes: 6,
             predecessor: Some(Predecessor { session_slot: 7, sequence: 8, step_count: 9 }),
@@ -28,7 +28,7 @@ fn encode_transaction() -> Vec<u8> {
     };
     write_call(&mut frame, &call);
     assert_eq!(parse_client_frame(&frame), Ok(Some((ClientFrame::Call(call), frame.len()))));
-    assert_eq!(call.watches.collect::<Vec<_>>(), [(&b"key"[..], 17), (b"", 0)]);
+    assert_eq!(call.watches.collect::<Vec<_>>(), [(&b"key"[..], Version(17)), (b"", Version::NONE)]);
     frame
 }
 
@@ -41,13 +41,13 @@ fn call_is_parsed_only_when_complete() {
 #[test]
 fn server_frames_round_trip() {
     let mut stream = Vec::new();
-    write_reply(&mut stream, 1, 2, b"+OK\r\n");
+    write_reply(&mut stream, 1, Version(2), b"+OK\r\n");
     write_redirect(&mut stream, 3, ROUTES[1]);
     write_routes(&mut stream, 8, ROUTES);
     write_pong(&mut stream, 99);
     let mut rest = &stream[..];
     for expected in [
-        ServerFrame::Reply { tag: 1, version: 2, reply: b"+OK\r\n" },
+        ServerFrame::Reply { tag: 1, version: Version(2), reply: b"+OK\r\n" },
         ServerFrame::Redirect { tag: 3, route: ROUTES[1] },
         ServerFrame::Routes { partition_count: 8, routes: ROUTES.to_vec() },
         ServerFrame::Pong(99),

@@ -180,7 +180,7 @@ impl Server {
             execute_keyless_command(command, self.replicator.get_wall_time(self.now), &mut writer);
             check_limit("reply", writer.buffer.len(), MAX_REPLY_BYTES)?;
         }
-        self.send_reply(host, submission.origin, 0, &reply);
+        self.send_reply(host, submission.origin, Version::NONE, &reply);
         Ok(())
     }
 
@@ -393,7 +393,7 @@ impl Server {
             self.store.get_key_count(header.partition).filter(|_| self.confirm_read(host, header));
         let Some(key_count) = key_count else { return Some(Wait::Route(header.partition)) };
         ReplyWriter::new(reply, header.protocol).write_unsigned(key_count);
-        self.send_reply(host, header.origin, 0, reply);
+        self.send_reply(host, header.origin, Version::NONE, reply);
         None
     }
 

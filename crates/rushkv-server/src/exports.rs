@@ -109,7 +109,9 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
     };
     let (partition, operation) = match (&*call.get_subcommand(), &call.arguments[2..]) {
         ("version", [partition]) => (partition, Operation::GetCommitVersion),
-        ("open", [partition, version]) => (partition, Operation::OpenExport(parse_unsigned(version)?)),
+        ("open", [partition, version]) => {
+            (partition, Operation::OpenExport(Version(parse_unsigned(version)?)))
+        }
         ("read", [id, index]) => {
             server.read_export(call.host, origin, parse_unsigned(id)?, parse_unsigned(index)?)?;
             server.get_caller(call).barrier = Barrier::EarlierReplies;
@@ -133,7 +135,12 @@ impl Server {
         if !self.confirm_read(host, header) {
             return Some(Wait::Route(header.partition));
         }
-        self.send_reply(host, header.origin, 0, format!(":{}\r\n", status.commit_version).as_bytes());
+        self.send_reply(
+            host,
+            header.origin,
+            Version::NONE,
+            format!(":{}\r\n", status.commit_version).as_bytes(),
+        );
         None
     }
 
@@ -201,10 +208,10 @@ impl Server {
                     Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
                 self.exports.idle.insert(id, (export, deadline));
                 let reply = format!("*2\r\n:{id}\r\n:{version}\r\n");
-                self.send_reply(host, origin, 0, reply.as_bytes());
+                self.send_reply(host, origin, Version::NONE, reply.as_bytes());
             }
             ExportCompletion::ChunkRead { origin, export, reply: Ok(reply) } => {
-                self.send_reply(host, origin, 0, &reply);
+                self.send_reply(host, origin, Version::NONE, &reply);
                 if export.cursor.is_finished() {
                     self.exports.close_snapshot(host, export.snapshot);
                 } else {

@@ -9,7 +9,7 @@ use rushkv_commands::{Command, ScanOptions};
 use rushkv_resp::{Reply, parse_integer, parse_reply};
 use rushkv_types::driver::{ConnectionId, FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame, take_value};
-use rushkv_types::{Address, ClusterId, Duration, Instant, PartitionId, Random, SLOT_COUNT};
+use rushkv_types::{Address, ClusterId, Duration, Instant, PartitionId, Random, SLOT_COUNT, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
@@ -148,7 +148,7 @@ impl Server {
                 {
                     let origin =
                         Origin { destination: Destination::Task, ..Origin::new_ordered(page.connection) };
-                    self.send_reply(host, origin, 0, reply);
+                    self.send_reply(host, origin, Version::NONE, reply);
                 }
             }
             Err(_) => host.count_event("server_invalid_frame"),

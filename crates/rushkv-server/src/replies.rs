@@ -67,7 +67,7 @@ impl Server {
     pub(crate) fn send_error(&mut self, host: &mut dyn Host, origin: Origin, message: impl AsRef<[u8]>) {
         let mut reply = Vec::new();
         ReplyWriter::new(&mut reply, Protocol::Resp2).write_error(message);
-        self.send_reply(host, origin, 0, &reply);
+        self.send_reply(host, origin, Version::NONE, &reply);
     }
 
     /// Refuses a request that has had no effect and never will. `reason` completes "partition 7 ...".

@@ -134,7 +134,7 @@ impl ScanCoverage {
     fn is_lost_to_unknown_server(&self, map: &ClusterMap, partition: PartitionId, revision: u64) -> bool {
         self.losses.get(&partition).is_some_and(|loss| loss.revision > revision)
             && !self.led_partitions.contains(&partition)
-            && map.partitions.get(partition.to_index()).is_some_and(|configuration| {
+            && map.find_configuration(partition).is_some_and(|configuration| {
                 self.join_revisions.get(&configuration.primary.store).is_none_or(|&joined| joined > revision)
             })
     }

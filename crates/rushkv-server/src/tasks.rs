@@ -17,7 +17,7 @@ use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request, parse_integer, parse_reply};
 use rushkv_store::KeyPage;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{PartitionId, SLOT_COUNT, Slot, get_partition, get_slot_range};
+use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use crate::Server;
 use crate::connection::Barrier;
@@ -113,7 +113,7 @@ fn broadcast_operation(
     for partition in partitions {
         server.submit_operation(call.host, partition, Submission::new(origin, operation, &[], &[]));
     }
-    server.send_reply(call.host, origin, 0, b":0\r\n");
+    server.send_reply(call.host, origin, Version::NONE, b":0\r\n");
     Ok(())
 }
 
@@ -205,9 +205,9 @@ impl Server {
         match (kind, reply.as_array()) {
             (TaskKind::Watch(keys), Some(versions)) => {
                 connection.transaction.get_or_insert_default().add_watches(&keys, versions);
-                self.send_reply(host, origin, 0, b"+OK\r\n");
+                self.send_reply(host, origin, Version::NONE, b"+OK\r\n");
             }
-            (TaskKind::Watch(_), None) => self.send_reply(host, origin, 0, reply_bytes),
+            (TaskKind::Watch(_), None) => self.send_reply(host, origin, Version::NONE, reply_bytes),
             (TaskKind::Scan(scan), Some([cursor, keys])) => {
                 self.add_scan_page(host, origin, scan, cursor, keys)
             }
@@ -220,7 +220,7 @@ impl Server {
                 let error = error
                     .or_else(|| self.scan_coverage.has_recent_change(self.now).then(describe_recent_change));
                 match (remaining_count - 1, operation, error) {
-                    (0, Operation::Clear, None) => self.send_reply(host, origin, 0, b"+OK\r\n"),
+                    (0, Operation::Clear, None) => self.send_reply(host, origin, Version::NONE, b"+OK\r\n"),
                     (0, Operation::Clear, Some(error)) => {
                         self.send_error(
                             host,
@@ -231,7 +231,9 @@ impl Server {
                             ),
                         );
                     }
-                    (0, _, None) => self.send_reply(host, origin, 0, format!(":{sum}\r\n").as_bytes()),
+                    (0, _, None) => {
+                        self.send_reply(host, origin, Version::NONE, format!(":{sum}\r\n").as_bytes())
+                    }
                     (0, _, Some(error)) => self.send_error(host, origin, error),
                     (remaining_count, _, error) => {
                         self.store_task(
@@ -340,7 +342,7 @@ impl Server {
                     self.clients.get_connection(origin.connection).expect("the task has a connection");
                 let mut reply = Vec::new();
                 ReplyWriter::new(&mut reply, connection.protocol).write_optional_bulk(key.as_deref());
-                self.send_reply(host, origin, 0, &reply);
+                self.send_reply(host, origin, Version::NONE, &reply);
             }
         }
     }
@@ -354,7 +356,7 @@ impl Server {
         }
         writer.write_array_header(scan.key_count);
         writer.write_raw(&scan.encoded_keys);
-        self.send_reply(host, origin, 0, &reply);
+        self.send_reply(host, origin, Version::NONE, &reply);
     }
 
     /// Returns the SCAN reply for one page, without the keys that the options or the user's prefixes exclude.

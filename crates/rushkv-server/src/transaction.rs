@@ -46,7 +46,7 @@ impl Transaction {
             Watches::append_watch(
                 &mut self.watches,
                 key,
-                version.as_integer().map_or(Version::MAX, |v| v as Version),
+                version.as_integer().map_or(Version::MAX, |v| Version(v as u64)),
             );
         }
     }
@@ -70,7 +70,7 @@ impl Server {
             check_limit("transaction", frames.len() + frame.len(), MAX_REQUEST_BYTES)?;
             frames.extend_from_slice(frame);
         }
-        self.send_reply(host, Origin::new_ordered(id), 0, b"+QUEUED\r\n");
+        self.send_reply(host, Origin::new_ordered(id), Version::NONE, b"+QUEUED\r\n");
         self.now = host.read_clock();
         Ok(())
     }
@@ -134,7 +134,7 @@ pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> Comma
     let slot = compute_slot(keys[0]);
     let partition = get_partition(slot, server.get_partition_count()?);
     let commit_version =
-        server.replicator.inspect_replica(partition).map_or(0, |status| status.commit_version);
+        server.replicator.inspect_replica(partition).map_or(Version::NONE, |status| status.commit_version);
     let transaction = server.get_transaction(call.connection);
     check_limit("watch list", transaction.watches.len() + frames.len(), MAX_REQUEST_BYTES)?;
     if transaction.watches.is_empty() {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use hashbrown::hash_map::Entry;
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, PartitionId};
+use rushkv_types::{Duration, Instant, PartitionId, Version};
 
 use crate::blocking::BlockedRequests;
 use crate::connection::Barrier;
@@ -381,7 +381,7 @@ impl Server {
         }
         let reply = request.visit_request(|request| self.encode_key_page(request, page));
         self.release_request(&request);
-        self.send_reply(host, request.header.origin, 0, &reply);
+        self.send_reply(host, request.header.origin, Version::NONE, &reply);
     }
 
     fn resume_request(

@@ -101,7 +101,7 @@ impl Simulation {
         let PartitionRecovery { partition, last_version, last_epoch, .. } = loss.announcement;
         let entries = self.oracles.list_commits(partition);
         let is_lost = |entry: &&CommittedEntry| {
-            entries.get(entry.id.version as usize - 1).is_none_or(|other| other.id != entry.id)
+            entries.get(entry.id.version.0 as usize - 1).is_none_or(|other| other.id != entry.id)
         };
         let Some(first_lost) = loss.entries.iter().find(is_lost) else { return Ok(()) };
         // A primary commits the entries that it has inherited together with its own first entry.

@@ -44,15 +44,15 @@ impl Benchmark {
         let mut host = TestHost::default();
         let entries = UnappliedEntries {
             replica: ReplicaId(1),
-            applied_version: 0,
-            last_version: 0,
+            applied_version: Version::NONE,
+            last_version: Version::NONE,
             payloads: Box::new(|_| {}),
         };
         store.promote_partition(&mut host, PartitionId(0), entries);
         let output = host.run_job(0, &MemoryEngine::new());
         store.handle_job(&mut host, output);
         let (reply, payload_bytes, payload_ends, turn_times) = Default::default();
-        Self { store, version: 0, reply, payload_bytes, payload_ends, turn_times }
+        Self { store, version: Version::NONE, reply, payload_bytes, payload_ends, turn_times }
     }
 
     /// Parses, executes and commits RESP requests. Returns the nanoseconds per request.

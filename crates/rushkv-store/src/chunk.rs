@@ -48,7 +48,7 @@ pub(crate) struct Entry<'a> {
 impl<'a> Entry<'a> {
     /// Returns an entry that starts a known or an unknown range at `key`.
     pub fn new_marker(key: &'a [u8], is_known: bool) -> Self {
-        Self { key, point: Point::from_gap(is_known), is_gap_known: is_known, version: 0 }
+        Self { key, point: Point::from_gap(is_known), is_gap_known: is_known, version: Version::NONE }
     }
 
     fn is_redundant(&self, is_previous_gap_known: bool) -> bool {
@@ -82,7 +82,7 @@ const PRESENT: u32 = 1 << 29;
 const LENGTH_MASK: u32 = PRESENT - 1;
 const KEY_LENGTH_BITS: u32 = 18;
 /// Larger versions are stored as this one, and are never considered persisted.
-const MAX_STORED_VERSION: Version = Version::MAX >> KEY_LENGTH_BITS;
+const MAX_STORED_VERSION: Version = Version(u64::MAX >> KEY_LENGTH_BITS);
 
 #[derive(Clone, Copy, Debug)]
 #[repr(C, packed(4))]
@@ -102,12 +102,12 @@ impl Slot {
     }
 
     fn get_version(self) -> Version {
-        self.version_and_key_length >> KEY_LENGTH_BITS
+        Version(self.version_and_key_length >> KEY_LENGTH_BITS)
     }
 
     fn raise_version(&mut self, version: Version) {
         let version = version.min(MAX_STORED_VERSION).max(self.get_version());
-        self.version_and_key_length = version << KEY_LENGTH_BITS | self.get_key_length() as u64;
+        self.version_and_key_length = version.0 << KEY_LENGTH_BITS | self.get_key_length() as u64;
     }
 
     fn get_byte_count(self) -> usize {

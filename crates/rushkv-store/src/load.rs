@@ -4,9 +4,9 @@
 //! newer knowledge, and the merge ignores those parts. See [`crate::pin`].
 
 use rushkv_commands::{Header, Key, Keyspace};
-use rushkv_types::ReplicaId;
 use rushkv_types::driver::Host;
 use rushkv_types::storage::{Engine, Scan, StorageResult, Visit};
+use rushkv_types::{ReplicaId, Version};
 
 use crate::Ticket;
 use crate::cache::Cache;
@@ -244,7 +244,12 @@ impl<'a> PageBuilder<'a> {
         if self.has_marker() && self.element_count == 0 && !key.is_empty() {
             self.found.push_entry(Entry::new_marker(&[], true));
         }
-        self.found.push_entry(Entry { key, point: Point::Present(value), is_gap_known: true, version: 0 });
+        self.found.push_entry(Entry {
+            key,
+            point: Point::Present(value),
+            is_gap_known: true,
+            version: Version::NONE,
+        });
         self.element_count += 1;
         let max_bytes = self.request.limit.saturating_mul(PAGE_BYTES_PER_ELEMENT).min(MAX_PAGE_BYTES);
         self.is_truncated =
@@ -265,7 +270,8 @@ impl<'a> PageBuilder<'a> {
         }
         let get_entry =
             |index| found.get_entry(if request.is_reverse { entry_count - 1 - index } else { index });
-        let mut chunk = if start.is_empty() { Chunk::default() } else { Chunk::new(&[], false, 0) };
+        let mut chunk =
+            if start.is_empty() { Chunk::default() } else { Chunk::new(&[], false, Version::NONE) };
         if entry_count == 0 || get_entry(0).key != start {
             chunk.push_entry(Entry::new_marker(&start, true));
         }

@@ -76,7 +76,7 @@ impl Object {
             header_state: if is_known { HeaderState::Absent } else { HeaderState::Unknown },
             is_known_empty: is_known,
             is_referenced: Cell::new(false),
-            pin: Pin { version: absent_version.unwrap_or(0), ticket: 0 },
+            pin: Pin { version: absent_version.unwrap_or(Version::NONE), ticket: 0 },
             elements: None,
             overlay: None,
         }

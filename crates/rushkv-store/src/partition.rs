@@ -138,7 +138,7 @@ impl Partition {
             promotion,
             is_demoted: Arc::default(),
             cancellation: None,
-            cache: Cache::new(PartitionState::default(), 0, 0),
+            cache: Cache::new(PartitionState::default(), Version::NONE, 0),
             is_open: false,
             offloaded_bytes: 0,
             deferred_loads: Vec::new(),
@@ -195,7 +195,7 @@ impl Partition {
     /// Closes the partition, and returns its cache for a job.
     pub fn take_cache(&mut self) -> Box<Cache> {
         assert!(self.is_open, "partition {} is closed twice", self.promotion.partition);
-        let placeholder = Cache::new(self.cache.state, 0, 0);
+        let placeholder = Cache::new(self.cache.state, Version::NONE, 0);
         (self.is_open, self.offloaded_bytes) = (false, self.cache.get_byte_count());
         Box::new(std::mem::replace(&mut self.cache, placeholder))
     }

@@ -205,11 +205,11 @@ impl View for CacheView<'_> {
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
-        let write_version = self.find_object(key).map_or(0, |object| match &object.overlay {
+        let write_version = self.find_object(key).map_or(Version::NONE, |object| match &object.overlay {
             Some(overlay) if self.sees_pending => overlay.last_version,
             _ => object.pin.version,
         });
-        if write_version > 0 { write_version } else { self.cache.deletion_floor }
+        if write_version > Version::NONE { write_version } else { self.cache.deletion_floor }
     }
 
     fn has_spare_work(&self, mutation_count: u64) -> bool {

@@ -2,16 +2,13 @@
 
 use std::fmt;
 use std::num::ParseIntError;
-use std::ops::{Add, AddAssign, Index, IndexMut, Sub};
+use std::ops::{Add, AddAssign, Index, IndexMut, Sub, SubAssign};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 /// A network address in `host:port` form.
 pub type Address = String;
-
-/// The position of an entry in its partition's log. The first version is 1.
-pub type Version = u64;
 
 /// Defines a distinct type that is encoded, formatted and parsed exactly like the integer that it wraps.
 macro_rules! define_number {
@@ -68,6 +65,13 @@ macro_rules! implement_offsets {
             #[inline]
             fn add_assign(&mut self, count: u64) {
                 self.0 += count;
+            }
+        }
+
+        impl SubAssign<u64> for $name {
+            #[inline]
+            fn sub_assign(&mut self, count: u64) {
+                self.0 -= count;
             }
         }
 
@@ -146,6 +150,44 @@ impl Epoch {
     pub const FIRST: Self = Self(1);
 }
 
+define_number! {
+    /// The position of an entry in its partition's log.
+    Version(u64)
+}
+
+implement_offsets!(Version);
+
+impl Version {
+    /// Precedes every entry. It is the last version of an empty log.
+    pub const NONE: Self = Self(0);
+    /// The version of the first entry of a log.
+    pub const FIRST: Self = Self(1);
+    /// Follows every entry.
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// Returns the number of entries after `earlier` through `self`, or 0 if `earlier` is later.
+    #[inline]
+    pub const fn count_since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+
+    /// Returns the versions from `self` through `last`, inclusive.
+    #[inline]
+    pub fn iter_through(self, last: Self) -> impl DoubleEndedIterator<Item = Self> + Clone {
+        (self.0..=last.0).map(Self)
+    }
+}
+
+/// The difference of two versions is a number of entries.
+impl Sub for Version {
+    type Output = u64;
+
+    #[inline]
+    fn sub(self, earlier: Self) -> u64 {
+        self.0 - earlier.0
+    }
+}
+
 macro_rules! define_id {
     ($(#[$documentation:meta])* $name:ident) => {
         $(#[$documentation])*
@@ -205,4 +247,40 @@ pub struct EntryId {
     pub epoch: Epoch,
     /// The position in the log.
     pub version: Version,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fmt::{Debug, Display};
+
+    use super::*;
+
+    fn assert_same_representation<T>(value: T, integer: impl Serialize + Display + Debug)
+    where
+        T: Serialize + for<'a> Deserialize<'a> + Display + Debug + FromStr<Err: Debug> + PartialEq,
+    {
+        let bytes = postcard::to_stdvec(&integer).unwrap();
+        assert_eq!(postcard::to_stdvec(&value).unwrap(), bytes);
+        assert_eq!(postcard::from_bytes::<T>(&bytes).unwrap(), value);
+        assert_eq!(format!("{value:05} {value:#?}"), format!("{integer:05} {integer:#?}"));
+        assert_eq!(integer.to_string().parse::<T>().unwrap(), value);
+        assert_eq!(size_of_val(&value), size_of_val(&integer));
+    }
+
+    #[test]
+    fn numbers_are_represented_like_their_integers() {
+        for integer in [0, 1, 300, u64::MAX] {
+            assert_same_representation(Epoch(integer), integer);
+            assert_same_representation(Version(integer), integer);
+            assert_same_representation(PartitionId(integer as u32), integer as u32);
+        }
+    }
+
+    #[test]
+    fn versions_move_by_counts_and_differ_by_counts() {
+        assert_eq!((Version(5) + 2, Version(5) - 2, Version(5) - Version(2)), (Version(7), Version(3), 3));
+        assert_eq!((Version(5).count_since(Version(2)), Version(2).count_since(Version(5))), (3, 0));
+        assert_eq!(Version(2).iter_through(Version(4)).collect::<Vec<_>>(), [2, 3, 4].map(Version));
+        assert_eq!(Version::FIRST.iter_through(Version::NONE).count(), 0);
+    }
 }

@@ -131,6 +131,12 @@ impl ClusterMap {
         self.partitions.len() as u32
     }
 
+    /// Returns the configuration of `partition`, or `None` if the map has no such partition.
+    #[inline]
+    pub fn find_configuration(&self, partition: PartitionId) -> Option<&Configuration> {
+        self.partitions.get(partition.to_index())
+    }
+
     /// Returns the ids of all partitions in ascending order. The iterator does not borrow the map.
     pub fn iter_partition_ids(&self) -> impl Iterator<Item = PartitionId> + Clone + use<> {
         PartitionId::iter_all(self.get_partition_count())

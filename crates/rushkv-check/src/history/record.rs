@@ -184,7 +184,7 @@ impl Outcome {
         match reply.get_error_code() {
             Some(code) if REFUSAL_CODES.contains(&code) => Self::Failed,
             Some(code) if UNCERTAIN_CODES.contains(&code) => Self::Uncertain,
-            _ => Self::Completed { reply, version: (version != 0).then_some(version) },
+            _ => Self::Completed { reply, version: (version != Version::NONE).then_some(version) },
         }
     }
 

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
 
-use rushkv_types::{PartitionId, Slot, compute_slot, get_partition};
+use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition};
 
 use super::command::Command;
 use super::record::{History, Operation, Outcome, Reply, Request};
@@ -121,7 +121,7 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
                 request: Request::Command(format!("{read_command} {key} {}", pair[0])),
                 outcome: Outcome::from_reply(
                     pair.get(1).map_or(Reply::Null, |&item| Reply::Text(item.into())),
-                    0,
+                    Version::NONE,
                 ),
                 ..*operation
             }));
@@ -139,7 +139,7 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
                 Scope::Collection(key, _) => format!("SCANNED {key} {name}"),
                 _ => format!("SCANNED {name}"),
             }),
-            outcome: Outcome::from_reply(Reply::Integer(count), 0),
+            outcome: Outcome::from_reply(Reply::Integer(count), Version::NONE),
             ..*operation
         }));
     }

@@ -167,7 +167,9 @@ impl<'a> State<'a> {
     }
 
     fn get_version(&self, key: &str) -> VersionBound {
-        self.objects.get(key).map_or(VersionBound { minimum: 0, is_exact: true }, |object| object.version)
+        self.objects
+            .get(key)
+            .map_or(VersionBound { minimum: Version::NONE, is_exact: true }, |object| object.version)
     }
 
     fn set_version(&mut self, key: &str, version: VersionBound) {
@@ -223,9 +225,10 @@ impl<'a> Transition<'a, '_> {
     fn read_version(&mut self, key: &str) -> Expected {
         let VersionBound { minimum, is_exact } = self.state.get_version(key);
         if let Some(&Reply::Integer(version)) = self.call.reply {
-            self.state.set_version(key, VersionBound { minimum: version.unsigned_abs(), is_exact: true });
+            self.state
+                .set_version(key, VersionBound { minimum: Version(version.unsigned_abs()), is_exact: true });
         }
-        let minimum = i64::try_from(minimum).unwrap_or(i64::MAX);
+        let minimum = i64::try_from(minimum.0).unwrap_or(i64::MAX);
         Expected::Range(minimum, if is_exact { minimum } else { i64::MAX })
     }
 
@@ -267,14 +270,17 @@ impl<'a> Transition<'a, '_> {
         let Self { time, expiry_tolerance, .. } = *self;
         let expected = execute(&mut Executor { objects: &mut self.state.objects, time, expiry_tolerance });
         for (key, previous) in written_keys.iter().zip(previous_objects) {
-            let minimum = previous.as_ref().map_or(0, |previous| previous.version.minimum);
+            let minimum = previous.as_ref().map_or(Version::NONE, |previous| previous.version.minimum);
             let [old_contents, new_contents] = [previous.as_ref(), self.state.objects.get(key)]
                 .map(|object| object.map(|object| (&object.value, object.deadline)));
             let is_changed = old_contents != new_contents;
             self.state.watches.retain(|watch| !is_changed || watch.0 != *key);
             let version = match self.call.version {
                 Some(version) if is_changed => VersionBound { minimum: version, is_exact: true },
-                _ => VersionBound { minimum: minimum.saturating_add(is_changed.into()), is_exact: false },
+                _ => VersionBound {
+                    minimum: Version(minimum.0.saturating_add(is_changed.into())),
+                    is_exact: false,
+                },
             };
             self.state.set_version(key, version);
         }

@@ -1,6 +1,6 @@
 //! The checker must accept correct histories, and reject each kind of defect.
 
-use rushkv_types::{Duration, PartitionId, Random};
+use rushkv_types::{Duration, PartitionId, Random, Version};
 
 use super::state::{Call, State};
 use super::*;
@@ -197,7 +197,7 @@ fn detects_repeated_once_command() {
 fn unknown_command_and_malformed_reply_fail() {
     assert_nonlinearizable("0 1 ? k -> 0", "STRLEN", "PFCOUNT");
     let mut history = parse_script("0 1 GET k -> null");
-    history.operations[0].outcome = Outcome::from_resp(b"$-1\r\n+OK\r\n", 0);
+    history.operations[0].outcome = Outcome::from_resp(b"$-1\r\n+OK\r\n", Version::NONE);
     assert_eq!(list_violations(&history, &CheckSettings::default()), [ViolationKind::NotLinearizable]);
 }
 
@@ -261,7 +261,7 @@ fn simulate_history(seed: u64, operation_count: usize, uncertain_percent: u64, l
     let mut states = std::collections::BTreeMap::<_, State<'_>>::new();
     for (version, (now, index)) in (1..).zip(schedule) {
         let mut operation = requests.operations[index].clone();
-        operation.outcome = Outcome::Completed { reply: Reply::Null, version: Some(version) };
+        operation.outcome = Outcome::Completed { reply: Reply::Null, version: Some(Version(version)) };
         let operation: &Operation = Box::leak(Box::new(operation));
         let call = Call { reply: None, ..Call::parse_operation(operation, 0).unwrap() };
         let state = states.entry(operation.request.compute_slot()).or_default();
@@ -274,7 +274,7 @@ fn simulate_history(seed: u64, operation_count: usize, uncertain_percent: u64, l
         let reported_version = if call.is_write && random.draw_chance(1, 2) { version } else { 0 };
         let outcome = match is_uncertain {
             true => Outcome::Uncertain,
-            false => Outcome::from_reply(expected.build_example(), reported_version),
+            false => Outcome::from_reply(expected.build_example(), Version(reported_version)),
         };
         history.complete_operation(index, outcome, now + random.draw_below(2 * MILLISECOND));
     }

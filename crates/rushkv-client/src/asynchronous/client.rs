@@ -6,7 +6,6 @@ use std::task::{Context, Poll};
 
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{Reply, parse_reply};
-use rushkv_types::Version;
 use tokio::sync::{mpsc, oneshot};
 
 use super::config::ClientConfig;
@@ -22,7 +21,7 @@ pub struct RawResponse {
     /// One encoded RESP reply, which may be an error reply.
     pub bytes: Vec<u8>,
     /// The version of the write in its partition, or 0 if nothing was logged.
-    pub version: Version,
+    pub version: u64,
 }
 
 impl RawResponse {

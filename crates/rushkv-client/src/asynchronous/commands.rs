@@ -14,7 +14,7 @@ pub struct Response {
     /// The reply, in the shape of RESP2. For a transaction it is the array of the commands' replies.
     pub reply: Reply<'static>,
     /// The version of the write in its partition, or 0 for a read.
-    pub version: Version,
+    pub version: u64,
 }
 
 /// Why a command or transaction has no [`Response`].
@@ -71,9 +71,9 @@ impl Transaction {
 
     /// Makes the transaction depend on `key` being at `version`, which [`Client::get_key_version`] returns.
     #[must_use]
-    pub fn watch_key(mut self, key: impl AsRef<[u8]>, version: Version) -> Self {
+    pub fn watch_key(mut self, key: impl AsRef<[u8]>, version: u64) -> Self {
         let result = self.require_slot(compute_slot(key.as_ref()));
-        Watches::append_watch(&mut self.watches, key.as_ref(), version);
+        Watches::append_watch(&mut self.watches, key.as_ref(), Version(version));
         self.error = self.error.or(result.err());
         self
     }
@@ -108,9 +108,9 @@ impl Client {
     }
 
     /// Returns the version of the last write to `key`, or 0 if the key is absent.
-    pub async fn get_key_version(&self, key: impl AsRef<[u8]>) -> Result<Version, Error> {
+    pub async fn get_key_version(&self, key: impl AsRef<[u8]>) -> Result<u64, Error> {
         let reply = self.execute_command(&[b"RKV.VERSION", key.as_ref()]).await?.reply;
-        Ok(reply.as_integer().ok_or_else(create_decode_error)? as Version)
+        Ok(reply.as_integer().ok_or_else(create_decode_error)? as u64)
     }
 
     async fn execute_commands(&self, batch: &Transaction, is_transaction: bool) -> Result<Response, Error> {

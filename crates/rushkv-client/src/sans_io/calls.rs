@@ -121,7 +121,7 @@ impl<Token> CallTable<Token> {
         entry.call = CallState {
             request: buffer,
             watch_bytes: request.watches.as_bytes().len() as u32,
-            watch_version: request.watch_version,
+            watch_version: request.watch_version.map(Version),
             batch: request.batch,
             slot: request.slot,
             is_write: request.is_write,

@@ -39,7 +39,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use rushkv_resp::native::{self, Batch, Call, Envelope, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Address, Duration, Epoch, Instant, Random, Slot, Version, WallTime, get_partition};
+use rushkv_types::{Address, Duration, Epoch, Instant, Random, Slot, WallTime, get_partition};
 
 use self::admission::{Backlog, PeakCapacity};
 use self::calls::{CallIndex, CallTable, Phase};
@@ -86,7 +86,7 @@ pub struct Request<'a> {
     /// The versions that a transaction requires.
     pub watches: Watches<'a>,
     /// A committed version of the partition. A watch of an absent key fails if the key was deleted after it.
-    pub watch_version: Option<Version>,
+    pub watch_version: Option<u64>,
     /// Present if `commands` are a batch.
     pub batch: Option<Batch>,
     /// RESP arrays, with `MULTI` and `EXEC` only in a batch.
@@ -99,7 +99,7 @@ pub struct CallReply<'a> {
     /// One encoded RESP reply.
     pub bytes: &'a [u8],
     /// The version of the write in its partition, or 0 if nothing was logged.
-    pub version: Version,
+    pub version: u64,
     /// The server that answered.
     pub server: ServerIndex,
 }

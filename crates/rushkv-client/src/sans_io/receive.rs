@@ -186,7 +186,7 @@ impl<Token> ClientCore<Token> {
     ) {
         let Some(index) = self.find_sent_call(server, tag) else { return };
         // An error with a version is the logged result of the command. One without is a refusal.
-        let refusal_code = get_error_code(reply).filter(|_| version == 0);
+        let refusal_code = get_error_code(reply).filter(|_| version == Version::NONE);
         self.end_attempt(index, refusal_code != Some(b"UNCERTAIN"));
         if let Some(code) = refusal_code {
             let call = self.calls.get_call_mut(index);
@@ -211,7 +211,7 @@ impl<Token> ClientCore<Token> {
         let (client_count, max_delay) = (self.count_unserved_calls(), self.settings.max_queue_delay);
         let admission = &mut self.links[server as usize].admission;
         admission.record_reply(now, latency, client_count, &mut self.peak_capacity, max_delay);
-        complete(self.release_call(index), Ok(CallReply { bytes: reply, version, server }));
+        complete(self.release_call(index), Ok(CallReply { bytes: reply, version: version.0, server }));
     }
 
     fn handle_redirect(&mut self, now: Instant, server: ServerIndex, tag: Tag, route: Route<'_>) {

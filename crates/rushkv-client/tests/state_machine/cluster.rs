@@ -262,13 +262,18 @@ impl Cluster {
         }
         if let Some(error) = server.call_error.or((epoch != state.epoch).then_some("-TRYAGAIN no lease\r\n"))
         {
-            return native::write_reply(output, call.tag, 0, error.as_bytes());
+            return native::write_reply(output, call.tag, Version::NONE, error.as_bytes());
         }
         if call.batch.is_some() {
             return state.store.execute_batch(call, wall_time, output);
         }
         let Some(envelope) = call.envelope else {
-            return native::write_reply(output, call.tag, 0, format!(":{}\r\n", state.log.len()).as_bytes());
+            return native::write_reply(
+                output,
+                call.tag,
+                Version::NONE,
+                format!(":{}\r\n", state.log.len()).as_bytes(),
+            );
         };
         state.sessions.retain(|_, (record, _)| record.expires_at > wall_time);
         let version = match state.sessions.get(&envelope.session_slot) {
@@ -277,12 +282,12 @@ impl Cluster {
                 if envelope.expires_at <= wall_time
                     || record.is_some_and(|record| record.0.sequence > envelope.sequence) =>
             {
-                return native::write_reply(output, call.tag, 0, b"-EXPIRED envelope\r\n");
+                return native::write_reply(output, call.tag, Version::NONE, b"-EXPIRED envelope\r\n");
             }
             record => {
                 let expires_at = envelope.expires_at.max(record.map_or(0, |record| record.0.expires_at));
                 state.log.push(call.commands.to_vec());
-                let version = state.log.len() as Version;
+                let version = Version(state.log.len() as u64);
                 state.sessions.insert(envelope.session_slot, (Envelope { expires_at, ..envelope }, version));
                 version
             }

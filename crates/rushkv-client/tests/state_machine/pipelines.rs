@@ -45,11 +45,11 @@ impl View for StringStore {
     }
 
     fn get_deletion_version(&self, _: Key<'_>) -> Version {
-        0
+        Version::NONE
     }
 
     fn has_spare_work(&self, mutation_count: u64) -> bool {
-        mutation_count < 1 + self.version % 200
+        mutation_count < 1 + self.version.0 % 200
     }
 }
 
@@ -200,7 +200,7 @@ impl Caller {
 #[test]
 fn writes_to_one_key_do_not_wait_for_each_other() {
     let mut caller = Caller::new(Cluster::start_connected(), 8 << 20);
-    caller.cluster.partitions.iter_mut().for_each(|partition| partition.store.version = 150);
+    caller.cluster.partitions.iter_mut().for_each(|partition| partition.store.version = Version(150));
     (0..2_000).for_each(|_| caller.push_step("a", true));
     caller.push_step("a", false);
     caller.advance_time(2);

@@ -5,7 +5,7 @@ use rushkv_commands::{
 };
 use rushkv_resp::Protocol;
 use rushkv_resp::native::Envelope;
-use rushkv_types::{Random, compute_slot};
+use rushkv_types::{Random, Version, compute_slot};
 
 use crate::generator::generate_command;
 use crate::partition::{Partition, format_reply, split_words};
@@ -30,7 +30,7 @@ fn expiry_ahead_of_partition_time_is_logged_even_if_the_reply_is_an_error() {
         partition.check_script(&[("PTTL k", ":1")]);
         partition.now = 100;
         partition.check_script(&[(line, expected)]);
-        assert_eq!((partition.version, partition.partition_time), (2, 100), "after {line}");
+        assert_eq!((partition.version, partition.partition_time), (Version(2), 100), "after {line}");
     }
 }
 
@@ -40,7 +40,7 @@ fn expiry_behind_partition_time_is_a_plain_read() {
     partition.run_line("SET k v PX 100");
     (partition.now, partition.partition_time) = (100, 100);
     partition.check_script(&[("GET k", "$-1"), ("RKV.VERSION k", ":0")]);
-    assert_eq!(partition.version, 1);
+    assert_eq!(partition.version, Version(1));
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn envelope_applies_a_write_once() {
     assert_eq!(partition.round_count, 1);
     partition.run_line("INCR counter");
     assert_eq!(increment_counter(&mut partition, 5, 1000), ":1");
-    assert_eq!((partition.outcome_version, partition.version), (1, 2));
+    assert_eq!((partition.outcome_version, partition.version), (Version(1), Version(2)));
     assert_eq!(increment_counter(&mut partition, 6, 500), ":3");
     assert!(increment_counter(&mut partition, 5, 1000).starts_with("-EXPIRED"));
     let record = partition.run_line("RKV.VERSION s\0\0\0\0\0\0\0\x07\0\0\0\x01");

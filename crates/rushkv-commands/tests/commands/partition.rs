@@ -226,6 +226,6 @@ impl View for Partition {
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
-        self.deletion_versions.get(&(key.keyspace, key.name.to_vec())).copied().unwrap_or(0)
+        self.deletion_versions.get(&(key.keyspace, key.name.to_vec())).copied().unwrap_or(Version::NONE)
     }
 }

@@ -2,6 +2,7 @@
 
 use rushkv_commands::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
 use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::Version;
 
 use crate::partition::{Partition, format_reply};
 
@@ -168,7 +169,11 @@ fn script_is_one_write_and_loads_many_keys_in_few_rounds() {
     partition.is_cold = true;
     let source = "for index = 1, 2000 do redis.call('SET', KEYS[1] .. index, index, 'PX', 10) end return 1";
     assert_eq!(run_script(&mut partition, source), ":1");
-    assert!(partition.version == 1 && partition.round_count <= 4, "{} rounds", partition.round_count);
+    assert!(
+        partition.version == Version(1) && partition.round_count <= 4,
+        "{} rounds",
+        partition.round_count
+    );
     partition.now += 10;
     assert_eq!(run_script(&mut partition, "return redis.call('APPEND', KEYS[1] .. 1000, 'x')"), ":1");
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use rushkv_types::{Address, Epoch, PartitionId, WallTime};
+use rushkv_types::{Address, Epoch, PartitionId, Version, WallTime};
 use serde::{Deserialize, Serialize};
 
 /// An administrative request. A `server` is a client address, a peer address or a store id.
@@ -269,10 +269,10 @@ pub struct PartitionRecovery {
     /// The server that becomes the primary.
     pub primary: Address,
     /// The last version that the server holds. Every later write is lost.
-    pub last_version: u64,
+    pub last_version: Version,
     /// The epoch of that version. A write that was acknowledged in a later epoch may be lost, whatever its version.
     #[serde(default)]
     pub last_epoch: Epoch,
     /// The highest version that the manager knows to be committed. Later ones may be committed too.
-    pub known_committed_version: u64,
+    pub known_committed_version: Version,
 }

@@ -18,7 +18,7 @@ impl ClusterState {
 
     /// Returns whether `entry` was created by the current primary of `partition`, and is above the commit floor.
     pub fn raises_commit_floor(&self, partition: PartitionId, entry: EntryId) -> bool {
-        let configuration = self.map.partitions.get(partition.to_index());
+        let configuration = self.map.find_configuration(partition);
         configuration.is_some_and(|configuration| configuration.primary_epoch == entry.epoch)
             && entry > self.get_commit_floor(partition)
     }

@@ -10,7 +10,7 @@ use crate::admin::PartitionRecovery;
 impl ClusterState {
     /// Returns the configuration of `partition` if its epoch is `epoch`.
     pub fn get_configuration_at(&self, partition: PartitionId, epoch: Epoch) -> Option<&Configuration> {
-        self.map.partitions.get(partition.to_index()).filter(|configuration| configuration.epoch == epoch)
+        self.map.find_configuration(partition).filter(|configuration| configuration.epoch == epoch)
     }
 
     /// Returns the configuration that `proposal` would replace. Only a member can change it.

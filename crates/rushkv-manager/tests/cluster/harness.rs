@@ -17,7 +17,7 @@ use rushkv_types::storage::Storage;
 use rushkv_types::survey::SurveyReport;
 use rushkv_types::{
     ClusterId, ClusterMap, Configuration, Duration, EntryId, Epoch, Instant, Member, PartitionId, Random,
-    StoreId, StoreInfo, WallTime,
+    StoreId, StoreInfo, Version, WallTime,
 };
 
 use crate::disk::MemoryDisk;
@@ -211,7 +211,7 @@ impl Cluster {
     pub fn send_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> Epoch {
         let base_epoch = self.servers[proposer].map.partitions[partition].epoch;
         let (primary, backups) = (members[0], members[1..].to_vec());
-        let committed = EntryId { epoch: Epoch(1), version: 10 };
+        let committed = EntryId { epoch: Epoch(1), version: Version(10) };
         let proposal = Proposal {
             partition,
             base_epoch,

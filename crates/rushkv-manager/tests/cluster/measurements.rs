@@ -1,6 +1,6 @@
 //! Prints the figures of `docs/manager.md`. Run with `--ignored --nocapture --test-threads 1`.
 
-use rushkv_types::{Duration, EntryId, Epoch, Member, PartitionId};
+use rushkv_types::{Duration, EntryId, Epoch, Member, PartitionId, Version};
 
 use crate::harness::{Cluster, ManagerNode};
 
@@ -63,7 +63,7 @@ fn measure_leader_cost() {
         }
         for (description, increment) in [("reports without commits", 0), ("reports with commits", 1_000)] {
             for second in 0..5 {
-                let committed = EntryId { epoch: Epoch(1), version: (1 + second) * increment };
+                let committed = EntryId { epoch: Epoch(1), version: Version((1 + second) * increment) };
                 cluster.servers.iter_mut().for_each(|server| server.committed = Some(committed));
                 cluster.run_for(1_000);
             }

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 
 use rushkv_manager::admin::Counters;
-use rushkv_types::PartitionId;
+use rushkv_types::{PartitionId, Version};
 
 use crate::disk::MemoryDisk;
 use crate::harness::Cluster;
@@ -48,6 +48,6 @@ fn state_of_format_1_opens_whole_and_is_rewritten() {
             })
             .collect();
         assert_eq!(partitions, ["3 client-2 client-3", "3 client-1 client-3 client-0"]);
-        assert_eq!(cluster.get_configuration(PartitionId(0)).committed.version, 10);
+        assert_eq!(cluster.get_configuration(PartitionId(0)).committed.version, Version(10));
     }
 }

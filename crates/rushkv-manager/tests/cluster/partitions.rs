@@ -1,7 +1,7 @@
 //! Proposals, recovery, repair and the operator's commands.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_types::{EntryId, Epoch, Member, PartitionId};
+use rushkv_types::{EntryId, Epoch, Member, PartitionId, Version};
 
 use crate::harness::Cluster;
 
@@ -24,7 +24,8 @@ fn propose_servers(cluster: &mut Cluster, proposer: usize, servers: &[usize]) ->
 
 fn restart_at_version(cluster: &mut Cluster, server: usize, version: u64, is_damaged: bool) {
     cluster.restart_server(server);
-    cluster.servers[server].position = Some((EntryId { epoch: Epoch(1), version }, is_damaged));
+    cluster.servers[server].position =
+        Some((EntryId { epoch: Epoch(1), version: Version(version) }, is_damaged));
 }
 
 fn wait_for_primary(cluster: &mut Cluster, server: usize) {
@@ -143,7 +144,7 @@ fn two_logs_below_the_recorded_commit_need_the_operator() {
     let revision = cluster.fetch_status().revision;
     for (server, version) in [(primary, 20), (first, 99)] {
         cluster.servers[server].reported_partitions = vec![PartitionId(0)];
-        cluster.servers[server].committed = Some(EntryId { epoch: Epoch(1), version });
+        cluster.servers[server].committed = Some(EntryId { epoch: Epoch(1), version: Version(version) });
     }
     cluster.run_for(1_500);
     assert_eq!(cluster.fetch_status().revision, revision);
@@ -172,7 +173,10 @@ fn log_below_a_committed_entry_needs_the_operator() {
     let AdminReply::Recovery { is_applied: false, partitions } = cluster.run_admin(&recover(false)) else {
         panic!("expected a preview");
     };
-    assert_eq!((partitions[0].last_version, partitions[0].known_committed_version), (7, 10));
+    assert_eq!(
+        (partitions[0].last_version, partitions[0].known_committed_version),
+        (Version(7), Version(10))
+    );
     assert_no_recovery(&mut cluster);
     assert!(matches!(cluster.run_admin(&recover(true)), AdminReply::Recovery { is_applied: true, .. }));
     let configuration = cluster.get_configuration(PartitionId(0));

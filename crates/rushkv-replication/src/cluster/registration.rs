@@ -9,7 +9,7 @@ use rushkv_types::control::{
     ToManager,
 };
 use rushkv_types::driver::Host;
-use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState};
+use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState, Version};
 
 use crate::clock::RunTime;
 use crate::cluster::manager_link::compute_rate;
@@ -239,7 +239,7 @@ impl Replicator {
         }
         let (mut positions, mut unsynced_partitions) = (Vec::new(), Vec::new());
         for Replica { state: replica, .. } in self.replicas.iter() {
-            let Some(configuration) = context.map.partitions.get(replica.partition.to_index()) else {
+            let Some(configuration) = context.map.find_configuration(replica.partition) else {
                 continue;
             };
             if configuration.iter_members().any(|member| member == context.member) {
@@ -250,7 +250,7 @@ impl Replicator {
             let last_entry = replica.log.get_last();
             if replica.durable_version != last_entry.version {
                 unsynced_partitions.push(replica.partition);
-            } else if earlier_run.is_some() || last_entry.version > 0 {
+            } else if earlier_run.is_some() || last_entry.version > Version::NONE {
                 let is_damaged = replica.is_obsolete(context)
                     || earlier_run.is_some_and(|member| {
                         member.incarnation < context.checkpoint.first_intact_incarnation

@@ -42,7 +42,7 @@ impl Primary {
                     context.compute_timeout(Duration::from_millis(monitor.report.disk_peak_ms.into()));
                 let mut timeout = monitor.timeout.max(disk_timeout) * 5 / 4;
                 // A follower that has not answered this primary yet may be waiting for its map.
-                if lowest_version == 0 {
+                if lowest_version == Version::NONE {
                     timeout += context.settings.timeouts.get_first_contact_timeout();
                 }
                 if now - lag.since >= timeout && !context.is_awaiting_placement(index) {

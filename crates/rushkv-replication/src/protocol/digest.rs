@@ -174,7 +174,7 @@ impl Primary {
         let digests = comparison.digests;
         self.has_digest_mismatch = digests.iter().any(|known| known.1 != digest);
         if self.has_digest_mismatch {
-            let (partition, version) = (partition.0, version);
+            let (partition, version) = (partition.0, version.0);
             tracing::error!(partition, version, ?digests, "the members of a partition hold different data");
             context.count_event("replication_digest_mismatch");
         }

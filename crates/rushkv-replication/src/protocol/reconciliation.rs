@@ -52,7 +52,7 @@ impl Primary {
         if synced_version < self.first_version || state.await_fences(context) {
             return;
         }
-        tracing::debug!(partition = state.partition.0, version = synced_version, "reconciled");
+        tracing::debug!(partition = state.partition.0, version = synced_version.0, "reconciled");
         state.set_commit_version(context, synced_version);
         (self.is_reconciled, self.is_serving) = (true, state.log_start.is_none());
         if self.is_serving {

@@ -18,7 +18,7 @@ impl Replicator {
         let context = &mut self.context;
         let mut has_changes = false;
         for partition in partitions {
-            let Some(configuration) = context.map.partitions.get(partition.to_index()) else { continue };
+            let Some(configuration) = context.map.find_configuration(partition) else { continue };
             let store = context.member.store;
             let is_involved = configuration.contains_store(store) || configuration.targets.contains(&store);
             let replica = match self.replicas.get_mut(partition) {
@@ -159,7 +159,8 @@ impl Primary {
             state.write_record(context, &LogRecord::Adopt { partition, recovery_epoch }, &[]);
         }
         let first_version = state.log.get_last().version + 1;
-        tracing::debug!(partition = partition.0, epoch = state.epoch.0, first_version, "appointed");
+        let (epoch, version) = (state.epoch.0, first_version.0);
+        tracing::debug!(partition = partition.0, epoch, first_version = version, "appointed");
         if state.is_log_replica() {
             context.count_event("replication_log_replica_appointed");
         }

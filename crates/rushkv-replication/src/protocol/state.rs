@@ -91,7 +91,7 @@ impl ReplicaState {
     pub fn restart_log(&mut self, context: &mut Context, base: EntryId) {
         self.log = EntryLog::new(base);
         self.log_generation = context.log.start_generation();
-        self.durable_version = 0;
+        self.durable_version = Version::NONE;
         self.commit_version = base.version;
         self.applied_version = base.version;
         self.applying_version = base.version;
@@ -110,7 +110,7 @@ impl ReplicaState {
     /// Drops the entries after `version`. The next appended entry makes that durable.
     pub fn truncate_log(&mut self, context: &mut Context, version: Version) {
         assert!(version >= self.commit_version, "partition {} truncates committed entries", self.partition);
-        tracing::debug!(partition = self.partition.0, version, "truncating a divergent tail");
+        tracing::debug!(partition = self.partition.0, version = version.0, "truncating a divergent tail");
         context.count_event("replication_tail_truncated");
         self.log.truncate_after(version);
         self.durable_version = self.durable_version.min(version);

@@ -10,7 +10,7 @@ use crate::protocol::messages::Message;
 use crate::protocol::replica::{Replica, Role};
 
 /// Leaves room for every increment of a version.
-pub(crate) const MAX_VERSION: Version = Version::MAX / 2;
+pub(crate) const MAX_VERSION: Version = Version(u64::MAX / 2);
 
 impl Replica {
     /// Returns whether `message`, which carries this replica's `primary_epoch`, may be handled.

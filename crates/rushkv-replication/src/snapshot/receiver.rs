@@ -12,7 +12,7 @@ use rushkv_types::frame::take_value;
 use rushkv_types::storage::{
     AppendPart, Engine, StorageError, StorageResult, WriteBatch, get_replica_prefix,
 };
-use rushkv_types::{Duration, PartitionId, ReplicaId};
+use rushkv_types::{Duration, PartitionId, ReplicaId, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Replicator;
@@ -331,7 +331,8 @@ impl Follower {
             return copy.abort_copy(context);
         }
         let last_entry = copy.offer.last_entry;
-        tracing::debug!(partition = state.partition.0, version = last_entry.version, "installing a snapshot");
+        let (partition, version) = (state.partition.0, last_entry.version.0);
+        tracing::debug!(partition, version, "installing a snapshot");
         context.count_event("replication_snapshot_installed");
         copy.release_slots(context);
         state.size_bytes = copy.offer.size_bytes;
@@ -339,7 +340,7 @@ impl Follower {
             self.record_match(state, context, last_entry.version, last_entry.version);
             return state.attach_snapshot(context, replica, last_entry);
         }
-        context.copies.replaced_replica_count += u64::from(state.log.get_last().version > 0);
+        context.copies.replaced_replica_count += u64::from(state.log.get_last().version > Version::NONE);
         state.install_state(context, replica, last_entry, state.get_configuration(context).recovery_epoch);
         self.matched_version = Some(last_entry.version);
         self.send_acknowledgement(state, context);

@@ -253,7 +253,8 @@ impl ReplicaState {
         let is_complete = |&version: &Version| {
             !self.log.get_entry(version).is_some_and(|entry| is_continued_payload(entry.1))
         };
-        (self.applied_version..=self.commit_version).rev().find(is_complete).unwrap_or(self.applied_version)
+        let mut versions = self.applied_version.iter_through(self.commit_version);
+        versions.rfind(is_complete).unwrap_or(self.applied_version)
     }
 }
 
@@ -266,7 +267,7 @@ impl Replica {
             followers.filter(|follower| !follower.is_required()).filter_map(|learner| match learner.stream {
                 Stream::Replicating | Stream::Probing => Some(learner.acknowledged.matched_version),
                 Stream::Disconnected => {
-                    learner.copy.as_ref().map(|copy| copy.get_snapshot_version().unwrap_or(0))
+                    learner.copy.as_ref().map(|copy| copy.get_snapshot_version().unwrap_or(Version::NONE))
                 }
             });
         floors.min().unwrap_or(Version::MAX)
@@ -417,7 +418,7 @@ impl Replicator {
         let context = &self.context;
         let mut retained_bytes = 0;
         self.replicas.visit_all(|replica| {
-            let Some(configuration) = context.map.partitions.get(replica.state.partition.to_index()) else {
+            let Some(configuration) = context.map.find_configuration(replica.state.partition) else {
                 return;
             };
             if is_fully_replicated(context, configuration) {

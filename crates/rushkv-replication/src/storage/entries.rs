@@ -33,7 +33,7 @@ impl Block {
     }
 
     fn get_end(&self, version: Version) -> usize {
-        version.checked_sub(self.first_version).map_or(0, |index| self.ends[index as usize] as usize)
+        version.0.checked_sub(self.first_version.0).map_or(0, |index| self.ends[index as usize] as usize)
     }
 
     fn get_payload(&self, version: Version) -> &[u8] {
@@ -58,7 +58,8 @@ impl EntryRange {
     /// Iterates over the entries in version order.
     pub fn iter_entries(&self) -> impl Iterator<Item = (EntryId, &[u8])> {
         self.blocks.iter().flat_map(|block| {
-            let versions = block.first_version.max(self.after + 1)..=block.get_last_version().min(self.last);
+            let last = block.get_last_version().min(self.last);
+            let versions = block.first_version.max(self.after + 1).iter_through(last);
             versions.map(|version| (EntryId { epoch: block.epoch, version }, block.get_payload(version)))
         })
     }
@@ -213,22 +214,22 @@ mod tests {
         let mut held_entries = Vec::new();
         let mut epoch = Epoch::FIRST;
         for step in 0..20_000_u64 {
-            let version = random.draw_between(log.get_base().version, model.len() as u64);
+            let version = Version(random.draw_between(log.get_base().version.0, model.len() as u64));
             match random.draw_below(20) {
                 0 => {
                     log.truncate_after(version);
-                    model.truncate(version as usize);
+                    model.truncate(version.0 as usize);
                     epoch += 1;
                 }
                 1 => log.trim_through(version),
                 2 => {
                     let entries = held_range.iter_entries().map(|(id, payload)| (id.epoch, payload.to_vec()));
                     assert_eq!(entries.collect::<Vec<_>>(), held_entries);
-                    held_range = log.get_range(version, model.len() as u64);
-                    held_entries = model[version as usize..].to_vec();
+                    held_range = log.get_range(version, Version(model.len() as u64));
+                    held_entries = model[version.0 as usize..].to_vec();
                 }
                 3 => {
-                    let expected: usize = model[version as usize..].iter().map(|entry| entry.1.len()).sum();
+                    let expected: usize = model[version.0 as usize..].iter().map(|entry| entry.1.len()).sum();
                     assert_eq!(log.get_bytes_after(version), expected as u64);
                 }
                 _ => {
@@ -237,9 +238,9 @@ mod tests {
                     model.push((epoch, payload));
                 }
             }
-            assert_eq!(log.get_last().version, model.len() as u64);
+            assert_eq!(log.get_last().version, Version(model.len() as u64));
             if version > log.get_base().version {
-                let expected = &model[version as usize - 1];
+                let expected = &model[version.0 as usize - 1];
                 assert_eq!(log.get_entry(version), Some((expected.0, &expected.1[..])));
             }
         }

@@ -4,7 +4,7 @@ use rushkv_replication::Verification;
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::driver::Host;
-use rushkv_types::{PartitionId, StoreId, compute_slot};
+use rushkv_types::{PartitionId, StoreId, Version, compute_slot};
 
 use super::{CommandResult, Invocation, parse_integer_argument};
 use crate::Server;
@@ -125,7 +125,7 @@ impl Server {
     ) {
         let Some(origin) = self.admin_requests.remove(&request_id) else { return };
         match body {
-            Some(body) => self.send_reply(host, origin, 0, &encode_bulk(&body)),
+            Some(body) => self.send_reply(host, origin, Version::NONE, &encode_bulk(&body)),
             None => self.send_error(
                 host,
                 origin,
@@ -160,7 +160,7 @@ impl Server {
         });
         for origin in self.verifications.remove(&partition).unwrap_or_default() {
             match &reply {
-                Some(reply) => self.send_reply(host, origin, 0, reply),
+                Some(reply) => self.send_reply(host, origin, Version::NONE, reply),
                 None => self.refuse_request(host, origin, partition, "changed during the comparison"),
             }
         }

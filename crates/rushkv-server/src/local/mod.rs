@@ -10,6 +10,7 @@ use std::borrow::Cow;
 
 use rushkv_commands::{Command, CommandError, execute_keyless_command};
 use rushkv_resp::{ReplyWriter, parse_integer};
+use rushkv_types::Version;
 use rushkv_types::driver::{ConnectionId, Host};
 
 pub use self::client::write_hello_reply;
@@ -117,7 +118,7 @@ impl Server {
             }
         }
         if !reply.is_empty() {
-            self.send_reply(host, Origin::new_ordered(caller.id), 0, &reply);
+            self.send_reply(host, Origin::new_ordered(caller.id), Version::NONE, &reply);
         }
         self.now = host.read_clock();
     }

@@ -5,8 +5,8 @@ use hashbrown::HashMap;
 use rushkv_check::history::{Outcome, Request};
 use rushkv_client::{CallError, CallResult, Cause, ClientCore, ClientSettings, Transport};
 use rushkv_resp::native::Watches;
-use rushkv_types::Instant;
 use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Instant, Version};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
@@ -88,7 +88,7 @@ impl<Token> NativeClient<Token> {
 
 fn convert_result(result: CallResult<'_>) -> Outcome {
     match result {
-        Ok(reply) => Outcome::from_resp(reply.bytes, reply.version),
+        Ok(reply) => Outcome::from_resp(reply.bytes, Version(reply.version)),
         Err(CallError::NotApplied(_)) => Outcome::Failed,
         Err(CallError::Uncertain(_)) => Outcome::Uncertain,
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use rushkv_check::history::{Outcome, Reply, Request};
 use rushkv_resp::{ReplyFramer, encode_request};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{PartitionId, Random};
+use rushkv_types::{PartitionId, Random, Version};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
@@ -104,7 +104,8 @@ impl StockClient {
                     Some(primary.ok_or_else(|| format!("{error} names no server"))?);
             }
             let is_aborted = request.is_refused && reply.get_error_code() == Some("EXECABORT");
-            let outcome = if is_aborted { Outcome::Failed } else { Outcome::from_reply(reply, 0) };
+            let outcome =
+                if is_aborted { Outcome::Failed } else { Outcome::from_reply(reply, Version::NONE) };
             if request.preceding_reply_count > 0 {
                 request.preceding_reply_count -= 1;
                 request.is_refused |= outcome == Outcome::Failed;

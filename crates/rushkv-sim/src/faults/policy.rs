@@ -138,7 +138,7 @@ impl Injector {
                 && world.machines[*machine].device.table_damage.is_none()
         };
         let are_all_available = (0..world.machines.len()).all(|machine| is_available(&machine));
-        let Some(configuration) = cluster.map.partitions.get(partition.to_index()) else {
+        let Some(configuration) = cluster.map.find_configuration(partition) else {
             // The initial placement waits for every server.
             return are_all_available;
         };

@@ -3,7 +3,7 @@
 //! A member whose disk has since lost data through an injected fault is exempt.
 
 use rushkv_replication::read_store;
-use rushkv_types::{EntryId, Member, PartitionId};
+use rushkv_types::{EntryId, Member, PartitionId, Version};
 
 use crate::cluster::Cluster;
 use crate::driver::World;
@@ -34,7 +34,8 @@ pub(super) fn check_by_recovery(
     partition: PartitionId,
     entry: EntryId,
 ) -> Result<(), Violation> {
-    let Some(machine) = cluster.find_intact_member(world, member).filter(|_| entry.version > 0) else {
+    let Some(machine) = cluster.find_intact_member(world, member).filter(|_| entry.version > Version::NONE)
+    else {
         return Ok(());
     };
     let recovered = world.machines[machine].device.read_durable_state(read_store);

@@ -21,9 +21,9 @@ use crate::plan::Plan;
 use crate::report::{Violation, ViolationKind};
 
 /// One commit in this many is checked by running recovery, in addition to the search for its bytes.
-const RECOVERY_SAMPLE_INTERVAL: Version = 128;
+const RECOVERY_SAMPLE_INTERVAL: u64 = 128;
 /// The same with the default settings, under which recovery reads up to a gigabyte of log.
-const FLEET_RECOVERY_SAMPLE_INTERVAL: Version = 16_384;
+const FLEET_RECOVERY_SAMPLE_INTERVAL: u64 = 16_384;
 
 /// The part of a replica's state that has been checked.
 #[derive(Clone, Copy, Default)]
@@ -52,7 +52,7 @@ struct PartitionRecord {
     past_primaries: Vec<Endpoint>,
     /// The first commit of each primary: its epoch, and the clock reading of each past primary at that time.
     first_commits: Vec<(Epoch, Vec<(Endpoint, Instant)>)>,
-    recovery_sample_interval: Version,
+    recovery_sample_interval: u64,
 }
 
 /// The partitions whose replicas are checked.
@@ -190,7 +190,7 @@ impl Oracles {
         let map = map.clone();
         let old_map = std::mem::replace(&mut cluster.map, map);
         for (partition, configuration) in cluster.map.iter_configurations() {
-            let old = old_map.partitions.get(partition.to_index());
+            let old = old_map.find_configuration(partition);
             if old == Some(configuration) {
                 continue;
             }
@@ -343,8 +343,8 @@ impl PartitionRecord {
         if observation.replica != status.replica {
             *observation = Observation {
                 replica: status.replica,
-                commit_version: 0,
-                applied_version: 0,
+                commit_version: Version::NONE,
+                applied_version: Version::NONE,
                 ..*observation
             };
         }
@@ -369,7 +369,7 @@ impl PartitionRecord {
                 };
                 self.first_commits.push((entry.epoch, self.past_primaries.iter().map(read_clock).collect()));
             }
-            let is_sampled = entry.version.is_multiple_of(self.recovery_sample_interval);
+            let is_sampled = entry.version.0.is_multiple_of(self.recovery_sample_interval);
             for member in cluster.map.partitions[partition].iter_members() {
                 if is_sampled
                     || !durability::is_in_synced_log(world, cluster, member, partition, entry, payload)

@@ -64,7 +64,7 @@ impl ReferenceLog {
     pub fn copy_prefix(&self, version: Version) -> Self {
         let mut prefix = Self::new(true);
         let payloads = self.payloads.as_ref().expect("no fleet scenario accepts data loss");
-        for (entry, payload) in self.entries.iter().zip(payloads).take(version as usize) {
+        for (entry, payload) in self.entries.iter().zip(payloads).take(version.0 as usize) {
             prefix
                 .record_commit(entry.id, payload, entry.commit_time)
                 .expect("the entry was recorded before");
@@ -79,7 +79,7 @@ impl ReferenceLog {
     /// Records that a replica has committed an entry. Returns whether it is the first to do so.
     pub fn record_commit(&mut self, id: EntryId, payload: &[u8], commit_time: Time) -> Result<bool, String> {
         let (payload_hash, last) = (xxh3_64(payload), self.get_last_entry());
-        match self.entries.get(id.version as usize - 1) {
+        match self.entries.get(id.version.0 as usize - 1) {
             Some(known) if known.id != id => {
                 Err(format!("committed {id:?}, but {:?} was committed first", known.id))
             }
@@ -127,7 +127,7 @@ impl ReferenceLog {
     /// Returns whether the data of `replica` in `engine` is the state at `version`.
     pub fn matches_engine(&self, version: Version, engine: &dyn Engine, replica: ReplicaId) -> bool {
         let expected =
-            version.checked_sub(1).map_or(Some(0), |index| Some(self.entries.get(index as usize)?.digest));
+            version.0.checked_sub(1).map_or(Some(0), |index| Some(self.entries.get(index as usize)?.digest));
         expected.is_some_and(|digest| compute_replica_digest(engine, replica) == Ok(digest))
     }
 }

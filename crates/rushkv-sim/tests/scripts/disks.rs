@@ -3,6 +3,7 @@
 use rushkv_sim::driver::{Endpoint, SECOND};
 use rushkv_sim::plan::{DataLoss, FaultKind, StopKind};
 use rushkv_sim::report::ViolationKind;
+use rushkv_types::Version;
 use rushkv_types::storage::{WriteBatch, get_replica_prefix};
 
 use crate::harness::{MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
@@ -186,7 +187,8 @@ fn applied_version_matches_the_data_after_interrupted_checkpoints() {
                 );
                 script.check_service();
                 assert!(
-                    applied_version > 0 && script.get_replica(members[0]).applied_version >= applied_version
+                    applied_version > Version::NONE
+                        && script.get_replica(members[0]).applied_version >= applied_version
                 );
             }
             assert_eq!(script.count_probe("sim_recovery_interrupted"), 3 * 8);

@@ -6,7 +6,7 @@ use rushkv_types::Version;
 
 use crate::harness::{Script, run_adjusted_script};
 
-const FRAGMENT_COUNT: Version = 6;
+const FRAGMENT_COUNT: u64 = 6;
 const HOLD_TIMEOUT_MS: u64 = 150;
 const ROUND_TRIP_MS: u64 = 60;
 const QUEUED_WRITE_COUNT: usize = 12;
@@ -108,7 +108,7 @@ fn queued_native_writes_keep_their_position_beyond_the_hold_timeout() {
             assert_eq!(script.wait_for_reply(write), "60");
         }
         assert_eq!(script.count_probe("server_hold_timeout"), 0);
-        assert_eq!(get_last_version(script), version + QUEUED_WRITE_COUNT as Version * FRAGMENT_COUNT);
+        assert_eq!(get_last_version(script), version + QUEUED_WRITE_COUNT as u64 * FRAGMENT_COUNT);
     });
 }
 

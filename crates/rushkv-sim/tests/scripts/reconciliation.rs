@@ -2,7 +2,7 @@
 
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::{DataLoss, FaultKind};
-use rushkv_types::{EntryId, PartitionId};
+use rushkv_types::{EntryId, PartitionId, Version};
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_script};
 
@@ -20,7 +20,7 @@ fn crash_primary_with_partial_write(script: &mut Script, reached: Endpoint, miss
 
 fn contains_entry(script: &Script, machine: Endpoint, entry: EntryId) -> bool {
     let replicator = script.simulation.cluster.get_replicator(machine).unwrap();
-    replicator.inspect_entries(PartitionId(0), 0).iter_entries().any(|(other, _)| other == entry)
+    replicator.inspect_entries(PartitionId(0), Version::NONE).iter_entries().any(|(other, _)| other == entry)
 }
 
 #[test]

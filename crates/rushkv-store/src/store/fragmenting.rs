@@ -30,7 +30,7 @@ impl FragmentedWrite {
 
     /// Returns whether the next fragment of the request with `ticket` belongs at `next_version`.
     pub fn is_continued_by(&self, ticket: Ticket, next_version: Option<Version>) -> bool {
-        self.ticket == ticket && next_version == Some(self.first_version + self.logged_count as Version)
+        self.ticket == ticket && next_version == Some(self.first_version + self.logged_count as u64)
     }
 }
 
@@ -78,7 +78,7 @@ impl Store {
             self.release_writes(id, ticket);
             return None;
         }
-        let uncommitted_count = (next_version - 1).saturating_sub(partition.committed_version) as usize;
+        let uncommitted_count = (next_version - 1).count_since(partition.committed_version) as usize;
         let window_bytes =
             self.settings.fragment_window_bytes << request_age.as_secs().min(MAX_WINDOW_DOUBLINGS);
         if uncommitted_count.min(write.logged_count) * (payload.len() / fragment_count) >= window_bytes {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use rushkv_commands::{Key, match_glob};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Duration, PartitionId};
+use rushkv_types::{Duration, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
 use super::standby::StandbyToken;
@@ -210,7 +210,7 @@ impl Store {
                 self.finish_wait(id, ticket);
             }
         }
-        self.commit_version(id, 0);
+        self.commit_version(id, Version::NONE);
         deferred_loads.into_iter().for_each(|(load, loaded)| self.finish_load(promotion, load, loaded));
     }
 

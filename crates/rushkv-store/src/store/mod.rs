@@ -85,7 +85,7 @@ impl Store {
             fragmented_writes: BTreeMap::new(),
             last_fragment: Vec::new(),
             mutations: MutationBuffer::default(),
-            reply_version: 0,
+            reply_version: Version::NONE,
             statistics: StoreStatistics::default(),
             dirty_partition_count: 0,
             eviction: maintenance::EvictionState::default(),
@@ -125,7 +125,7 @@ impl Store {
                 now,
                 latest_wall_time: call.latest_wall_time,
                 partition_time,
-                next_version: call.next_version.unwrap_or(0),
+                next_version: call.next_version.unwrap_or(Version::NONE),
                 seed,
             };
             let doubling_count =
@@ -154,7 +154,11 @@ impl Store {
             }
             self.statistics.hit_count += 1;
             if self.mutations.is_empty() {
-                return if dependency == 0 { Outcome::Read } else { Outcome::WaitForCommit(dependency) };
+                return if dependency == Version::NONE {
+                    Outcome::Read
+                } else {
+                    Outcome::WaitForCommit(dependency)
+                };
             }
             let outcome = self.attempt_write(call);
             if !matches!(outcome, Outcome::Write(_)) {

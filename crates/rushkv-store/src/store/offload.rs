@@ -70,7 +70,8 @@ impl Execution {
 
     /// Returns the version of the first fragment, if the request is a write that had a version.
     pub fn get_first_version(&self, fragment_count: usize) -> Option<Version> {
-        (self.write.as_ref()?.0 + 1).checked_sub(fragment_count as Version)
+        let (Version(last_version), ..) = self.write.as_ref()?;
+        (last_version + 1).checked_sub(fragment_count as u64).map(Version)
     }
 }
 
@@ -150,7 +151,7 @@ impl Store {
             partition_time: partition.cache.state.time,
             next_version: call
                 .next_version
-                .map_or(0, |version| version + self.settings.fragment_count as Version - 1),
+                .map_or(Version::NONE, |version| version + self.settings.fragment_count as u64 - 1),
             seed,
         };
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));

@@ -65,16 +65,16 @@ impl Harness {
             engine: MemoryEngine::new(),
             wall_time: 1_000_000,
             log: Vec::new(),
-            committed_version: 0,
-            applied_version: 0,
-            persisted_version: 0,
+            committed_version: Version::NONE,
+            applied_version: Version::NONE,
+            persisted_version: Version::NONE,
         };
         harness.promote_again();
         harness
     }
 
     pub fn get_last_version(&self) -> Version {
-        self.log.len() as Version
+        Version(self.log.len() as u64)
     }
 
     pub fn build_call(&self, ticket: Option<Ticket>) -> Call {
@@ -92,15 +92,19 @@ impl Harness {
 
     pub fn build_payload_source(&self) -> PayloadSource {
         let first_version = self.persisted_version + 1;
-        let payloads = self.log[self.persisted_version as usize..].to_vec();
+        let payloads = self.log[self.persisted_version.0 as usize..].to_vec();
         Box::new(move |visit| {
-            (first_version..).zip(payloads).for_each(|(version, payload)| visit(version, &payload))
+            first_version
+                .iter_through(Version::MAX)
+                .zip(payloads)
+                .for_each(|(version, payload)| visit(version, &payload))
         })
     }
 
     fn build_unapplied_entries(&self) -> UnappliedEntries {
-        let payloads = self.log[self.persisted_version as usize..self.committed_version as usize].to_vec();
-        let entries = (self.persisted_version + 1..).zip(payloads);
+        let payloads =
+            self.log[self.persisted_version.0 as usize..self.committed_version.0 as usize].to_vec();
+        let entries = (self.persisted_version + 1).iter_through(Version::MAX).zip(payloads);
         UnappliedEntries {
             replica: REPLICA,
             applied_version: self.persisted_version,
@@ -118,7 +122,7 @@ impl Harness {
     /// Demotes the partition, drops the uncommitted writes, and promotes it with an empty or a standby cache.
     pub fn promote_again(&mut self) {
         self.store.demote_partition(PARTITION);
-        self.log.truncate(self.committed_version as usize);
+        self.log.truncate(self.committed_version.0 as usize);
         let entries = self.build_unapplied_entries();
         self.store.promote_partition(&mut self.host, PARTITION, entries);
     }
@@ -130,11 +134,11 @@ impl Harness {
 
     /// Applies the entries up to `version`, or up to the start of the fragments that it is among.
     pub fn apply_version(&mut self, mut version: Version) -> WriteBatch {
-        while version > 0 && is_continued_payload(&self.log[version as usize - 1]) {
+        while version > Version::NONE && is_continued_payload(&self.log[version.0 as usize - 1]) {
             version -= 1;
         }
-        let first_index = std::mem::replace(&mut self.applied_version, version) as usize;
-        write_checkpoint(&self.engine, &self.log[first_index..version as usize])
+        let first_index = std::mem::replace(&mut self.applied_version, version).0 as usize;
+        write_checkpoint(&self.engine, &self.log[first_index..version.0 as usize])
     }
 
     pub fn report_persisted(&mut self) {
@@ -187,7 +191,7 @@ impl Harness {
             let version = match with_request(command, |request| {
                 self.store.execute_request(call, request, &mut reply)
             }) {
-                Outcome::Read => 0,
+                Outcome::Read => Version::NONE,
                 Outcome::WaitForCommit(version) => version,
                 Outcome::Write(payload) => {
                     self.log.push(payload.to_vec());

@@ -91,6 +91,6 @@ impl View for Model {
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
-        self.find_object(key).map_or(0, |object| object.deletion_version)
+        self.find_object(key).map_or(Version::NONE, |object| object.deletion_version)
     }
 }

@@ -149,7 +149,7 @@ impl Simulation {
         let envelope = Envelope {
             client_id: 7,
             session_slot: self.random.draw_below(4) as u32,
-            sequence: 1 + self.harness.get_last_version() / 8,
+            sequence: 1 + self.harness.get_last_version().0 / 8,
             expires_at: self.harness.wall_time + 30,
         };
         TestRequest {
@@ -171,9 +171,13 @@ impl Simulation {
         let watches = Vec::from_iter(test_request.watched_key.as_deref().map(|key| {
             let deletion_version = self.models.last().unwrap().get_deletion_version(Key::from_user(key));
             let is_committed = deletion_version <= self.harness.committed_version;
-            let partition_version =
-                deletion_version.checked_sub(1).filter(|_| is_committed).unwrap_or(Version::MAX);
-            Watch { key, key_version: 0, partition_version }
+            let partition_version = deletion_version
+                .0
+                .checked_sub(1)
+                .map(Version)
+                .filter(|_| is_committed)
+                .unwrap_or(Version::MAX);
+            Watch { key, key_version: Version::NONE, partition_version }
         }));
         let body = match commands[..] {
             [command] => RequestBody::Command(command),
@@ -201,13 +205,13 @@ impl Simulation {
         let run_model_at = |version: Version, time_version: Version, next_version: Version| {
             let environment = Environment {
                 latest_wall_time: 0,
-                now: call.wall_time.max(models[time_version as usize].time),
-                partition_time: models[committed_version as usize].time,
+                now: call.wall_time.max(models[time_version.0 as usize].time),
+                partition_time: models[committed_version.0 as usize].time,
                 next_version,
                 seed: 0,
             };
             let (model, mut reply, mut mutations) =
-                (&models[version as usize], Vec::new(), MutationBuffer::default());
+                (&models[version.0 as usize], Vec::new(), MutationBuffer::default());
             let outcome =
                 rushkv_commands::execute_request(model, request, &environment, &mut reply, &mut mutations);
             (reply, mutations.as_bytes().to_vec(), outcome.unwrap().version)
@@ -229,9 +233,9 @@ impl Simulation {
         let (dependency, payload) = match outcome {
             Outcome::Waiting(ticket) => {
                 let run_job =
-                    |version| run_model_at(version, last_version, last_version + FRAGMENT_COUNT as Version);
+                    |version| run_model_at(version, last_version, last_version + FRAGMENT_COUNT as u64);
                 let effects = run_job(last_version);
-                let mut versions = committed_version..=last_version;
+                let mut versions = committed_version.iter_through(last_version);
                 let dependency = versions.find(|&version| run_job(version) == effects).unwrap();
                 job_results.push(JobResult { effects, last_version, dependency });
                 return Some(ticket).inspect(|_| assert!(reply.is_empty()));
@@ -249,7 +253,7 @@ impl Simulation {
             whole_payload.map(|payload| Payload::decode_payload(&payload).unwrap().mutations.to_vec());
         let actual = (reply, mutations.unwrap_or_default(), self.harness.store.get_reply_version());
         let is_job_result = job_results.iter().any(|job| {
-            let later_entries = self.harness.log.get(job.last_version as usize..).unwrap_or_default();
+            let later_entries = self.harness.log.get(job.last_version.0 as usize..).unwrap_or_default();
             let is_current = later_entries
                 .iter()
                 .all(|entry| is_continued_payload(entry) || (entry.is_empty() && payload.is_none()));
@@ -286,7 +290,7 @@ impl Simulation {
     fn append_payload(&mut self, payload: Vec<u8>) {
         let mut model = self.models.last().unwrap().clone();
         if let Some(payload) = self.join_payload(&payload) {
-            model.apply_payload(&payload, self.models.len() as Version);
+            model.apply_payload(&payload, Version(self.models.len() as u64));
         }
         self.models.push(model);
         self.harness.log.push(payload);
@@ -325,7 +329,7 @@ impl Simulation {
 
     fn check_key_scan(&mut self) {
         let (mut actual, mut next_cursor, wall_time) = (BTreeSet::new(), Some(0), self.harness.wall_time);
-        let model = &self.models[self.harness.committed_version as usize];
+        let model = &self.models[self.harness.committed_version.0 as usize];
         let wall_time = wall_time.max(model.time);
         while let Some(cursor) = next_cursor {
             let scan = KeyScan {
@@ -394,12 +398,12 @@ impl Simulation {
                 harness.finish_turn();
                 (0..random.draw_between(1, 4)).for_each(|_| self.append_fragment());
             }
-            820..880 => harness
-                .commit_version(random.draw_between(harness.committed_version, harness.get_last_version())),
-            880..920 => drop(
-                harness
-                    .apply_version(random.draw_between(harness.applied_version, harness.committed_version)),
-            ),
+            820..880 => harness.commit_version(Version(
+                random.draw_between(harness.committed_version.0, harness.get_last_version().0),
+            )),
+            880..920 => drop(harness.apply_version(Version(
+                random.draw_between(harness.applied_version.0, harness.committed_version.0),
+            ))),
             920..960 => harness.report_persisted(),
             960..990 => harness.wall_time = harness.wall_time + random.draw_below(20) - 5,
             990..993 => self.check_key_scan(),

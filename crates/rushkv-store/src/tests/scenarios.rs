@@ -1,7 +1,7 @@
 //! Scripted tests of the properties that the comparison with the model cannot see: waits, loads and memory.
 
-use rushkv_types::PartitionId;
 use rushkv_types::storage::{Engine, StorageError, WriteBatch};
+use rushkv_types::{PartitionId, Version};
 
 use super::harness::{Harness, PARTITION, REPLICA, dump_replica, with_request};
 use crate::{Call, MemoryEngine, Outcome, StoreEvent, StoreSettings, Ticket, apply_payloads};
@@ -43,11 +43,11 @@ fn append_message(harness: &mut Harness, index: usize) {
 #[test]
 fn reads_ignore_pending_writes_and_dependent_replies_wait() {
     let mut harness = open_harness(1 << 20);
-    assert_eq!(harness.submit_command("SET a 1"), ("+OK\r\n".into(), 1));
-    assert_eq!(harness.submit_command("SET b 1"), ("+OK\r\n".into(), 2));
-    assert_eq!(harness.submit_command("GET a"), ("$-1\r\n".into(), 0));
-    assert_eq!(harness.submit_command("SETNX a 2"), (":0\r\n".into(), 1));
-    assert_eq!(harness.submit_command("DEL c"), (":0\r\n".into(), 0));
+    assert_eq!(harness.submit_command("SET a 1"), ("+OK\r\n".into(), Version(1)));
+    assert_eq!(harness.submit_command("SET b 1"), ("+OK\r\n".into(), Version(2)));
+    assert_eq!(harness.submit_command("GET a"), ("$-1\r\n".into(), Version(0)));
+    assert_eq!(harness.submit_command("SETNX a 2"), (":0\r\n".into(), Version(1)));
+    assert_eq!(harness.submit_command("DEL c"), (":0\r\n".into(), Version(0)));
     assert_eq!(count_misses(&harness), 0, "a partition that started empty needs no load");
 }
 
@@ -59,7 +59,7 @@ fn an_expired_key_is_reported_only_through_a_write() {
     let (call, mut reply) = (Call { next_version: None, ..harness.build_call(None) }, Vec::new());
     let outcome = with_request("GET a", |request| harness.store.execute_request(call, request, &mut reply));
     assert_eq!((outcome, reply.len()), (Outcome::WriteRefused, 0));
-    assert_eq!(harness.submit_command("GET a"), ("$-1\r\n".into(), 2));
+    assert_eq!(harness.submit_command("GET a"), ("$-1\r\n".into(), Version(2)));
 }
 
 #[test]
@@ -274,9 +274,9 @@ fn check_sweep_duration(key_count: u64, small_count: u32, turn_count: usize) {
         let payload = harness.log[0].clone();
         let entries = crate::UnappliedEntries {
             replica: rushkv_types::ReplicaId(1_000 + u64::from(offset)),
-            applied_version: 0,
-            last_version: 1,
-            payloads: Box::new(move |visit| visit(1, &payload)),
+            applied_version: Version::NONE,
+            last_version: Version(1),
+            payloads: Box::new(move |visit| visit(Version(1), &payload)),
         };
         harness.store.promote_partition(&mut harness.host, PartitionId(PARTITION.0 + offset), entries);
     }
@@ -371,7 +371,7 @@ fn the_fragment_window_grows_with_the_age_of_the_request() {
         let output = harness.run_job(0);
         harness.deliver_output(output);
         let age = rushkv_types::Duration::from_secs(age_s);
-        (1..).map_while(|version| harness.store.take_fragment(PARTITION, version, age)).count()
+        (1..).map(Version).map_while(|version| harness.store.take_fragment(PARTITION, version, age)).count()
     };
     assert_eq!([0, 1, 3, 60].map(count_fragments), [2, 4, 16, 16]);
 }

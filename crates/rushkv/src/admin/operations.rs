@@ -212,7 +212,7 @@ fn format_recovery(is_applied: bool, partitions: &[PartitionRecovery]) -> anyhow
             "partition {partition}: {primary} has versions up to {last_version} in epoch {last_epoch}; \
              writes with later versions, or acknowledged in later epochs, are lost"
         )?;
-        match known_committed_version.saturating_sub(*last_version) {
+        match known_committed_version.count_since(*last_version) {
             0 => writeln!(text, ", if there were any")?,
             lost_count => writeln!(text, ", at least {lost_count}")?,
         }

@@ -198,6 +198,6 @@ mod tests {
         let found = fetch_digests(&AdminClient::new(config), &address, PartitionId::FIRST, retry_timeout)
             .await
             .unwrap();
-        assert_eq!(found.version, 7);
+        assert_eq!(found.version, Version(7));
     }
 }

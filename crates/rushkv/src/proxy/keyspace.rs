@@ -68,7 +68,7 @@ impl<'a> Keyspace<'a> {
     /// Starts to read the committed version of the partition of `slot`.
     pub fn fetch_commit_version(&self, slot: Slot) -> impl Future<Output = CommandResult<Version>> + use<> {
         let call = self.call_partition(get_partition(slot, self.partition_count), &[b"VERSION"]);
-        async { Ok(call.await?.as_integer().ok_or(UNEXPECTED_REPLY)? as Version) }
+        async { Ok(Version(call.await?.as_integer().ok_or(UNEXPECTED_REPLY)? as u64)) }
     }
 
     fn call_partition(

@@ -174,7 +174,7 @@ impl SplitRequest {
             is_transaction: true,
             is_resp3: protocol == Protocol::Resp3,
             watches: Watches::parse_watches(&self.watches).expect("append_watch encoded the watches"),
-            watch_version: self.watch_version,
+            watch_version: self.watch_version.map(|version| version.0),
             batch: None,
             commands: &group.commands,
         });

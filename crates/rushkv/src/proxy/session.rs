@@ -269,7 +269,7 @@ impl Session {
             reply.as_array().filter(|versions| versions.len() == keys.len()).ok_or(UNEXPECTED_REPLY)?;
         let partition_version = partition_version.await?;
         for (key, version) in keys.iter().zip(versions) {
-            let version = version.as_integer().ok_or(UNEXPECTED_REPLY)? as Version;
+            let version = Version(version.as_integer().ok_or(UNEXPECTED_REPLY)? as u64);
             self.transaction.add_watch(slot, key, version, partition_version)?;
         }
         self.create_writer().write_ok();

@@ -149,7 +149,7 @@ impl RequestGenerator {
             && let Some(key) = command.strip_prefix("RKV.VERSION ")
             && let Outcome::Completed { reply: Reply::Integer(version), .. } = operation.outcome
         {
-            self.observed_version = Some((key.to_owned(), version.unsigned_abs()));
+            self.observed_version = Some((key.to_owned(), Version(version.unsigned_abs())));
         }
     }
 

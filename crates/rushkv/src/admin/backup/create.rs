@@ -57,7 +57,7 @@ pub async fn create_backup(
     let partitions = workers.map_partitions(create_source, async |source, partition| {
         let path = build_partition_path(directory, partition);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            match source.save_partition(&workers, partition, min_versions[partition], &path).await? {
+            match source.save_partition(&workers, partition, Version(min_versions[partition]), &path).await? {
                 Ok(record) => return Ok(record),
                 Err(error) => eprintln!("restarting partition {partition}: {error:#}"),
             }
@@ -132,7 +132,7 @@ impl Source {
         let arguments = ["RKV.EXPORT", "OPEN", &partition.to_string(), &min_version.to_string()];
         let reply = self.execute_on_primary(&arguments).await?;
         let Some([id, version]) = reply.as_array() else { bail!("unexpected reply {reply:?}") };
-        let (id, version) = (decode_unsigned(id)?.to_string(), decode_unsigned(version)?);
+        let (id, version) = (decode_unsigned(id)?.to_string(), Version(decode_unsigned(version)?));
         ensure!(
             version >= min_version,
             "the snapshot has version {version}, expected at least {min_version}"
