@@ -150,17 +150,26 @@ impl Injector {
                     cluster.get_replicator(machine).is_some_and(|run| run.get_member() == member);
             }
         }
+        let are_connected = |first: Endpoint, second: Endpoint| {
+            first == second || ![first, second].iter().all(|end| self.separated_machines.contains(end))
+        };
+        let log_machines: Vec<_> = (configuration.log_replicas.iter())
+            .filter_map(|&store| cluster.find_store(world, store))
+            .filter(|machine| intact_machines.contains(machine))
+            .collect();
+        // A restarted member may have an old disk, so it needs the entries of the log replicas.
         let has_full_member = configuration.iter_full_members().any(|member| {
-            cluster.find_intact_member(world, member).is_some_and(|machine| is_available(&machine))
+            cluster.find_intact_member(world, member).filter(is_available).is_some_and(|machine| {
+                cluster.map.is_current(member) || log_machines.iter().all(|&log| are_connected(log, machine))
+            })
         });
         let is_completed = |&machine: &Endpoint| {
-            cluster
-                .get_servers()
-                .filter(is_available)
-                .any(|other| cluster.completes_log_replica(partition, machine, other))
+            cluster.get_servers().filter(is_available).any(|other| {
+                are_connected(machine, other) && cluster.completes_log_replica(partition, machine, other)
+            })
         };
         // A log replica serves only through a store that has the earlier data.
-        if !has_full_member && !intact_machines.iter().any(is_completed) {
+        if !has_full_member && !log_machines.iter().any(is_completed) {
             return false;
         }
         let active_stores = cluster.map.stores.values().filter(|record| record.state == StoreState::Active);
