@@ -1,0 +1,26 @@
+# One classifier, one backoff and one policy
+
+**Problem.** The liveness logic of e7d3e26 had grown by one rule for each failing seed: 24 detectors, 6 backoffs and 81 durations.
+Each rule decided for itself, so they interfered: the stall rule added urgent copies while the balancer swapped the same partitions.
+
+**Design.** Since the fence rule (leases.md), no timeout affects safety, so detection can be one replaceable part. Each peer, the
+manager and the disk get one of four ranks. Two pure functions turn ranks into a change. Ranks are only compared, so no rule needs an
+exception for a partition that has nothing better. `timeout-swarm` draws every timeout from zero upward and checks safety alone.
+
+**Method.** The plan was to remove the detectors one at a time. The fence changed what most of them meant, so they were replaced at
+once, and the regression plans and scripts then showed which cases still mattered. The gain of each removal is therefore unknown.
+
+| Failure after the replacement | Rule that changed |
+|---|---|
+| The second backup won a failover, because both used the timer of their shared peer | Each later backup waits two timeouts more |
+| A lossy link to the manager restarted the takeover timer for ever (seed 5097) | The timer measures how long the cause has lasted |
+| A backup with a lossy link deposed healthy primaries | It is a poor successor if the manager or most of its peers look late too |
+| A penalty of 1 s for a flapping manager link made one failover take 1,039 ms | 0.5 s |
+| With an absence timeout near zero, a recovery with data loss ignored a running server (`timeout-swarm` 173) | That decision needs 1 s of silence, whatever the policy. It was the only timeout that affected data |
+
+**Idle pairs.** Pairwise beacons grow with the number of peers, so an idle pair now exchanges nothing. The manager already gets a
+heartbeat from every server, and names the silent ones in its replies. The failover of an idle primary takes 150 to 550 ms, or
+starts as soon as a client tries a backup.
+
+**Size.** The goal was a crate no larger than before. It had 7,562 lines, and had 8,575 after the change. Log replicas, their
+stored form and the clock checks add more than the withdrawal protocol and the detectors had.
