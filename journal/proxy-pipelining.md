@@ -71,3 +71,29 @@ the case that another thread takes the descriptor first.
 A proxy for every `dev` cluster would need a port within `base-port + 1000`, which no tutorial uses, and would add connections to every test
 cluster. Only the cluster on the default ports gets one unasked, on 6379. It keeps refusing `MSET` across slots: a tutorial that fails
 with `CROSSSLOT` is better than one that loses atomicity silently.
+
+## Measurements
+
+On an idle 32-vCPU machine with `benchmarks/proxy_throughput.py`, in three alternating runs of the release (e7d3e26) and of f77354d. Times of
+the release above 800 ms are extrapolated from the replies of the first 800 ms.
+
+| Pipeline, ms | Direct | Release | Batches |
+|---|---|---|---|
+| `SET` and `EXPIRE`, 2,000 keys | 11-13 | 1,542-1,583 | 10-11 |
+| `SET`, 200,000 keys | 199-278 | 2,975-3,893 | 347-389 |
+| 200,000 `GET` on 1,000 keys | 42-58 | 647-676 | 101-115 |
+| 65 MB of `SET` on one key | 1,397-1,562 | 634,000-734,000 | 749-844 |
+| 500,000 `GET` on one key | 163-219 | 63,000-69,000 | 288-314 |
+| 1,000 `GET` of 100 kB on one key | 35-64 | 233-425 | 69-105 |
+
+Writes to one key are faster than direct ones, probably because 128 of them share one log entry. A `SET` on each of many keys is slower: each
+needs its own exactly-once record, and on a busy machine the servers used 15 µs for it against 9.5.
+
+**Reads of one key** ran in strict alternation: the server idled while the proxy forwarded a batch's replies and parsed more input.
+Sending the next batch first, and yielding so that it leaves, took the two one-key rows from 288-314 to 216 ms and from 69-105 to 67 ms (one run).
+
+**The p99 at 200,000 ops/s** was first 25 to 74 ms (the release: 16 to 335). That run followed the pipelines and the preload at once. Ten seconds
+after the preload on a new cluster it was 4.6 to 6.0 ms, so the first figure was probably the servers' checkpoints. The suspect had been the
+client's pacing, which delays packets when reads queue; switching it off gave 4.5 to 5.3 ms, which is within the noise. With the data in
+`/dev/shm` it was 4.1 ms. What remains is mostly the order of replies: the native client's own write p99 was 3.1 to 5.7 ms in these runs, and through the
+proxy a read waits for every earlier write of its connection, on any server.
