@@ -11,6 +11,7 @@
 
 pub(crate) mod digest;
 pub(crate) mod follower;
+mod lag;
 pub(crate) mod lease;
 pub(crate) mod log_replica;
 mod membership;

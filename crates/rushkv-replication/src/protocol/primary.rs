@@ -4,6 +4,7 @@ use rushkv_types::{EntryId, Instant, Version};
 use smallvec::SmallVec;
 
 use super::digest::Comparison;
+use super::lag::Lag;
 use super::messages::Message;
 use super::peers::PeerIndex;
 use super::progress::{CommitRole, Progress};
@@ -11,7 +12,6 @@ use super::state::ReplicaState;
 use crate::Notification;
 use crate::clock::RunTime;
 use crate::context::Context;
-use crate::health::lag::Lag;
 
 /// Bounds on the uncommitted entries of one partition.
 const MAX_UNCOMMITTED_ENTRIES: u64 = 16_384;

@@ -3,12 +3,12 @@
 use rushkv_types::{Duration, REPLICA_COUNT, Version};
 use smallvec::SmallVec;
 
-use super::peer::LateEntry;
+use super::peers::PeerIndex;
+use super::primary::Primary;
+use super::state::ReplicaState;
 use crate::clock::RunTime;
 use crate::context::Context;
-use crate::protocol::peers::PeerIndex;
-use crate::protocol::primary::Primary;
-use crate::protocol::state::ReplicaState;
+use crate::health::peer::LateEntry;
 
 /// A member that has lacked `version` since all other members had it.
 #[derive(Clone, Copy)]
