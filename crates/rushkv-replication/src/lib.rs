@@ -6,7 +6,7 @@
 //! | `health` | Measures peers, managers and the disk, and chooses configuration changes. It cannot affect safety |
 //! | `cluster` | Registration, heartbeats and the map |
 //! | `snapshot` | Copies a replica's data |
-//! | `storage` | The shared log, the catalog, checkpoints and recovery |
+//! | `storage` | The shared log, the catalog and recovery. It imports no other directory |
 //!
 //! Every change of a configuration is a compare-and-swap at the manager. A restarted server is a different
 //! [`rushkv_types::Member`], so nothing that its previous run acknowledged or promised applies to it. It returns as a
@@ -16,6 +16,7 @@
 //! replica catalog, which lets the shared log be trimmed.
 
 mod api;
+mod checkpoint;
 mod clock;
 mod cluster;
 mod context;

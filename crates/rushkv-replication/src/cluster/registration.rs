@@ -239,9 +239,7 @@ impl Replicator {
         }
         let (mut positions, mut unsynced_partitions) = (Vec::new(), Vec::new());
         for Replica { state: replica, .. } in self.replicas.iter() {
-            let Some(configuration) = context.map.find_configuration(replica.partition) else {
-                continue;
-            };
+            let Some(configuration) = context.map.find_configuration(replica.partition) else { continue };
             if configuration.iter_members().any(|member| member == context.member) {
                 continue;
             }

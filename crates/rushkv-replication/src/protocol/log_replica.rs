@@ -15,13 +15,8 @@ use super::progress::{Progress, Stream};
 use super::state::ReplicaState;
 use crate::context::Context;
 use crate::health::classifier::Health;
+use crate::storage::catalog::LogStart;
 use crate::storage::shared_log::LogRecord;
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LogStart {
-    /// The last entry of the outdated data that the engine still holds. Only a recovery with data loss uses it.
-    pub stored_entry: EntryId,
-}
 
 impl ReplicaState {
     pub fn is_log_replica(&self) -> bool {

@@ -4,13 +4,13 @@ use rushkv_types::{Configuration, EntryId, Epoch, Instant, PartitionId, ReplicaI
 
 use super::digest::DigestState;
 use super::lease::Fence;
-use super::log_replica::LogStart;
 use super::messages::{Envelope, Message};
 use super::peers::PeerIndex;
 use crate::Notification;
 use crate::cluster::manager_link::OpenProposal;
 use crate::context::Context;
 use crate::health::backoff::Backoff;
+use crate::storage::catalog::LogStart;
 use crate::storage::entries::EntryLog;
 use crate::storage::shared_log::{LogRecord, SyncMark};
 

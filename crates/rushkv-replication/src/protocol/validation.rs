@@ -2,15 +2,13 @@
 //!
 //! A message that no correct peer sends is an error here, so that the handlers can assert their invariants.
 
+use rushkv_types::EntryId;
 use rushkv_types::storage::StorageError;
-use rushkv_types::{EntryId, Version};
 
 use crate::context::Context;
 use crate::protocol::messages::Message;
 use crate::protocol::replica::{Replica, Role};
-
-/// Leaves room for every increment of a version.
-pub(crate) const MAX_VERSION: Version = Version(u64::MAX / 2);
+use crate::storage::entries::MAX_VERSION;
 
 impl Replica {
     /// Returns whether `message`, which carries this replica's `primary_epoch`, may be handled.

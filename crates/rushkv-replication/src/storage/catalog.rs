@@ -30,6 +30,12 @@ pub(crate) struct StoreRecord {
     pub first_intact_incarnation: u64,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LogStart {
+    /// The last entry of the outdated data that the engine still holds. Only a recovery with data loss uses it.
+    pub stored_entry: EntryId,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ReplicaRecord {
     /// The replica's keys are part of a snapshot. Recovery deletes them unless the log installs them.

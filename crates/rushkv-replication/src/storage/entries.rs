@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use rushkv_types::{EntryId, Epoch, Version};
 
+/// Leaves room for every increment of a version.
+pub(crate) const MAX_VERSION: Version = Version(u64::MAX / 2);
 const MAX_BLOCK_BYTES: usize = 64 << 10;
 
 /// Consecutive entries of one epoch. A block is never empty.

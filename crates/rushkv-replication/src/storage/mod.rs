@@ -1,7 +1,6 @@
-//! The durable state of a store: the shared log, the catalog, checkpoints and recovery.
+//! The durable state of a store: the shared log, the catalog and recovery.
 
 pub(crate) mod catalog;
-pub(crate) mod checkpoint;
 pub(crate) mod entries;
 pub(crate) mod quarantine;
 pub(crate) mod recovery;

@@ -17,7 +17,7 @@ use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
 use rushkv_types::{Address, Duration, Instant, Member, StoreId};
 
-use crate::ReplicationSettings;
+use crate::settings::ReplicationSettings;
 
 /// The file that keeps a server from opening its store.
 pub const DAMAGED_MARKER: &str = "damaged";

@@ -7,14 +7,11 @@ use rushkv_types::frame::take_value;
 use rushkv_types::storage::{Scan, Storage, StorageError, StorageResult};
 use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
 
-use crate::EntryRange;
-use crate::protocol::log_replica::LogStart;
-use crate::protocol::validation::MAX_VERSION;
 use crate::storage::catalog::{
-    REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
+    LogStart, REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
     parse_replica_key,
 };
-use crate::storage::entries::EntryLog;
+use crate::storage::entries::{EntryLog, EntryRange, MAX_VERSION};
 use crate::storage::shared_log::LogRecord;
 
 pub(crate) struct RecoveredReplica {

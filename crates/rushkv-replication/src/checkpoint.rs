@@ -13,13 +13,12 @@ use serde_bytes::ByteBuf;
 use crate::clock::RunTime;
 use crate::context::Context;
 use crate::jobs::Completion;
-use crate::protocol::log_replica::LogStart;
 use crate::protocol::progress::Stream;
 use crate::protocol::replica::Replica;
 use crate::protocol::roles::is_fully_replicated;
 use crate::protocol::state::ReplicaState;
 use crate::storage::catalog::{
-    ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, build_replica_key, encode_record,
+    LogStart, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, build_replica_key, encode_record,
 };
 use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
 
@@ -418,9 +417,8 @@ impl Replicator {
         let context = &self.context;
         let mut retained_bytes = 0;
         self.replicas.visit_all(|replica| {
-            let Some(configuration) = context.map.find_configuration(replica.state.partition) else {
-                return;
-            };
+            let configuration = context.map.find_configuration(replica.state.partition);
+            let Some(configuration) = configuration else { return };
             if is_fully_replicated(context, configuration) {
                 replica
                     .state
