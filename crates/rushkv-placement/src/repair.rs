@@ -102,7 +102,10 @@ fn is_lost(model: &Model, store: usize) -> bool {
 fn reinstate_holders(model: &Model, index: usize, targets: &mut StoreList) {
     let partition = &model.partitions[index];
     for &holder in &partition.holders {
-        if targets.contains(&holder) || !model.stores[holder].accepts_repairs() {
+        // While the primary is a log replica, a draining holder may be the only store that can end the outage.
+        let is_needed =
+            partition.log_replicas.contains(&partition.primary) && model.stores[holder].is_working();
+        if targets.contains(&holder) || !(is_needed || model.stores[holder].accepts_repairs()) {
             continue;
         }
         // If the primary fails, only such a store can complete a log replica.

@@ -385,6 +385,7 @@ impl Replicator {
             // The replica may have restarted its log since the capture.
             replica.state.applied_version = replica.state.applying_version;
             if replica.as_primary().is_some_and(|primary| primary.is_serving) {
+                let version = replica.state.applied_version;
                 context.notify_server(Notification::Persisted { partition, version });
             }
         }

@@ -47,9 +47,9 @@ impl Simulation {
         injector.begin_outages(&mut scope, &[Outage { target, kind }]);
     }
 
-    /// Repeats `admin recover --accept-data-loss` until `partition` has a running primary that has logged its
-    /// appointment.
-    fn accept_data_loss(&mut self, partition: PartitionId) -> Result<(), Violation> {
+    /// Repeats `admin recover --accept-data-loss` until `partition` has a running primary that has data and has
+    /// logged its appointment.
+    pub fn accept_data_loss(&mut self, partition: PartitionId) -> Result<(), Violation> {
         self.is_data_loss_permitted = true;
         let request = AdminRequest::Recover { partitions: vec![partition], accept_data_loss: true };
         let deadline = self.world.now + RECOVERY_DEADLINE;
@@ -72,6 +72,7 @@ impl Simulation {
             machine.and_then(|machine| self.cluster.get_replicator(machine)?.inspect_replica(partition));
         status.is_some_and(|status| {
             status.last_entry.epoch == configuration.primary_epoch
+                && !status.is_log_replica
                 && status.durable_version == status.last_entry.version
         })
     }

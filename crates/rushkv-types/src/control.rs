@@ -70,8 +70,8 @@ pub struct Heartbeat {
     pub is_unfit: bool,
     /// Present about once per second, and sooner after the set of serving primaries changes.
     pub report: Option<StoreReport>,
-    /// The log position of every partition in which the store is an unverified member or a non-member
-    /// with data. Reported only after every lease granted by an earlier incarnation has ended.
+    /// The log position of every partition in which the store is an unverified member, or a non-member or
+    /// log replica with data. Reported only after every lease granted by an earlier incarnation has ended.
     pub positions: Vec<ReplicaPosition>,
     /// The revision of the map for which `positions` was collected, or 0 while the server withholds all positions.
     pub positions_revision: u64,

@@ -9,7 +9,7 @@ use rushkv_types::control::{
     ToManager,
 };
 use rushkv_types::driver::Host;
-use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState, Version};
+use rushkv_types::{ClusterId, EntryId, MapDelta, PartitionId, StoreState, Version};
 
 use crate::clock::RunTime;
 use crate::cluster::manager_link::compute_rate;
@@ -240,7 +240,10 @@ impl Replicator {
         let (mut positions, mut unsynced_partitions) = (Vec::new(), Vec::new());
         for Replica { state: replica, .. } in self.replicas.iter() {
             let Some(configuration) = context.map.find_configuration(replica.partition) else { continue };
-            if configuration.iter_members().any(|member| member == context.member) {
+            // A log replica cannot serve, so a recovery with data loss may need its outdated data although it works.
+            let has_outdated_data =
+                replica.log_start.is_some_and(|start| start.stored_entry != EntryId::default());
+            if !has_outdated_data && configuration.iter_members().any(|member| member == context.member) {
                 continue;
             }
             let earlier_run =

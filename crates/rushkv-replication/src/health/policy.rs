@@ -27,6 +27,8 @@ pub(crate) struct Candidate {
     pub health: Health,
     pub is_prompt: bool,
     pub is_log_replica: bool,
+    /// The primary is a log replica too, and this one's log starts earlier, so the data of more stores reaches it.
+    pub has_earlier_log: bool,
 }
 
 /// Whether a primary should keep its role.
@@ -116,7 +118,9 @@ fn choose_handover(view: &PrimaryView<'_>, kept: &[&Candidate]) -> Option<Change
     let is_log_replica = view.fitness == Fitness::LogReplica;
     let successor = backups().find(|backup| {
         !backup.is_log_replica && (backup.health.is_working() || (is_log_replica && view.is_blocked))
-    })?;
+    });
+    let successor = successor
+        .or_else(|| backups().find(|backup| backup.has_earlier_log && backup.health.is_working()))?;
     let mut backups: Vec<_> =
         backups().map(|backup| backup.member).filter(|&other| other != successor.member).collect();
     if view.fitness == Fitness::Fit || (view.fitness == Fitness::RecentlyUnfit && backups.is_empty()) {
@@ -183,7 +187,7 @@ mod tests {
     }
 
     /// Parses one word per follower, for the stores 1, 2 and so on. Its letters are the membership, the health, `l` for
-    /// a log replica, `x` for a store that is no target, and `?` for one that is not prompt.
+    /// a log replica, `e` for an earlier log, `x` for a store that is no target, and `?` for one that is not prompt.
     fn choose_for(fitness: Fitness, followers: &str) -> String {
         let parse_candidate = |(store, word): (u64, &str)| Candidate {
             member: create_member(store),
@@ -193,6 +197,7 @@ mod tests {
                 ["HFSU".find(&word[1..2]).unwrap()],
             is_prompt: !word.contains('?'),
             is_log_replica: word.contains('l'),
+            has_earlier_log: word.contains('e'),
         };
         let words = || (1..).zip(followers.split(' '));
         let candidates: Vec<_> = words().map(parse_candidate).collect();
@@ -241,6 +246,9 @@ mod tests {
             (Fitness::Unfit, "BHl", ""),
             (Fitness::LogReplica, "BU LH", "Admission [0, 2]"),
             (Fitness::LogReplica, "BS", "Handover [1, 0]"),
+            (Fitness::LogReplica, "BHl", ""),
+            (Fitness::LogReplica, "BHle", "Handover [1, 0]"),
+            (Fitness::LogReplica, "BHle BH", "Handover [2, 1, 0]"),
         ];
         for (fitness, followers, expected) in cases {
             assert_eq!(choose_for(fitness, followers), expected, "{fitness:?} {followers}");

@@ -4,7 +4,8 @@
 //! then counts for commits and leases. A snapshot at or after its first entry turns it into a backup.
 //!
 //! It applies nothing, serves nothing and supplies no snapshot. If its primary fails, it takes over with an ordinary
-//! fence, replicates its log to any store whose own log reaches it, admits that store and hands over to it.
+//! fence, replicates its log to any store whose own log reaches it, admits that store and hands over to it. Without
+//! such a store, it hands over to a log replica whose log starts earlier.
 
 use rushkv_types::{EntryId, Epoch, ReplicaId, StoreId};
 

@@ -186,5 +186,7 @@ fn describe_candidate(follower: &Progress, state: &ReplicaState, context: &Conte
         health: peer.health,
         is_prompt: peer.health != Health::Unreachable && peer.monitor.is_prompt(context.get_run_time()),
         is_log_replica: follower.is_log_replica(state, context),
+        has_earlier_log: state.log_start.is_some()
+            && follower.acknowledged.log_start.is_some_and(|version| version < state.applied_version),
     }
 }

@@ -3,6 +3,7 @@
 use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_sim::driver::Endpoint;
 use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
+use rushkv_types::PartitionId;
 use rushkv_types::frame::{FrameKind, split_frame};
 
 use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script};
@@ -15,9 +16,13 @@ fn adjust_plan(plan: &mut Plan) {
     (plan.tuning.checkpoint_interval_ms, plan.tuning.chunk_bytes) = (100, CHUNK_BYTES);
 }
 
-/// Stops both backups for `duration_ms`, and withholds all snapshots. Returns the primary, a former backup and the log
-/// replica, once a write has committed on it.
-fn admit_log_replica(script: &mut Script, duration_ms: u64) -> [Endpoint; 3] {
+fn use_five_servers(plan: &mut Plan) {
+    adjust_plan(plan);
+    plan.topology.server_count = 5;
+}
+
+/// Stores data that a new learner can get only from a snapshot, and withholds all snapshots.
+fn withhold_snapshots(script: &mut Script) {
     for index in 0..8 {
         script.execute_command(&format!("SET {{s}}:large{index} {}", "x".repeat(1_000)));
     }
@@ -28,6 +33,12 @@ fn admit_log_replica(script: &mut Script, duration_ms: u64) -> [Endpoint; 3] {
             frame.clear();
         }
     }));
+}
+
+/// Stops both backups for `duration_ms`, and withholds all snapshots. Returns the primary, a former backup and the log
+/// replica, once a write has committed on it.
+fn admit_log_replica(script: &mut Script, duration_ms: u64) -> [Endpoint; 3] {
+    withhold_snapshots(script);
     let [primary, first, second] = script.get_members();
     script.inject_fault(&[first, second], CRASH, duration_ms);
     let write = script.submit_command("SET {s}:new 2");
@@ -84,6 +95,86 @@ fn log_replica_passes_its_entries_to_a_former_member_if_the_primary_is_lost() {
         assert!(script.wait_until(|script| script.is_finished(read)) <= 500);
         assert_values(script);
         release_snapshots(script);
+    });
+}
+
+#[test]
+fn log_replica_hands_over_to_one_whose_log_reaches_a_former_member() {
+    run_adjusted_script(use_five_servers, |script| {
+        let [primary, former_backup, earlier] = admit_log_replica(script, 6_000);
+        script.run_for(500);
+        script.inject_fault(&[earlier], CRASH, 3_000);
+        script.execute_command("SET {s}:newest 3");
+        let later = script.list_members()[1];
+        assert!(later != earlier && script.get_replica(later).is_log_replica);
+        script.inject_fault(&[primary], CRASH, 20_000);
+        script.wait_until(|script| script.get_primary() == later);
+        script.wait_until(|script| script.find_replica(former_backup).is_some());
+        assert!(
+            script.get_replica(former_backup).last_entry.version < script.get_replica(later).applied_version
+        );
+        let read = script.submit_command("GET {s}:newest");
+        assert!(script.wait_until(|script| script.is_finished(read)) <= 1_000);
+        assert_eq!(script.wait_for_reply(read), "3");
+        assert_values(script);
+        release_snapshots(script);
+    });
+}
+
+#[test]
+fn draining_server_completes_the_log_replica_that_replaced_it_as_the_primary() {
+    run_adjusted_script(use_five_servers, |script| {
+        withhold_snapshots(script);
+        let [primary, backup, draining] = script.get_members();
+        let store = script.get_configuration().backups[1].store;
+        script.execute_admin_request(&AdminRequest::Drain { server: store.to_string() });
+        script.wait_until(|script| !script.get_configuration().targets.contains(&store));
+        script.inject_fault(&[primary, backup], CRASH, 20_000);
+        script.execute_command("SET {s}:new 2");
+        assert_eq!(script.get_primary(), draining);
+        assert!(!script.get_configuration().targets.contains(&store));
+        script.inject_fault(&[draining], CRASH, 2_000);
+        script.wait_until(|script| script.get_primary() != draining);
+        script.wait_until(|script| script.find_replica(draining).is_some());
+        let read = script.submit_command("GET {s}:old");
+        assert!(script.wait_until(|script| script.is_finished(read)) <= 1_000);
+        assert_values(script);
+        release_snapshots(script);
+    });
+}
+
+#[test]
+fn recovery_with_data_loss_uses_the_outdated_data_of_a_running_log_replica() {
+    let retain_no_log = |plan: &mut Plan| {
+        adjust_plan(plan);
+        plan.tuning.retained_log_bytes = 0;
+    };
+    run_adjusted_script(retain_no_log, |script| {
+        withhold_snapshots(script);
+        let [primary, backup, outdated] = script.get_members();
+        let stored_version = script.get_replica(outdated).applied_version;
+        script.inject_fault(&[outdated], CRASH, 1_500);
+        script.run_load(2_000);
+        script.inject_fault(&[backup], CRASH, 15_000);
+        script.execute_command("SET {s}:new 2");
+        script.inject_fault(&[primary], CRASH, 15_000);
+        script.wait_until(|script| script.get_primary() == outdated);
+        assert!(script.get_replica(outdated).is_log_replica);
+        script.run_for(3_500);
+        let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+        let AdminReply::Recovery { partitions, .. } = script.execute_admin_request(&preview) else {
+            panic!("no preview")
+        };
+        assert!(partitions[0].last_version >= stored_version, "{partitions:?} lacks {stored_version}");
+        script.simulation.accept_data_loss(PartitionId(0)).expect("the recovery appoints a primary");
+        release_snapshots(script);
+        assert_eq!(
+            [script.execute_command("GET {s}:old"), script.execute_command("EXISTS {s}:new")],
+            ["1", "0"]
+        );
+        script.inject_fault(&[outdated], POWER_LOSS, 100);
+        assert_eq!(script.execute_command("GET {s}:old"), "1");
+        script.simulation.clients.restart_history("after-loss");
     });
 }
 
