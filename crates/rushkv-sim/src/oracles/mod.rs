@@ -404,19 +404,35 @@ impl PartitionRecord {
             .create_violation(ViolationKind::State, "has engine data that its applied entries do not yield"))
     }
 
-    /// Checks that no earlier primary would answer a read while this one can commit.
+    /// Checks that no primary would answer a read while a later one can commit. This replica may be either.
     #[inline]
     fn check_exclusive_lease(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
         let InspectedReplica { world, cluster, machine, partition, status, .. } = *replica;
         if !self.past_primaries.contains(&machine) {
             self.past_primaries.push(machine);
         }
-        match self
-            .find_lease_holder(world, cluster, machine, partition, status.last_entry.epoch)
-            .filter(|_| status.is_reconciled)
+        let epoch = status.last_entry.epoch;
+        if status.is_reconciled
+            && let Some(other) = self.find_lease_holder(world, cluster, machine, partition, epoch)
+        {
+            let message = format!("has reconciled while {} holds a lease", world.get_name(other));
+            return Err(replica.create_violation(ViolationKind::DualPrimary, &message));
+        }
+        // A late grant may arrive, and its lease may end, between two turns of the successor.
+        let is_reconciled_successor = |&other: &Endpoint| {
+            let other_status =
+                cluster.get_replicator(other).and_then(|server| server.inspect_replica(partition));
+            other_status.is_some_and(|other_status| {
+                other_status.is_reconciled && other_status.last_entry.epoch > epoch
+            })
+        };
+        let others = self.past_primaries.iter().copied().filter(|&other| other != machine);
+        match others
+            .filter(is_reconciled_successor)
+            .find(|&other| has_lease(world, cluster, machine, other, partition))
         {
             Some(other) => {
-                let message = format!("has reconciled while {} holds a lease", world.get_name(other));
+                let message = format!("holds a lease although {} has reconciled", world.get_name(other));
                 Err(replica.create_violation(ViolationKind::DualPrimary, &message))
             }
             None => Ok(()),
@@ -424,8 +440,6 @@ impl PartitionRecord {
     }
 
     /// Returns a primary from before `epoch` that would answer a read that arrives after the turn of `machine`.
-    ///
-    /// It is asked for the first instant at which neither is inside a turn. Suspending both until then is a legal execution.
     #[inline]
     fn find_lease_holder(
         &self,
@@ -436,11 +450,24 @@ impl PartitionRecord {
         epoch: Epoch,
     ) -> Option<Endpoint> {
         self.past_primaries.iter().copied().filter(|&other| other != machine).find(|&other| {
-            let time = world.machines[machine].get_turn_end().max(world.machines[other].get_turn_end());
-            cluster.get_replicator(other).is_some_and(|server| {
-                server.has_lease(partition, world.clocks[other].read_monotonic(time))
-                    && server.inspect_replica(partition).is_some_and(|status| status.last_entry.epoch < epoch)
-            })
+            let inspect_replica = || cluster.get_replicator(other)?.inspect_replica(partition);
+            has_lease(world, cluster, other, machine, partition)
+                && inspect_replica().is_some_and(|status| status.last_entry.epoch < epoch)
         })
     }
+}
+
+/// Returns whether `holder` would answer a read that arrives at the first instant at which neither it nor `other` is inside
+/// a turn. Suspending both until then is a legal execution.
+#[inline]
+fn has_lease(
+    world: &World,
+    cluster: &Cluster,
+    holder: Endpoint,
+    other: Endpoint,
+    partition: PartitionId,
+) -> bool {
+    let time = world.machines[holder].get_turn_end().max(world.machines[other].get_turn_end());
+    let arrival = world.clocks[holder].read_monotonic(time);
+    cluster.get_replicator(holder).is_some_and(|server| server.has_lease(partition, arrival))
 }

@@ -156,9 +156,12 @@ fn check_small_writes_beside_large_values(adjust_plan: impl Fn(&mut Plan)) {
         let command = format!("SET {{large}}:value {}", "x".repeat(256 << 10));
         let writes: Vec<_> = (0..60).map(|_| script.submit_command(&command)).collect();
         for expected_count in 1..=8 {
+            let old_count = count_finished(script, &writes);
             assert_eq!(script.execute_command("INCR {s}:small"), expected_count.to_string());
+            let preceding_count = count_finished(script, &writes) - old_count;
+            assert!(preceding_count <= 3, "{preceding_count} large writes preceded write {expected_count}");
         }
-        // Two precede each small write on average. Group commit moves single ones between neighbours.
+        // Two precede each small write on average.
         let preceding_count = count_finished(script, &writes);
         assert!(preceding_count <= 20, "{preceding_count} large writes preceded 8 small writes");
         script.wait_until(|script| count_finished(script, &writes) == writes.len());

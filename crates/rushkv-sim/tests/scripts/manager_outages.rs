@@ -3,10 +3,10 @@
 use rushkv_manager::admin::AdminRequest;
 
 use rushkv_sim::driver::{Endpoint, LinkEffect};
-use rushkv_sim::plan::FaultKind;
+use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::StoreState;
 
-use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
 
 const OUTAGE_MS: u64 = 5_000;
 
@@ -97,8 +97,10 @@ fn primary_resumes_if_the_managers_fail_during_a_failover() {
 
 #[test]
 fn primary_keeps_serving_if_the_managers_fail_during_an_eviction_or_an_admission() {
+    // Without managers, reads need the frozen backup as soon as its lease has ended.
+    let outlast_freeze = |plan: &mut Plan| plan.tuning.lease_period_ms = 150;
     for probe in ["replication_eviction_proposed", "replication_admission_proposed"] {
-        run_adjusted_script(use_long_lease, |script| {
+        run_adjusted_script(outlast_freeze, |script| {
             let [primary, _, backup] = script.get_members();
             script.set_load_enabled(true);
             script.inject_fault(&[backup], FaultKind::Freeze, 100);
