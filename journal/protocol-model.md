@@ -65,3 +65,17 @@ the applied version. No script reaches that order.
 
 Left as it is: a store that becomes a log replica drops its committed but unapplied entries, and cannot complete another log replica
 afterwards. Both matter only once the one full copy is lost.
+
+## A failover after a handover on a slow network
+
+The script of a new primary's first frame used to run with 30 ms of delay on every link, and to tolerate 400 ms of silence. It now runs
+without delay and with 200 ms. With the delay restored, these are the simulated failover proposals after the handover, for four seeds:
+
+| Silence between the two remaining members | Proposals |
+|---|---|
+| None | 0, 0, 1, 0 |
+| 100 ms | 1, 1, 1, 1 |
+| 200 ms | 2, 2, 2, 2 |
+
+The guess was that a latency window from before the delay cost the pair its allowance for a first contact. Clearing the window when a
+peer is unlinked changed no figure. The cause is not known. It costs a change of primary, and no safety.
