@@ -1,6 +1,7 @@
 """Runs `rushkv dev` and other subcommands for the test suites. $RUSHKV is the path of the executable."""
 
 import contextlib
+import functools
 import json
 import os
 import select
@@ -27,10 +28,25 @@ def is_port_free(port: int) -> bool:
     return False
 
 
+@functools.cache
+def reserve_base_port(port: int) -> socket.socket | None:
+    """Keeps concurrent suites off `port` until this process exits, also while its nodes are down."""
+    reservation = socket.socket(socket.AF_UNIX)
+    try:
+        reservation.bind(f"\0rushkv-base-port-{port}")
+    except OSError:
+        reservation.close()
+        return None
+    return reservation
+
+
 def find_base_port(server_count: int) -> int:
     offsets = [offset + index for offset in PORT_OFFSETS for index in range(max(server_count, 3))]
+    ports = (start + offset for start in (11000, 12000) for offset in range(0, 90, 15))
     return next(
-        port for port in range(11000, 11090, 15) if all(is_port_free(port + each) for each in offsets)
+        port
+        for port in ports
+        if reserve_base_port(port) and all(is_port_free(port + each) for each in offsets)
     )
 
 

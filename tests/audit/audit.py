@@ -1,5 +1,6 @@
 """Records clients while nodes fail, and checks the record against the promises. Exits 1 on a violation.
 
+The episode stop-both-clocks is safe only with --dev-option server-option=lease-period=0.
 The episodes upgrade-one, upgrade-rolling and upgrade-killed move nodes from $RUSHKV to $RUSHKV_UPGRADE.
 """
 
@@ -12,30 +13,46 @@ import sys
 import tempfile
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import lease_faults
+import log_replica_faults
+import manager_faults
 from checker import check_history, compute_outage
+from cluster import Cluster
 from connection import Connection
 from dev_cluster import find_base_port, wait_until
-from faults import Cluster, FaultInjector
+from faults import FaultInjector
 from recorder import (
     CONSTANT_KEYS,
     LARGE_HASH_KEYS,
     Client,
     Recorder,
     build_constant_value,
-    fetch_log,
     get_time,
+    load_constants,
     load_large_collections,
 )
 
 EPISODES = (
-    "many,restart-all,wipe-two,few,long,many,drain,few,restart-all,many,no-managers,"
+    "many,restart-all,log-replica,wipe-two,lease-end,few,replace-managers,long,stop-monotonic-clock,many,"
+    "rebuild-managers,drain,two-lost,few,drift-clocks,restart-all,log-replica+burst,many,no-managers,"
     "swap+burst,damage-tables,many+burst,idle,restart-all+burst,drain+burst,"
     "undecided+pipelines,copy,many+pipelines,undecided,restart-all+pipelines,"
     "many+queue,swap+queue,long+queue"
 )
+TARGETED_EPISODES: dict[str, Callable[[FaultInjector], None]] = {
+    "lease-end": lease_faults.freeze_near_lease_end,
+    "drift-clocks": lambda injector: lease_faults.drift_clocks(injector, ("monotonic",), -10),
+    "stop-monotonic-clock": lambda injector: lease_faults.stop_clocks(injector, ("monotonic",)),
+    "stop-both-clocks": lambda injector: lease_faults.stop_clocks(injector, ("monotonic", "wall")),
+    "two-lost": log_replica_faults.lose_two_members,
+    "log-replica": log_replica_faults.lose_primary_of_log_replica,
+    "replace-managers": manager_faults.replace_managers,
+    "rebuild-managers": manager_faults.rebuild_managers,
+}
 
 
 class Audit:
@@ -48,9 +65,7 @@ class Audit:
         self.backup_interval = (0.0, 0.0)
 
     def load_initial_data(self) -> None:
-        for index in range(0, len(CONSTANT_KEYS), 64):
-            commands = [("SET", key, build_constant_value(key)) for key in CONSTANT_KEYS[index : index + 64]]
-            assert set(self.proxy.execute_pipeline(commands)) == {b"OK"}
+        load_constants(self.proxy, CONSTANT_KEYS)
         load_large_collections(self.proxy)
 
     def create_backup(self) -> None:
@@ -64,19 +79,17 @@ class Audit:
         end_time = get_time() + duration_seconds
         for episode in itertools.takewhile(lambda _: get_time() < end_time, itertools.cycle(episodes)):
             kind, _, self.recorder.extra_load = episode.partition("+")
-            self.injector.run_episode(kind)
+            print(f"{get_time():.3f} episode: {episode}", flush=True)
+            if kind in TARGETED_EPISODES:
+                TARGETED_EPISODES[kind](self.injector)
+            else:
+                self.injector.run_episode(kind)
             self.cluster.verify_members()
         with ThreadPoolExecutor(1) as executor:
             backup = executor.submit(self.create_backup)
             self.injector.run_schedules({self.cluster.servers[0]: [(0.5, "kill", 0.5)]})
             backup.result()
         self.cluster.verify_members()
-
-    def read_final_state(self) -> None:
-        print(f"{get_time():.3f} phase: final reads", flush=True)
-        for hash_key in {operation.hash_key for operation in self.history.operations}:
-            self.recorder.record_operation(self.client, hash_key)
-            self.history.final_logs[hash_key] = fetch_log(self.proxy, hash_key)
 
     def check_flush(self) -> None:
         def is_key_count_exact() -> bool:  # DBSIZE counts expired keys until the sweep has deleted them.
@@ -117,7 +130,8 @@ class Audit:
         except (AssertionError, TimeoutError) as error:
             self.recorder.violations.append(f"healing: {error}\n{self.cluster.run_admin('status').stdout}")
         self.recorder.stop_clients()
-        self.read_final_state()
+        print(f"{get_time():.3f} phase: final reads", flush=True)
+        self.recorder.read_final_logs(self.cluster.proxy)
         if not self.recorder.violations:
             self.check_flush()
             print(f"{get_time():.3f} phase: restore", flush=True)
@@ -136,6 +150,8 @@ class Audit:
         print(
             f"large operations: {large_count}, expiry reads: {len(self.history.expiry_reads)}, scans: {self.recorder.scan_count}"
         )
+        print(f"list operations: {len(self.history.list_operations)}")
+        print("situations:", dict(sorted(self.injector.situation_counts.items())))
         outages = (compute_outage(each, self.history) for each in operations if each.client == "proxy")
         print(f"longest outage: {max(outages, default=0):.2f} s")
 
@@ -166,6 +182,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
+    sys.setswitchinterval(0.0005)  # With the default, the client threads delay each fault by up to 0.1 s.
     directory = Path(tempfile.mkdtemp(prefix="rushkv-audit-"))
     print(f"Data, logs and the history stay in {directory} after a failure", flush=True)
     options = [

@@ -56,6 +56,8 @@ class ExpiryRead:
 @dataclass
 class History:
     operations: list[Operation] = field(default_factory=list)
+    # Pushes (`is_write`) and pops of job lists, each of which has one producer. A pop's token is its item.
+    list_operations: list[Operation] = field(default_factory=list, kw_only=True)
     expiry_reads: list[ExpiryRead] = field(default_factory=list)
     final_logs: dict[str, list[str]] = field(default_factory=dict)
     # Disjoint intervals in which several nodes were faulty, so that partitions were allowed to stop.
@@ -148,6 +150,26 @@ def check_partition_versions(operations: Iterable[Operation]) -> Iterator[str]:
             yield f"order: {later} has a lower version than {earlier}"
 
 
+def check_job_list(operations: list[Operation]) -> Iterator[str]:
+    """Requires a list that has been emptied. Each pop with an unknown outcome may have taken one item."""
+    pushes = {each.token: each for each in operations if each.is_write and each.outcome != "refused"}
+    pops = [each for each in operations if not each.is_write and each.token]
+    pop_counts = Counter(each.token for each in pops)
+    for token, count in pop_counts.items():
+        if token not in pushes:
+            yield f"refusal: {token} is popped, but its push was refused or never sent"
+        elif count > 1:
+            yield f"exactly-once: {token} is popped {count} times"
+    indexes = {token: index for index, token in enumerate(pushes) if pushes[token].outcome == "ok"}
+    missing_tokens = indexes.keys() - pop_counts.keys()
+    if len(missing_tokens) > sum(not each.is_write and each.outcome == "unknown" for each in operations):
+        yield f"durability: no pop returned {[pushes[token] for token in sorted(missing_tokens)[:3]]}"
+    for earlier, later in find_inversions(
+        [(indexes[each.token], each) for each in pops if each.token in indexes]
+    ):
+        yield f"order: {later} popped an older item than {earlier}"
+
+
 def check_expiry(reads: Iterable[ExpiryRead]) -> Iterator[str]:
     absent_since: dict[str, float] = {}
     for read in sorted(reads, key=lambda each: each.end):
@@ -185,7 +207,11 @@ def check_history(history: History) -> list[str]:
     by_hash_key = defaultdict(list)
     for operation in history.operations:
         by_hash_key[operation.hash_key].append(operation)
+    by_list_key = defaultdict(list)
+    for operation in history.list_operations:
+        by_list_key[operation.hash_key].append(operation)
     return [
+        *(each for operations in by_list_key.values() for each in check_job_list(operations)),
         *(
             each
             for key, operations in by_hash_key.items()

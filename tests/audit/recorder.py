@@ -6,7 +6,8 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Callable, Sequence
+import traceback
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from checker import ExpiryRead, History, Operation, Outcome
@@ -18,8 +19,23 @@ LARGE_MEMBER_COUNT = 17_000  # Above the 16,384 elements that a request may visi
 LARGE_HASH_KEYS = ("collection-0", "collection-1", "collection-renamed", "value-0", "value-1")
 # 64 MiB of constant values, which exceeds the object caches at the minimum --memory.
 CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
+# 12 MiB more in one partition, whose snapshot therefore needs an import.
+IMPORTED_HASH_KEY = "imported"
+IMPORTED_KEYS = [f"constant:{{{IMPORTED_HASH_KEY}}}{index}" for index in range(384)]
+CONSTANT_KEYS += IMPORTED_KEYS
+JOB_LIST_KEYS = [f"jobs-{index}" for index in range(3)]
+# Runs the commands in ARGV, each of which follows its argument count.
+TRANSACTION_SCRIPT = """
+local replies, index = {}, 1
+while index <= #ARGV do
+    local last_index = index + tonumber(ARGV[index])
+    replies[#replies + 1] = redis.call(unpack(ARGV, index + 1, last_index))
+    index = last_index + 1
+end
+return replies
+"""
 RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "TIMEDOUT", "CLUSTERDOWN")
-FAILOVER_SECONDS = 0.1
+FAILOVER_SECONDS = 0.04
 PIPELINE_SLOT_COUNT = 128
 QUEUE_HASH_KEY = LARGE_HASH_KEYS[0]
 QUEUE_WRITER_COUNT = 6
@@ -37,6 +53,12 @@ def build_constant_value(key: str) -> bytes:
     return random.Random(key).randbytes(32 << 10)
 
 
+def load_constants(proxy: Connection, keys: list[str]) -> None:
+    for index in range(0, len(keys), 64):
+        commands = [("SET", key, build_constant_value(key)) for key in keys[index : index + 64]]
+        assert set(proxy.execute_pipeline(commands)) == {b"OK"}
+
+
 def load_large_collections(proxy: Connection) -> None:
     members = [each for index in range(LARGE_MEMBER_COUNT) for each in (1, index)]
     for hash_key in (each for each in LARGE_HASH_KEYS if each.startswith("collection")):
@@ -46,6 +68,13 @@ def load_large_collections(proxy: Connection) -> None:
 def fetch_log(proxy: Connection, hash_key: str) -> list[str]:
     log = (proxy.execute_command("GET", f"{{{hash_key}}}log") or b"").decode()
     return [log[index : index + TOKEN_BYTES] for index in range(0, len(log), TOKEN_BYTES)]
+
+
+def build_transaction(hash_key: str, commands: list[Command], script_command: str) -> list[Command]:
+    if hash_key.startswith("script"):
+        arguments = [each for command in commands for each in (len(command), *command)]
+        return [(script_command, TRANSACTION_SCRIPT, 1, f"{{{hash_key}}}log", *arguments)]
+    return [("MULTI",), *commands, ("EXEC",)]
 
 
 def build_write(hash_key: str, token: str) -> list[Command]:
@@ -58,6 +87,7 @@ def build_write(hash_key: str, token: str) -> list[Command]:
         ("HINCRBY", f"{prefix}hash", "count", 1),
         ("SADD", f"{prefix}set", token),
         ("ZADD", f"{prefix}inbox", 0, token),
+        ("RPUSH", f"{prefix}list", token),
         ("SET", f"{prefix}latest", token * (LARGE_VALUE_REPETITIONS if hash_key.startswith("value") else 1)),
     ]
     if hash_key.startswith("collection"):  # Adds 1 to the score of every member.
@@ -68,7 +98,7 @@ def build_write(hash_key: str, token: str) -> list[Command]:
             ("ZUNIONSTORE", f"{prefix}sums", 1, f"{prefix}trimmed"),
             ("ZREMRANGEBYRANK", f"{prefix}trimmed", 1, -1),
         ]
-    return [("MULTI",), *commands, ("EXEC",)]
+    return build_transaction(hash_key, commands, "EVAL")
 
 
 def build_padded_write(hash_key: str, token: str, size_class: str) -> list[Command]:
@@ -103,6 +133,8 @@ def build_read(hash_key: str, is_log_only: bool) -> list[Command]:
         ("HGET", f"{prefix}hash", "count"),
         ("SCARD", f"{prefix}set"),
         ("ZCOUNT", f"{prefix}inbox", 0, 1),
+        ("LLEN", f"{prefix}list"),
+        ("LINDEX", f"{prefix}list", -1),
         ("GET", f"{prefix}latest"),
     ]
     if hash_key.startswith("collection"):
@@ -110,7 +142,7 @@ def build_read(hash_key: str, is_log_only: bool) -> list[Command]:
         commands += [("ZRANGE", f"{prefix}sums", rank, rank, "WITHSCORES") for rank in (0, -1)]
     if hash_key == "collection-renamed":
         commands.append(("ZRANGE", f"{prefix}trimmed", 0, 1, "WITHSCORES"))
-    return [("MULTI",), *commands, ("EXEC",)]
+    return build_transaction(hash_key, commands, "EVAL_RO")
 
 
 def parse_read(operation: Operation, reply: Any) -> None:
@@ -121,10 +153,10 @@ def parse_read(operation: Operation, reply: Any) -> None:
             [log[-TOKEN_BYTES:].decode()],
         )
         return
-    length, operation.version, count, set_size, inbox_size, latest, *sums = reply
-    operation.write_counts = [length // TOKEN_BYTES, int(count or 0), set_size, inbox_size]
+    length, operation.version, count, set_size, inbox_size, list_length, last_item, latest, *sums = reply
+    operation.write_counts = [length // TOKEN_BYTES, int(count or 0), set_size, inbox_size, list_length]
     token = (latest or b"")[:TOKEN_BYTES]
-    operation.latest_tokens = [token.decode()]
+    operation.latest_tokens = [token.decode(), (last_item or b"").decode()]
     if (latest or b"") != token * (LARGE_VALUE_REPETITIONS if operation.hash_key.startswith("value") else 1):
         operation.latest_tokens.append("corrupt value")
     if sums:
@@ -140,12 +172,16 @@ def classify_error(reply: ErrorReply) -> Outcome:
     return "refused" if reply.startswith(RETRYABLE_ERRORS) else "unknown"
 
 
+def iterate_hash_keys(prefix: str, partition: int, partition_count: int) -> Iterator[str]:
+    candidates = (f"{prefix}-{index}" for index in itertools.count())
+    return (each for each in candidates if compute_slot(each) * partition_count // 16384 == partition)
+
+
 @functools.cache
 def list_pipeline_hash_keys(period: int, partition: int, partition_count: int) -> list[str]:
     """Returns hash keys of `partition`, which change with `period`."""
-    candidates = (f"pipeline-{period}-{index}" for index in itertools.count())
-    matches = (each for each in candidates if compute_slot(each) * partition_count // 16384 == partition)
-    return list(itertools.islice(matches, PIPELINE_SLOT_COUNT))
+    hash_keys = iterate_hash_keys(f"pipeline-{period}", partition, partition_count)
+    return list(itertools.islice(hash_keys, PIPELINE_SLOT_COUNT))
 
 
 class Client:
@@ -156,6 +192,10 @@ class Client:
         self.random = random.Random(seed)
         self.connections: dict[str, Connection] = {}
         self.routes: dict[int, str] = {}
+
+    def close(self) -> None:
+        for connection in self.connections.values():
+            connection.close()
 
     def execute_request(self, partition: int, commands: Sequence[Command]) -> tuple[Outcome, Any]:
         """Makes one attempt, and returns the reply of the last command or the first error."""
@@ -215,11 +255,23 @@ class Recorder:
     def create_token(self) -> str:
         return f"{next(self.token_numbers):0{TOKEN_BYTES}x}"
 
+    def create_hash_key(self, partition: int) -> str:
+        return next(iterate_hash_keys(f"probe-{self.create_token()}", partition, self.partition_count))
+
+    def read_final_logs(self, proxy: str) -> None:
+        with contextlib.closing(Client("proxy", [proxy], 60, 0)) as client:
+            for hash_key in {operation.hash_key for operation in self.history.operations}:
+                self.record_operation(client, hash_key)
+                self.history.final_logs[hash_key] = fetch_log(client.connections[proxy], hash_key)
+            for key in JOB_LIST_KEYS:
+                while self.record_list_operation(client, ("LPOP", key)).token:
+                    pass
+
     def choose_hash_key(self, client: Client) -> str:
         """Skews the choice towards a window of hash keys that advances by four per second."""
         age = int(client.random.expovariate(1 / (8 if client.random.random() < 0.9 else 200)))
         index = max(0, int(4 * (get_time() - self.start_time)) + 24 - age)
-        return f"{'once' if index % 3 == 0 else 'transaction'}-{index}"
+        return f"{('once', 'transaction', 'script')[index % 3]}-{index}"
 
     def record_operation(
         self, client: Client, hash_key: str, token: str = "", is_log_only: bool = False
@@ -333,6 +385,25 @@ class Recorder:
                     (parse_write if token else parse_read)(operation, reply)
                 self.history.operations.append(operation)
 
+    def record_list_operation(self, client: Client, command: tuple[str, ...]) -> Operation:
+        name, key, partition, start = *command[:2], self.get_partition(command[1]), get_time()
+        outcome, reply = client.execute_request(partition, [command])
+        operation = Operation(key, partition, client.kind, name == "RPUSH", start, get_time(), outcome)
+        if operation.is_write:
+            operation.token = command[2]
+        elif outcome == "ok" and reply:
+            operation.token = (reply[1] if name == "BLPOP" else reply).decode()
+        self.history.list_operations.append(operation)
+        return operation
+
+    def push_jobs(self, client: Client) -> None:
+        for key in JOB_LIST_KEYS:
+            self.record_list_operation(client, ("RPUSH", key, self.create_token()))
+
+    def pop_job(self, key: str, client: Client) -> None:
+        """The short timeout often passes during a fault, while a pop is uncommitted."""
+        self.record_list_operation(client, ("BLPOP", key, client.random.choice(("0.02", "2"))))
+
     def send_expiry_request(self, client: Client) -> None:
         if not self.expiring_keys or client.random.random() < 0.1:
             key, deadline = f"expiring:{self.create_token()}", get_time() + client.random.uniform(0.05, 3)
@@ -411,7 +482,8 @@ class Recorder:
                     send(client)
                 except Exception as error:  # noqa: BLE001 - An unparsable reply is a violation.
                     self.violations.append(
-                        f"reply: {error!r} in {send.__name__} of a {kind} client at {get_time()}"
+                        f"reply: {error!r} in {traceback.extract_tb(error.__traceback__)[1].name} of a {kind} client "
+                        f"at {get_time()}"
                     )
 
         self.threads.append(threading.Thread(target=run_client, daemon=True))
@@ -431,6 +503,9 @@ class Recorder:
         self.start_client(self.scan_constants, 0.2, "proxy", [proxy])
         self.start_client(self.change_ttl, 0.001, "cluster", servers, 2)
         self.start_client(self.scan_changing_ttl, 0.02, "cluster", servers, 2)
+        self.start_client(self.push_jobs, 0.01, "proxy", [proxy])
+        for key in JOB_LIST_KEYS * 2:
+            self.start_client(functools.partial(self.pop_job, key), 0, "proxy", [proxy])
         for _ in range(QUEUE_WRITER_COUNT):
             self.start_client(self.send_queued_writes, 0.05, "cluster", servers, 20)
         for _ in range(8):

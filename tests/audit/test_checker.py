@@ -97,6 +97,24 @@ class CheckerTest(unittest.TestCase):
             self.history.expiry_reads[2:] = [read]
             self.assert_violations("expiry")
 
+    def test_job_list(self) -> None:
+        pushes = [Operation("l", 0, "proxy", True, 0, 1, "ok", token) for token in "ab"]
+        for tokens, expected in (
+            ("ab", []),
+            ("a?", []),
+            ("a", ["durability"]),
+            ("abb", ["exactly-once"]),
+            ("ba", ["order"]),
+            ("abc", ["refusal"]),
+        ):
+            self.history.list_operations = pushes + [
+                Operation("l", 0, "proxy", False, index, index + 0.5, "unknown")
+                if token == "?"
+                else Operation("l", 0, "proxy", False, index, index + 0.5, "ok", token)
+                for index, token in enumerate(tokens, 2)
+            ]
+            self.assert_violations(*expected)
+
     def test_long_outage(self) -> None:
         self.other_write.end = 21
         self.assert_violations("availability")

@@ -31,6 +31,8 @@ class LimitTest(unittest.TestCase):
             f"--data-dir={directory}/data",
             f"--base-port={cls.base_port}",
             f"--credentials={cls.secrets}",
+            # These clients follow no redirect, so a busy machine must not move the primary.
+            "--server-option=min-eviction-timeout=120",
         ]
         cls.enterClassContext(run_subcommand("dev", "--json", "--servers=3", "--partitions=1", *options))
         cls.proxy = f"127.0.0.1:{cls.base_port + 200}"

@@ -8,9 +8,9 @@ from contextlib import closing
 from pathlib import Path
 
 from checker import check_log
+from cluster import Cluster
 from connection import Connection
 from dev_cluster import find_base_port
-from faults import Cluster
 from recorder import Client, Recorder, fetch_log, load_large_collections
 
 HASH_KEY = "collection-renamed"
@@ -31,10 +31,8 @@ class OverloadTest(unittest.TestCase):
             server.directory.with_suffix(".faults").write_text("delay-disk 10\n")
 
         def send_request(token: str) -> None:
-            client = Client("proxy", [cluster.proxy], 60, 0)
-            recorder.record_operation(client, HASH_KEY, token)
-            for connection in client.connections.values():
-                connection.close()
+            with closing(Client("proxy", [cluster.proxy], 60, 0)) as client:
+                recorder.record_operation(client, HASH_KEY, token)
 
         def count_shed_writes() -> int:
             return sum(each.outcome == "refused" and "overloaded" in each.error for each in operations)

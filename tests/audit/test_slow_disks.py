@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from cluster import Cluster, Node
 from connection import Connection
 from dev_cluster import find_base_port, wait_until
-from faults import Cluster, Node
 from recorder import LARGE_MEMBER_COUNT, load_large_collections
 
 MIN_WORKING_SERVER_COUNT = 3

@@ -1,0 +1,109 @@
+"""Episodes in which a partition loses two members, and cannot complete a copy."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from checker import MAX_OUTAGE_SECONDS
+from cluster import Node
+from dev_cluster import wait_until
+from faults import DISK_FAULTS, FaultInjector
+from recorder import IMPORTED_HASH_KEY, Client, get_time
+
+LOSS_FAULTS = ("kill", "kill", "freeze", "block *")
+
+
+@dataclass
+class Loss:
+    """Each stack ends a fault when it is closed."""
+
+    member_faults: list[contextlib.ExitStack]
+    import_stall: contextlib.ExitStack
+    # False if an earlier eviction has left some partition with only the two lost members.
+    has_survivors: bool
+
+
+@contextlib.contextmanager
+def start_loss(injector: FaultInjector) -> Iterator[Loss]:
+    """Makes two members of the partition of IMPORTED_HASH_KEY fail, together or in sequence."""
+    cluster, partition = injector.cluster, injector.recorder.get_partition(IMPORTED_HASH_KEY)
+    nodes = injector.random.sample(cluster.list_members(cluster.fetch_partitions()[partition]), 2)
+    with contextlib.ExitStack() as first, contextlib.ExitStack() as second, contextlib.ExitStack() as stall:
+        for server in cluster.servers:
+            server.machine.set_imports_stalled(True)
+            stall.callback(server.machine.set_imports_stalled, False)
+        first.enter_context(injector.apply_fault(nodes[0], injector.random.choice(LOSS_FAULTS)))
+        time.sleep(
+            injector.random.choice((0, injector.random.uniform(0, 0.1), injector.random.uniform(0, 2)))
+        )
+        second.enter_context(injector.apply_fault(nodes[1], injector.random.choice(LOSS_FAULTS)))
+        time.sleep(0.2)  # Lets the managers decide the last proposals of the lost servers.
+        has_survivors = all(
+            set(cluster.list_members(each)) - set(nodes) for each in cluster.fetch_partitions()
+        )
+        yield Loss([first, second], stall, has_survivors)
+
+
+def write_to_imported_partition(injector: FaultInjector) -> float:
+    """Records writes and reads of a new hash key, and returns their duration."""
+    recorder, start = injector.recorder, get_time()
+    hash_key = recorder.create_hash_key(recorder.get_partition(IMPORTED_HASH_KEY))
+    with contextlib.closing(Client("proxy", [injector.cluster.proxy], 60, 0)) as client:
+        for _ in range(3):
+            recorder.record_operation(client, hash_key, recorder.create_token())
+            recorder.record_operation(client, hash_key)
+    return get_time() - start
+
+
+def find_primary_and_log_replica(injector: FaultInjector) -> list[Node]:
+    """Returns an empty list if the partition has no log replica."""
+    status = injector.cluster.fetch_partitions()[injector.recorder.get_partition(IMPORTED_HASH_KEY)]
+    members = injector.cluster.list_members(status)
+    log_replicas = [
+        each for each in members if f"{each.address} has only the log" in status.get("problem", "")
+    ]
+    return [members[0], log_replicas[0]] if log_replicas else []
+
+
+def lose_two_members(injector: FaultInjector) -> None:
+    """The loss outlasts the permitted outage and counts as outage time, so only a log replica can end it."""
+    start = get_time()
+    with start_loss(injector) as loss:
+        if loss.has_survivors:
+            time.sleep(max(0, MAX_OUTAGE_SECONDS + 2 - write_to_imported_partition(injector)))
+            injector.situation_counts["log replica for 12 s"] += bool(find_primary_and_log_replica(injector))
+    if not loss.has_survivors:
+        injector.history.multiple_fault_intervals.append((start, get_time()))
+
+
+def lose_primary_of_log_replica(injector: FaultInjector) -> None:
+    """Makes the only full copy fail after it has committed writes with a log replica."""
+    random, start = injector.random, get_time()
+    with start_loss(injector) as loss, contextlib.ExitStack() as primary_fault:
+        if loss.has_survivors:
+            write_to_imported_partition(injector)
+        if members := loss.has_survivors and find_primary_and_log_replica(injector):
+            fault = random.choice((*LOSS_FAULTS, *DISK_FAULTS))
+            injector.situation_counts[f"{fault} of the primary of a log replica"] += 1
+            primary_fault.enter_context(injector.apply_fault(members[0], fault))
+            if fault not in DISK_FAULTS and random.random() < 0.4:
+                injector.situation_counts["restart of that log replica"] += 1
+                injector.inject_faults(members[1], [(random.uniform(0, 1), "kill", random.uniform(0, 0.5))])
+            elif random.random() < 0.6:
+                resume_with_former_members(injector, loss)
+            for stack in random.sample([*loss.member_faults, loss.import_stall, primary_fault], 4):
+                time.sleep(random.uniform(0, 0.8))
+                stack.close()
+    injector.history.multiple_fault_intervals.append((start, get_time()))
+    wait_until(injector.cluster.is_healthy, "a healthy cluster")
+
+
+def resume_with_former_members(injector: FaultInjector, loss: Loss) -> None:
+    """Requires that the log replica and the former members serve while the primary stays away."""
+    time.sleep(injector.random.uniform(0, 1))
+    for stack in loss.member_faults:
+        stack.close()
+    seconds = write_to_imported_partition(injector)
+    assert seconds < MAX_OUTAGE_SECONDS, f"a log replica and the former members served after {seconds:.1f} s"
+    injector.situation_counts["handover from a log replica to a former member"] += 1

@@ -1,0 +1,78 @@
+"""Episodes that follow the procedures for managers in docs/operations.md."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import Cluster, Node
+from dev_cluster import wait_until
+from faults import TRANSIENT_FAULTS, FaultInjector
+from recorder import get_time
+
+
+def move_manager(cluster: Cluster, manager: Node) -> str:
+    """Gives `manager` another address in the command of every node, and returns the old address."""
+    old_address, manager.address = manager.address, cluster.spare_manager_address
+    cluster.spare_manager_address = old_address
+    for node in cluster.nodes:
+        node.command = [argument.replace(old_address, manager.address) for argument in node.command]
+    return old_address
+
+
+def replace_manager(injector: FaultInjector, manager: Node, has_new_address: bool) -> None:
+    cluster = injector.cluster
+    with injector.apply_fault(manager, "wipe"):
+        old_address = has_new_address and move_manager(cluster, manager)
+    if old_address:
+        injector.log_fault(manager, "move", 0)
+
+        def is_removed() -> bool:
+            cluster.run_admin("remove", old_address)
+            status = cluster.run_admin("status")
+            return status.returncode == 0 and f"{old_address} " not in status.stdout.partition("Load")[0]
+
+        wait_until(is_removed, f"the removal of the manager at {old_address}")
+
+
+def replace_managers(injector: FaultInjector) -> None:
+    """Replaces three managers in turn, each while a server fails. All of it counts as outage time."""
+    cluster, random = injector.cluster, injector.random
+    for manager in random.sample(cluster.managers, 3):
+        server = random.choice(cluster.servers)
+        with ThreadPoolExecutor(1) as executor:
+            schedule = [injector.draw_fault(server, TRANSIENT_FAULTS, 0.5)]
+            faults = executor.submit(injector.inject_faults, server, schedule)
+            replace_manager(injector, manager, random.random() < 0.5)
+            faults.result()
+        wait_until(cluster.is_healthy, "a healthy cluster")
+
+
+def rebuild_managers(injector: FaultInjector) -> None:
+    """Erases a majority of the managers or all of them. Unless a server fails too, it counts as outage time."""
+    cluster, random, start = injector.cluster, injector.random, get_time()
+    erased_count = random.choice((len(cluster.managers) // 2 + 1, len(cluster.managers)))
+    server = random.choice(cluster.servers) if random.random() < 0.5 else None
+    with ThreadPoolExecutor(1) as executor:
+        # The managers are erased during the changes that the server's fault causes.
+        faults = server and executor.submit(
+            injector.inject_faults, server, [injector.draw_fault(server, TRANSIENT_FAULTS, 0.1)]
+        )
+        time.sleep(0.1)
+        erased_managers = random.sample(cluster.managers, erased_count)
+        for manager in erased_managers:
+            manager.kill_process()
+        for manager in erased_managers:
+            injector.log_fault(manager, "wipe", 0)
+            manager.change_disk("wipe")
+            manager.start_process()
+        if faults:
+            faults.result()
+
+    def try_rebuild() -> bool:
+        result = cluster.run_admin("recover", "--managers")
+        print(f"{get_time():.3f} operator: recover --managers: {result.stdout}{result.stderr}", flush=True)
+        return result.returncode == 0
+
+    wait_until(try_rebuild, "a rebuild of the managers")
+    injector.situation_counts[f"rebuild with {len(cluster.managers) - erased_count} surviving managers"] += 1
+    if server:
+        injector.history.multiple_fault_intervals.append((start, get_time()))
