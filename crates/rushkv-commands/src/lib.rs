@@ -41,6 +41,7 @@ pub use execute::{
 pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
 pub use glob::match_glob;
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
+pub use handlers::dump::check_value_sizes;
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };

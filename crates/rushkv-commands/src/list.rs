@@ -6,14 +6,14 @@
 //! The header holds the [`Extent`] of the positions. A push therefore reads no element, and a pop never scans
 //! the deletion markers of earlier pops.
 
-use rushkv_types::Version;
+use rushkv_types::{Version, WallTime};
 use smallvec::SmallVec;
 
 use crate::collection::{Collection, MEMBERS_START};
 use crate::context::Context;
 use crate::error::{CORRUPT_DATA, Result};
 use crate::mutation::Change;
-use crate::view::{ElementScan, Header, ObjectType};
+use crate::view::{ElementScan, Header, Key, ObjectType};
 
 const POSITION_STRIDE: u64 = 1 << 16;
 /// The number of items from which a renumbering no longer widens the gaps that it requires.
@@ -92,6 +92,14 @@ impl<'a> List<'a> {
             _ => Extent::decode_bytes(collection.header_value).ok_or(CORRUPT_DATA)?,
         };
         Ok(Self { collection, extent, length: collection.member_count })
+    }
+
+    /// Returns an empty list in `key`, whose previous contents the caller has deleted.
+    pub(crate) fn create(context: &Context<'a>, key: Key<'a>, expires_at: Option<WallTime>) -> Self {
+        let (view, object_type) = (context.view, ObjectType::List);
+        let collection =
+            Collection { view, key, object_type, member_count: 0, expires_at, header_value: &[] };
+        Self { collection, extent: Extent::EMPTY, length: 0 }
     }
 
     /// Converts an index that counts from the right if it is negative. Returns `None` if it is out of range.

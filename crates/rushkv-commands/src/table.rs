@@ -3,8 +3,8 @@
 //! The lookup is an open-addressing hash table that is built at compile time.
 
 use crate::handlers::{
-    algebra, blocking, expiry, hashes, keyless, keys, lists, ranges, sampling, sets, sorted_sets, strings,
-    versions,
+    algebra, blocking, dump, expiry, hashes, keyless, keys, lists, ranges, sampling, sets, sorted_sets,
+    strings, versions,
 };
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
 use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, TimeoutPosition};
@@ -121,6 +121,8 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_write("rename", 3, keys::execute_rename).with_keys(TWO_KEYS),
     define_write("renamenx", 3, keys::execute_renamenx).with_keys(TWO_KEYS),
     define_write("copy", -3, keys::execute_copy).with_keys(TWO_KEYS),
+    define_read("dump", 2, dump::execute_dump),
+    define_write("restore", -4, dump::execute_restore),
     define_read("memory", -2, keys::execute_memory).with_keys(KEY_AFTER_SUBCOMMAND),
     define_write("expire", -3, expiry::execute_expire),
     define_write("pexpire", -3, expiry::execute_pexpire),

@@ -18,7 +18,7 @@ impl TimeFormat {
     pub(super) const SECONDS: Self = Self { unit_ms: 1000, is_relative: true };
     pub(super) const MILLISECONDS: Self = Self { unit_ms: 1, is_relative: true };
     const UNIX_SECONDS: Self = Self { unit_ms: 1000, is_relative: false };
-    const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, is_relative: false };
+    pub(super) const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, is_relative: false };
 
     #[inline]
     pub(super) fn from_keyword(keyword: &[u8]) -> Option<Self> {

@@ -5,6 +5,7 @@
 
 pub(crate) mod algebra;
 pub(crate) mod blocking;
+pub(crate) mod dump;
 pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keyless;

@@ -3,6 +3,8 @@
 //! `VALKEY_SERVER` names the server binary; the default is `valkey-server` in `PATH`. `DIFFERENTIAL_SEEDS` sets
 //! the number of seeds.
 
+mod dump;
+
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};

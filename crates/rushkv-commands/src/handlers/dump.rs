@@ -1,0 +1,195 @@
+//! `DUMP` and `RESTORE`, in Redis's format.
+
+use std::collections::BTreeSet;
+
+use rushkv_rdb::{Error as PayloadError, PayloadWriter, Value, decode_payload};
+use rushkv_resp::limits::{LimitError, MAX_KEY_BYTES, MAX_VALUE_BYTES, check_limit};
+use rushkv_types::WallTime;
+
+use super::expiry::{TimeFormat, describe_invalid_time};
+use crate::arguments::{Keyword, parse_i64};
+use crate::context::{Context, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
+use crate::error::{CORRUPT_DATA, Failure, Result, SYNTAX_ERROR, fail_with};
+use crate::list::{End, List};
+use crate::view::{Header, Key, ObjectType};
+
+const BAD_FORMAT: &str = "ERR Bad data format";
+/// Low, because a payload may be compressed 88-fold.
+const PAYLOAD_BYTES_PER_WORK_UNIT: usize = 2;
+
+pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let Some(Header { object_type, member_count, value, .. }) = context.get_header(arguments[1])? else {
+        context.reply.write_null();
+        return Ok(());
+    };
+    let mut writer = match object_type {
+        ObjectType::String => PayloadWriter::from_string(value),
+        ObjectType::Hash => PayloadWriter::start_hash(member_count),
+        ObjectType::Set => PayloadWriter::start_set(member_count),
+        ObjectType::SortedSet => PayloadWriter::start_sorted_set(member_count),
+        ObjectType::List => PayloadWriter::start_list(member_count),
+    };
+    let check_size = |writer: &PayloadWriter| {
+        check_limit("reply", writer.get_size(), MAX_REPLY_BYTES).map_err(Failure::Oversized)
+    };
+    if object_type == ObjectType::List {
+        let mut remaining_count = member_count;
+        List::open(context, arguments[1])?.scan_items(End::Left, member_count, |item| {
+            writer.write_string(item.value);
+            remaining_count -= 1;
+            check_size(&writer).is_ok()
+        })?;
+        check_size(&writer)?;
+        if remaining_count > 0 {
+            return fail_with(CORRUPT_DATA);
+        }
+    } else {
+        context.open_collection(arguments[1], object_type)?.visit_members(|member| {
+            writer.write_string(member.name);
+            match object_type {
+                ObjectType::Hash => writer.write_string(member.value),
+                ObjectType::SortedSet => writer.write_score(member.get_score()),
+                _ => {}
+            }
+            check_size(&writer)
+        })?;
+    }
+    context.reply.write_bulk(writer.finish_payload());
+    Ok(())
+}
+
+pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let (key, payload) = (arguments[1], arguments[3]);
+    let (may_replace, time_format) = parse_restore_options(&arguments[4..])?;
+    let previous_header = context.get_header(key)?;
+    if previous_header.is_some() && !may_replace {
+        return fail_with("BUSYKEY Target key name already exists.");
+    }
+    let expires_at = match parse_i64(arguments[2])? {
+        ..0 => return fail_with("ERR Invalid TTL value, must be >= 0"),
+        0 => None,
+        time => {
+            let deadline = time_format.compute_deadline(time, &context.environment);
+            Some(deadline.ok_or_else(|| describe_invalid_time("restore"))? as WallTime)
+        }
+    };
+    context.view.charge_work((payload.len() / PAYLOAD_BYTES_PER_WORK_UNIT) as u64)?;
+    let value = decode_payload(payload, MAX_MUTATION_BYTES).map_err(|error| match error {
+        PayloadError::WrongChecksum => "ERR DUMP payload version or checksum are wrong".into(),
+        PayloadError::TooLarge(_) => Failure::from(format!("ERR {error}")),
+        _ => BAD_FORMAT.into(),
+    })?;
+    let (object_type, member_count) = check_value(&value)?;
+    context.view.charge_work(member_count as u64)?;
+    if let Some(header) = previous_header {
+        context.delete_key(key, &header);
+    }
+    let header = Header {
+        object_type,
+        expires_at,
+        version: context.environment.next_version,
+        member_count: member_count as u64,
+        value: &[],
+    };
+    if !header.is_expired(context.environment.now) {
+        put_value(context, Key::from_user(key), header, &value)?;
+    }
+    context.reply.write_ok();
+    Ok(())
+}
+
+/// Returns whether `REPLACE` is present, and the format of the TTL. Nothing is evicted, so `IDLETIME` and `FREQ` are
+/// only validated.
+fn parse_restore_options(mut options: &[&[u8]]) -> Result<(bool, TimeFormat)> {
+    let (mut may_replace, mut time_format) = (false, TimeFormat::MILLISECONDS);
+    let (mut has_idle_time, mut has_frequency) = (false, false);
+    while let Some(option) = options.split_off_first() {
+        let mut parse_operand = || parse_i64(options.split_off_first().ok_or(SYNTAX_ERROR)?);
+        match Keyword::new(option).as_bytes() {
+            b"replace" => may_replace = true,
+            b"absttl" => time_format = TimeFormat::UNIX_MILLISECONDS,
+            b"idletime" if !has_frequency => match parse_operand()? {
+                0.. => has_idle_time = true,
+                _ => return fail_with("ERR Invalid IDLETIME value, must be >= 0"),
+            },
+            b"freq" if !has_idle_time => match parse_operand()? {
+                0..=255 => has_frequency = true,
+                _ => return fail_with("ERR Invalid FREQ value, must be >= 0 and <= 255"),
+            },
+            _ => return fail_with(SYNTAX_ERROR),
+        }
+    }
+    Ok((may_replace, time_format))
+}
+
+/// Fails if a string, item, field or member of `value` is too large to be stored.
+pub fn check_value_sizes(value: &Value<'_>) -> std::result::Result<(), LimitError> {
+    let check_name = |name: &[u8]| check_limit("field or member", name.len(), MAX_KEY_BYTES);
+    let check_string = |string: &[u8]| check_limit("value", string.len(), MAX_VALUE_BYTES);
+    match value {
+        Value::String(string) => check_string(string),
+        Value::List(items) => items.iter().try_for_each(|item| check_string(item)),
+        Value::Set(members) => members.iter().try_for_each(|member| check_name(member)),
+        Value::Hash(fields) => {
+            fields.iter().try_for_each(|field| check_name(&field.0).and(check_string(&field.1)))
+        }
+        Value::SortedSet(members) => members.iter().try_for_each(|member| check_name(&member.0)),
+        Value::Unsupported(_) => Ok(()),
+    }
+}
+
+/// Returns the type and the member count of `value`. Fails unless it can be stored.
+fn check_value(value: &Value<'_>) -> Result<(ObjectType, usize)> {
+    /// Returns `None` if a name is repeated.
+    fn count_names<'a>(names: impl ExactSizeIterator<Item = &'a [u8]>) -> Option<usize> {
+        let name_count = names.len();
+        (names.collect::<BTreeSet<_>>().len() == name_count).then_some(name_count)
+    }
+
+    check_value_sizes(value)?;
+    let (object_type, member_count) = match value {
+        Value::String(_) => return Ok((ObjectType::String, 0)),
+        Value::List(items) => (ObjectType::List, Some(items.len())),
+        Value::Set(members) => (ObjectType::Set, count_names(members.iter().map(|member| &**member))),
+        Value::Hash(fields) => (ObjectType::Hash, count_names(fields.iter().map(|field| &*field.0))),
+        Value::SortedSet(members) => {
+            (ObjectType::SortedSet, count_names(members.iter().map(|member| &*member.0)))
+        }
+        Value::Unsupported(name) => return fail_with(format!("ERR the type '{name}' is not supported")),
+    };
+    Ok((object_type, member_count.filter(|&count| count > 0).ok_or(BAD_FORMAT)?))
+}
+
+/// Stores `value`, which [`check_value`] has accepted, in `key`, which has no elements.
+fn put_value(context: &mut Context<'_>, key: Key<'_>, header: Header<'_>, value: &Value<'_>) -> Result {
+    match value {
+        Value::String(value) => {
+            context.put_header(key, Header { value, ..header });
+            return Ok(());
+        }
+        Value::List(items) => {
+            let mut list = List::create(context, key, header.expires_at);
+            for item in items {
+                list.push_item(context, End::Right, item)?;
+                context.check_output_size()?;
+            }
+            list.save_header(context);
+            return Ok(());
+        }
+        Value::Set(members) => members.iter().try_for_each(|member| {
+            context.put_member(key, member, &[]);
+            context.check_output_size()
+        })?,
+        Value::Hash(fields) => fields.iter().try_for_each(|(name, value)| {
+            context.put_member(key, name, value);
+            context.check_output_size()
+        })?,
+        Value::SortedSet(members) => members.iter().try_for_each(|(member, score)| {
+            context.put_scored_member(key, (member, *score));
+            context.check_output_size()
+        })?,
+        Value::Unsupported(name) => unreachable!("check_value has accepted the type {name}"),
+    }
+    context.put_header(key, header);
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! The encodings that pack a small collection into one string.
+
+use crate::reader::{Input, Reader, format_integer};
+use crate::{Bytes, Error, Result};
+
+const END_MARKER: u8 = 0xff;
+const INVALID_ENTRY: Error = Error::Malformed("an entry of a packed collection has an unknown encoding");
+const WRONG_SIZE: Error = Error::Malformed("the header of a packed collection does not match its contents");
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Packing {
+    /// Redis 7 and later.
+    Listpack,
+    /// Before Redis 7.
+    Ziplist,
+    Intset,
+}
+
+impl<'a> Reader<'a> {
+    /// Reads one packed string, and returns its items.
+    pub(crate) fn read_packed(&mut self, packing: Packing) -> Result<Vec<Bytes<'a>>> {
+        let string = self.read_string()?;
+        let (mut input, mut items) = (Input(&string), Vec::new());
+        let mut push_item = |item: Bytes<'a>| self.charge_string(item.len()).map(|()| items.push(item));
+        // It is the width of the integers of an intset, and otherwise the size of the string.
+        let size = u32::from_le_bytes(input.read_array()?) as usize;
+        if packing == Packing::Intset {
+            let count = u32::from_le_bytes(input.read_array()?) as usize;
+            if !matches!(size, 2 | 4 | 8) || input.0.len() != count * size {
+                return Err(WRONG_SIZE);
+            }
+            (0..count).try_for_each(|_| push_item(format_integer(input.read_signed(size)?)))?;
+            return Ok(items);
+        }
+        if packing == Packing::Ziplist {
+            let _tail_offset = input.read_slice(4)?;
+        }
+        let count = u16::from_le_bytes(input.read_array()?);
+        while input.0 != [END_MARKER] {
+            push_item(match packing {
+                Packing::Ziplist => read_ziplist_entry(&mut input)?,
+                _ => read_listpack_entry(&mut input)?,
+            })?;
+        }
+        let is_count_valid = count == u16::MAX || usize::from(count) == items.len();
+        if size == string.len() && is_count_valid { Ok(items) } else { Err(WRONG_SIZE) }
+    }
+}
+
+fn copy_string(input: &mut Input<'_>, length: usize) -> Result<Bytes<'static>> {
+    Ok(input.read_slice(length)?.to_vec().into())
+}
+
+fn read_listpack_entry(input: &mut Input<'_>) -> Result<Bytes<'static>> {
+    let previous_length = input.0.len();
+    let item = match input.read_byte()? {
+        tag @ ..0x80 => format_integer(tag.into()),
+        tag @ 0x80..0xc0 => copy_string(input, usize::from(tag & 0x3f))?,
+        tag @ 0xc0..0xe0 => format_integer((i16::from_be_bytes([tag, input.read_byte()?]) << 3 >> 3).into()),
+        tag @ 0xe0..0xf0 => {
+            let length = u16::from_be_bytes([tag & 0xf, input.read_byte()?]);
+            copy_string(input, length.into())?
+        }
+        0xf0 => {
+            let length = u32::from_le_bytes(input.read_array()?);
+            copy_string(input, length as usize)?
+        }
+        tag @ 0xf1..=0xf4 => format_integer(input.read_signed([2, 3, 4, 8][usize::from(tag - 0xf1)])?),
+        _ => return Err(INVALID_ENTRY),
+    };
+    // The entry's size follows, in groups of 7 bits of which all but the first have the high bit set. Versions differ
+    // in the number of groups for sizes such as 16,383, so the groups are read until they give the size.
+    let (entry_size, mut recorded_size) = (previous_length - input.0.len(), 0);
+    for _ in 0..5 {
+        recorded_size = recorded_size << 7 | usize::from(input.read_byte()? & 0x7f);
+        if recorded_size == entry_size {
+            return Ok(item);
+        }
+    }
+    Err(INVALID_ENTRY)
+}
+
+fn read_ziplist_entry(input: &mut Input<'_>) -> Result<Bytes<'static>> {
+    // The size of the previous entry has one byte, or this marker and four.
+    if input.read_byte()? == 0xfe {
+        input.read_slice(4)?;
+    }
+    if let Some(..=0x80) = input.0.first() {
+        let length = input.read_length()?;
+        return copy_string(input, length);
+    }
+    Ok(format_integer(match input.read_byte()? {
+        0xfe => input.read_signed(1)?,
+        0xc0 => input.read_signed(2)?,
+        0xf0 => input.read_signed(3)?,
+        0xd0 => input.read_signed(4)?,
+        0xe0 => input.read_signed(8)?,
+        tag @ 0xf1..=0xfd => (tag - 0xf1).into(),
+        _ => return Err(INVALID_ENTRY),
+    }))
+}

@@ -1,0 +1,92 @@
+//! The payload of `DUMP` and `RESTORE`: a type number, a value, the format version and a checksum.
+
+use crate::reader::Reader;
+use crate::{CHECKSUM, Error, Result, Value, value};
+
+/// The version of Redis 5. Every later Redis and Valkey accepts it.
+const WRITTEN_VERSION: u16 = 9;
+
+/// Decodes `payload`. The value may occupy about `limit_bytes` of memory.
+///
+/// Any version is accepted, because a type number never changes its encoding.
+pub fn decode_payload(payload: &[u8], limit_bytes: usize) -> Result<Value<'_>> {
+    let (contents, &checksum) = payload.split_last_chunk().ok_or(Error::WrongChecksum)?;
+    let (body, &version) = contents.split_last_chunk().ok_or(Error::WrongChecksum)?;
+    if CHECKSUM.checksum(contents) != u64::from_le_bytes(checksum) {
+        return Err(Error::WrongChecksum);
+    }
+    let mut reader = Reader::new(body, u16::from_le_bytes(version), limit_bytes);
+    let type_number = reader.input.read_byte()?;
+    let value = reader.read_value(type_number)?;
+    if reader.input.0.is_empty() { Ok(value) } else { Err(Error::Malformed("bytes follow the value")) }
+}
+
+/// Builds a payload in the plain encodings. A collection's constructor is followed by the calls for its members.
+pub struct PayloadWriter(Vec<u8>);
+
+impl PayloadWriter {
+    /// Starts and completes a string.
+    pub fn from_string(string: &[u8]) -> Self {
+        let mut writer = Self(vec![value::STRING]);
+        writer.write_string(string);
+        writer
+    }
+
+    /// Starts a list. An item is one string.
+    pub fn start_list(item_count: u64) -> Self {
+        Self::start_collection(value::LIST, item_count)
+    }
+
+    /// Starts a set. A member is one string.
+    pub fn start_set(member_count: u64) -> Self {
+        Self::start_collection(value::SET, member_count)
+    }
+
+    /// Starts a hash. A field is two strings.
+    pub fn start_hash(field_count: u64) -> Self {
+        Self::start_collection(value::HASH, field_count)
+    }
+
+    /// Starts a sorted set. A member is a string and a score.
+    pub fn start_sorted_set(member_count: u64) -> Self {
+        Self::start_collection(value::SORTED_SET, member_count)
+    }
+
+    fn start_collection(type_number: u8, count: u64) -> Self {
+        let mut writer = Self(vec![type_number]);
+        writer.write_length(count);
+        writer
+    }
+
+    fn write_length(&mut self, length: u64) {
+        match length {
+            ..0x40 => self.0.push(length as u8),
+            0x40..0x4000 => self.0.extend((length as u16 | 0x4000).to_be_bytes()),
+            0x4000..0x1_0000_0000 => self.0.extend([0x80].into_iter().chain((length as u32).to_be_bytes())),
+            _ => self.0.extend([0x81].into_iter().chain(length.to_be_bytes())),
+        }
+    }
+
+    /// Appends a string.
+    pub fn write_string(&mut self, string: &[u8]) {
+        self.write_length(string.len() as u64);
+        self.0.extend_from_slice(string);
+    }
+
+    /// Appends a score.
+    pub fn write_score(&mut self, score: f64) {
+        self.0.extend(score.to_le_bytes());
+    }
+
+    /// Returns the size so far.
+    pub fn get_size(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Appends the version and the checksum, and returns the payload.
+    pub fn finish_payload(mut self) -> Vec<u8> {
+        self.0.extend(WRITTEN_VERSION.to_le_bytes());
+        self.0.extend(CHECKSUM.checksum(&self.0).to_le_bytes());
+        self.0
+    }
+}

@@ -1,0 +1,169 @@
+//! The encodings of values, by type number.
+
+use crate::packed::Packing::{self, Intset, Listpack, Ziplist};
+use crate::reader::Reader;
+use crate::{Bytes, Error, Result, Value};
+
+pub(crate) const STRING: u8 = 0;
+pub(crate) const LIST: u8 = 1;
+pub(crate) const SET: u8 = 2;
+const SORTED_SET_TEXT: u8 = 3;
+pub(crate) const HASH: u8 = 4;
+pub(crate) const SORTED_SET: u8 = 5;
+const MODULE: u8 = 7;
+const LIST_ZIPLIST: u8 = 10;
+const SET_INTSET: u8 = 11;
+const SORTED_SET_ZIPLIST: u8 = 12;
+const HASH_ZIPLIST: u8 = 13;
+const LIST_OF_ZIPLISTS: u8 = 14;
+const STREAM_1: u8 = 15;
+const HASH_LISTPACK: u8 = 16;
+const SORTED_SET_LISTPACK: u8 = 17;
+const LIST_OF_LISTPACKS: u8 = 18;
+const STREAM_2: u8 = 19;
+const SET_LISTPACK: u8 = 20;
+const STREAM_3: u8 = 21;
+const VALKEY_EXPIRING_HASH: u8 = 22;
+const REDIS_EXPIRING_HASH: u8 = 24;
+const REDIS_EXPIRING_HASH_LISTPACK: u8 = 25;
+
+const FIRST_VALKEY_VERSION: u16 = 80;
+const EXPIRING_HASH: Value<'_> = Value::Unsupported("hash with expiring fields");
+const INVALID_SCORE: Error = Error::Malformed("a score is not a number");
+
+impl<'a> Reader<'a> {
+    pub(crate) fn read_value(&mut self, type_number: u8) -> Result<Value<'a>> {
+        let is_valkey = self.version >= FIRST_VALKEY_VERSION;
+        Ok(match type_number {
+            STRING => Value::String(self.read_string()?),
+            LIST => Value::List(self.read_counted(Self::read_string)?),
+            LIST_ZIPLIST => Value::List(self.read_packed(Ziplist)?),
+            LIST_OF_ZIPLISTS => self.read_list_nodes(|reader| reader.read_packed(Ziplist))?,
+            LIST_OF_LISTPACKS => self.read_list_nodes(|reader| match reader.input.read_length()? {
+                1 => Ok(vec![reader.read_string()?]),
+                2 => reader.read_packed(Listpack),
+                _ => Err(Error::Malformed("a node of a list has an unknown encoding")),
+            })?,
+            SET => Value::Set(self.read_counted(Self::read_string)?),
+            SET_INTSET => Value::Set(self.read_packed(Intset)?),
+            SET_LISTPACK => Value::Set(self.read_packed(Listpack)?),
+            HASH => Value::Hash(self.read_counted(Self::read_field)?),
+            HASH_ZIPLIST => Value::Hash(self.read_packed_pairs(Ziplist, Ok)?),
+            HASH_LISTPACK => Value::Hash(self.read_packed_pairs(Listpack, Ok)?),
+            SORTED_SET => self.read_sorted_set(Self::read_binary_score)?,
+            SORTED_SET_TEXT => self.read_sorted_set(Self::read_text_score)?,
+            SORTED_SET_ZIPLIST => Value::SortedSet(self.read_packed_pairs(Ziplist, parse_score)?),
+            SORTED_SET_LISTPACK => Value::SortedSet(self.read_packed_pairs(Listpack, parse_score)?),
+            MODULE => self.skip_module_data().map(|()| Value::Unsupported("module value"))?,
+            STREAM_1 | STREAM_2 | STREAM_3 => {
+                self.skip_stream(type_number).map(|()| Value::Unsupported("stream"))?
+            }
+            VALKEY_EXPIRING_HASH if is_valkey => {
+                self.read_counted(|reader| reader.read_field().and_then(|_| reader.skip_bytes(8)))?;
+                EXPIRING_HASH
+            }
+            REDIS_EXPIRING_HASH if !is_valkey => {
+                self.skip_bytes(8)?;
+                self.read_counted(|reader| reader.input.read_length().and(reader.read_field()).map(drop))?;
+                EXPIRING_HASH
+            }
+            REDIS_EXPIRING_HASH_LISTPACK if !is_valkey => {
+                self.skip_bytes(8)?;
+                self.read_string()?;
+                EXPIRING_HASH
+            }
+            _ => return Err(Error::UnknownType(type_number)),
+        })
+    }
+
+    fn skip_bytes(&mut self, length: usize) -> Result<()> {
+        self.input.read_slice(length).map(drop)
+    }
+
+    pub(crate) fn read_field(&mut self) -> Result<(Bytes<'a>, Bytes<'a>)> {
+        Ok((self.read_string()?, self.read_string()?))
+    }
+
+    fn read_list_nodes(&mut self, read_node: fn(&mut Self) -> Result<Vec<Bytes<'a>>>) -> Result<Value<'a>> {
+        let mut items = Vec::new();
+        self.read_counted(|reader| read_node(reader).map(|node| items.extend(node)))?;
+        Ok(Value::List(items))
+    }
+
+    fn read_packed_pairs<T>(
+        &mut self,
+        packing: Packing,
+        convert: fn(Bytes<'a>) -> Result<T>,
+    ) -> Result<Vec<(Bytes<'a>, T)>> {
+        let mut items = self.read_packed(packing)?.into_iter();
+        let mut pairs = Vec::with_capacity(items.len() / 2);
+        while let Some(name) = items.next() {
+            let value = items.next().ok_or(Error::Malformed("a field or member has no value"))?;
+            pairs.push((name, convert(value)?));
+        }
+        Ok(pairs)
+    }
+
+    fn read_sorted_set(&mut self, read_score: fn(&mut Self) -> Result<f64>) -> Result<Value<'a>> {
+        self.read_counted(|reader| Ok((reader.read_string()?, read_score(reader)?))).map(Value::SortedSet)
+    }
+
+    fn read_binary_score(&mut self) -> Result<f64> {
+        Some(f64::from_le_bytes(self.input.read_array()?))
+            .filter(|score| !score.is_nan())
+            .ok_or(INVALID_SCORE)
+    }
+
+    fn read_text_score(&mut self) -> Result<f64> {
+        match self.input.read_byte()? {
+            253 => Err(INVALID_SCORE),
+            254 => Ok(f64::INFINITY),
+            255 => Ok(f64::NEG_INFINITY),
+            length => parse_score(self.input.read_slice(length.into())?.into()),
+        }
+    }
+
+    /// Skips a module's id, and its tagged fields.
+    pub(crate) fn skip_module_data(&mut self) -> Result<()> {
+        self.input.read_length()?;
+        loop {
+            match self.input.read_length()? {
+                0 => return Ok(()),
+                1 | 2 => self.input.skip_lengths(1)?,
+                3 => self.skip_bytes(size_of::<f32>())?,
+                4 => self.skip_bytes(size_of::<f64>())?,
+                5 => drop(self.read_string()?),
+                _ => return Err(Error::Malformed("a field of a module has an unknown tag")),
+            }
+        }
+    }
+
+    fn skip_stream(&mut self, type_number: u8) -> Result<()> {
+        const ID_BYTES: usize = 16;
+        const TIME_BYTES: usize = 8;
+
+        let (counter_count, group_counter_count) = if type_number == STREAM_1 { (3, 2) } else { (8, 3) };
+        let consumer_time_count = if type_number == STREAM_3 { 2 } else { 1 };
+        let skip_pending_entry =
+            |reader: &mut Self| reader.skip_bytes(ID_BYTES + TIME_BYTES).and(reader.input.skip_lengths(1));
+        let skip_consumer = |reader: &mut Self| {
+            reader.read_string()?;
+            reader.skip_bytes(consumer_time_count * TIME_BYTES)?;
+            reader.read_counted(|reader| reader.skip_bytes(ID_BYTES)).map(drop)
+        };
+        let skip_group = |reader: &mut Self| {
+            reader.read_string()?;
+            reader.input.skip_lengths(group_counter_count)?;
+            reader.read_counted(skip_pending_entry)?;
+            reader.read_counted(skip_consumer).map(drop)
+        };
+        self.read_counted(|reader| reader.read_field().map(drop))?;
+        self.input.skip_lengths(counter_count)?;
+        self.read_counted(skip_group).map(drop)
+    }
+}
+
+fn parse_score(text: Bytes<'_>) -> Result<f64> {
+    let score = str::from_utf8(&text).ok().and_then(|text| text.parse::<f64>().ok());
+    score.filter(|score| !score.is_nan()).ok_or(INVALID_SCORE)
+}
