@@ -26,6 +26,8 @@ const STREAM_3: u8 = 21;
 const VALKEY_EXPIRING_HASH: u8 = 22;
 const REDIS_EXPIRING_HASH: u8 = 24;
 const REDIS_EXPIRING_HASH_LISTPACK: u8 = 25;
+const REDIS_STREAM_4: u8 = 26;
+const REDIS_STREAM_5: u8 = 27;
 
 const FIRST_VALKEY_VERSION: u16 = 80;
 const EXPIRING_HASH: Value<'_> = Value::Unsupported("hash with expiring fields");
@@ -55,9 +57,8 @@ impl<'a> Reader<'a> {
             SORTED_SET_ZIPLIST => Value::SortedSet(self.read_packed_pairs(Ziplist, parse_score)?),
             SORTED_SET_LISTPACK => Value::SortedSet(self.read_packed_pairs(Listpack, parse_score)?),
             MODULE => self.skip_module_data().map(|()| Value::Unsupported("module value"))?,
-            STREAM_1 | STREAM_2 | STREAM_3 => {
-                self.skip_stream(type_number).map(|()| Value::Unsupported("stream"))?
-            }
+            STREAM_1 | STREAM_2 | STREAM_3 => self.skip_stream(type_number)?,
+            REDIS_STREAM_4 | REDIS_STREAM_5 if !is_valkey => self.skip_stream(type_number)?,
             VALKEY_EXPIRING_HASH if is_valkey => {
                 self.read_counted(|reader| reader.read_field().and_then(|_| reader.skip_bytes(8)))?;
                 EXPIRING_HASH
@@ -138,28 +139,39 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn skip_stream(&mut self, type_number: u8) -> Result<()> {
+    fn skip_stream(&mut self, type_number: u8) -> Result<Value<'a>> {
         const ID_BYTES: usize = 16;
         const TIME_BYTES: usize = 8;
 
         let (counter_count, group_counter_count) = if type_number == STREAM_1 { (3, 2) } else { (8, 3) };
-        let consumer_time_count = if type_number == STREAM_3 { 2 } else { 1 };
+        let consumer_time_count = if type_number >= STREAM_3 { 2 } else { 1 };
         let skip_pending_entry =
             |reader: &mut Self| reader.skip_bytes(ID_BYTES + TIME_BYTES).and(reader.input.skip_lengths(1));
+        let skip_ids =
+            |reader: &mut Self| reader.read_counted(|reader| reader.skip_bytes(ID_BYTES)).map(drop);
         let skip_consumer = |reader: &mut Self| {
             reader.read_string()?;
             reader.skip_bytes(consumer_time_count * TIME_BYTES)?;
-            reader.read_counted(|reader| reader.skip_bytes(ID_BYTES)).map(drop)
+            skip_ids(reader)
         };
         let skip_group = |reader: &mut Self| {
             reader.read_string()?;
             reader.input.skip_lengths(group_counter_count)?;
             reader.read_counted(skip_pending_entry)?;
-            reader.read_counted(skip_consumer).map(drop)
+            reader.read_counted(skip_consumer)?;
+            if type_number >= REDIS_STREAM_5 { skip_ids(reader) } else { Ok(()) }
         };
         self.read_counted(|reader| reader.read_field().map(drop))?;
         self.input.skip_lengths(counter_count)?;
-        self.read_counted(skip_group).map(drop)
+        self.read_counted(skip_group)?;
+        if type_number >= REDIS_STREAM_4 {
+            // Two settings, each producer's idempotency records, and two counters.
+            let skip_record = |reader: &mut Self| reader.read_string().and(reader.input.skip_lengths(2));
+            self.input.skip_lengths(2)?;
+            self.read_counted(|reader| reader.read_string().and(reader.read_counted(skip_record)).map(drop))?;
+            self.input.skip_lengths(2)?;
+        }
+        Ok(Value::Unsupported("stream"))
     }
 }
 

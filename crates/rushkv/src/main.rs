@@ -6,6 +6,7 @@ mod chaos;
 mod credentials;
 mod dev;
 mod frontend;
+mod import;
 mod latency;
 mod node;
 mod proxy;
@@ -41,6 +42,8 @@ enum Command {
     Proxy(proxy::ProxyOptions),
     /// Creates, inspects and changes a cluster.
     Admin(admin::AdminArguments),
+    /// Copies the data of Redis or Valkey into an empty cluster, from RDB files or live.
+    Import(import::ImportOptions),
     /// Serves a read-only web page with the state of a cluster.
     StatusPage(frontend::FrontendOptions),
     /// Generates open-loop load, validates every reply, and reports latency and outages.
@@ -61,6 +64,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Manager(options) => node::manager::run_manager(&options),
         Command::Proxy(options) => proxy::run_proxy(&options),
         Command::Admin(arguments) => admin::run_admin(arguments),
+        Command::Import(options) => import::run_import(options),
         Command::StatusPage(options) => status_page::run_status_page(&options),
         Command::Bench(arguments) => bench::run_bench(*arguments),
         Command::Chaos(arguments) => chaos::run_command(&arguments),

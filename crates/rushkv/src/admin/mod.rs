@@ -14,7 +14,7 @@ use rushkv_types::PartitionId;
 
 use crate::node::parse_address;
 pub use client::AdminClient;
-pub use operations::describe_postponement;
+pub use operations::{Progress, describe_postponement};
 pub use status::{format_bytes, format_partitions, group_problems};
 
 /// The arguments of `rushkv admin`.

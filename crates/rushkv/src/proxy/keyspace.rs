@@ -17,6 +17,7 @@ use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 const PARTITION_CURSOR_BITS: u32 = 48;
 /// One `SCAN` returns after this many calls, even if it has found fewer keys than `COUNT`.
 const MAX_CALLS_PER_SCAN: usize = 64;
+const PARALLEL_PARTITION_COUNT: usize = 64;
 const MAX_KEYS_REPLY_BYTES: usize = 64 << 20;
 
 /// All partitions of a cluster.
@@ -63,6 +64,12 @@ impl<'a> Keyspace<'a> {
     pub async fn count_keys(&self) -> CommandResult<i64> {
         let replies = self.call_all_partitions(b"DBSIZE").await.into_iter().collect::<Result<Vec<_>, _>>()?;
         Ok(replies.iter().filter_map(Reply::as_integer).fold(0, i64::saturating_add))
+    }
+
+    /// Starts a scan of all keys.
+    pub fn create_scan(&self) -> ParallelScan<'_> {
+        let cursors = PartitionId::iter_all(self.partition_count).map(|partition| (partition, 0)).collect();
+        ParallelScan { keyspace: self, cursors }
     }
 
     /// Starts to read the committed version of the partition of `slot`.
@@ -174,6 +181,34 @@ impl<'a> Keyspace<'a> {
             }
             cursor = next_cursor;
         }
+    }
+}
+
+/// A scan that reads many partitions at a time.
+pub struct ParallelScan<'a> {
+    keyspace: &'a Keyspace<'a>,
+    /// The unfinished partitions, each with its cursor.
+    cursors: Vec<(PartitionId, u64)>,
+}
+
+impl ParallelScan<'_> {
+    /// Returns the next keys, or `None` at the end.
+    pub async fn read_keys(&mut self) -> CommandResult<Option<Vec<Vec<u8>>>> {
+        let start_call = |(partition, cursor): (PartitionId, u64)| {
+            let cursor = cursor.to_string();
+            (
+                partition,
+                self.keyspace.call_partition(partition, &[b"SCAN", cursor.as_bytes(), b"COUNT", b"2000"]),
+            )
+        };
+        let first_index = self.cursors.len().saturating_sub(PARALLEL_PARTITION_COUNT);
+        let calls: Vec<_> = self.cursors.drain(first_index..).map(start_call).collect();
+        let (is_finished, mut keys) = (calls.is_empty(), Vec::new());
+        for (partition, call) in calls {
+            let cursor = parse_scan_reply(&call.await?, &mut keys).ok_or(UNEXPECTED_REPLY)?;
+            self.cursors.extend((cursor != 0).then_some((partition, cursor)));
+        }
+        Ok((!is_finished).then_some(keys))
     }
 }
 

@@ -1,0 +1,356 @@
+//! Applies the changes of one primary to the cluster, copies the keys that cannot be replayed, and verifies all keys.
+//!
+//! Copies and comparisons use samples. Each is inserted into the stream at its own offset, where the cluster must
+//! have exactly the sampled state, so neither needs the source to be idle.
+
+use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use rushkv_rdb::{Entry, decode_payload};
+use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
+
+use super::changes::{Action, classify_command};
+use super::findings::{Findings, quote_key};
+use super::link::Link;
+use super::live::{Control, Status};
+use super::snapshot::{DIFFERENT_KEY, Snapshot, describe_other_database};
+use super::source::{Sample, Shard, Source};
+use super::steps::find_unsupported_cause;
+use super::target::{Expectation, Target};
+use super::tracker::{Effect, KeyHash, Tracker, hash_key, may_have_expired, read_wall_time};
+use super::{Import, POLL_INTERVAL};
+
+const STREAM_BYTES_PER_ROUND: u64 = 8 << 20;
+
+/// Until the cut-over, copies pause for this multiple of the time that they took, which bounds the source's load.
+const COPY_PAUSE_FACTOR: u32 = 3;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Copy,
+    Comparison,
+}
+
+/// Something whose commands are queued in the target, under its index as the tag.
+enum Operation {
+    Change(Vec<Vec<u8>>, Effect),
+    Copy { key: Vec<u8>, expires_at: Option<i64>, unsupported_cause: Option<String> },
+    Comparison { key: Vec<u8>, expires_at: Option<i64>, is_absent: bool },
+}
+
+/// The result of following one primary.
+pub struct Outcome {
+    pub key_count: u64,
+    pub unsupported: Findings,
+    pub differences: Findings,
+    /// Includes every key that the primary had at the end, if the final verification has run.
+    pub key_hashes: HashSet<KeyHash>,
+}
+
+pub struct Follower {
+    import: &'static Import,
+    shard: Shard,
+    source: Source,
+    link: Arc<Link>,
+    target: Target,
+    tracker: Tracker,
+    parser: RequestParser,
+    /// The bytes of the stream that have been read from `offset` on.
+    input: Vec<u8>,
+    offset: u64,
+    selected_database: usize,
+    operations: Vec<Operation>,
+    /// The cursor of the verification's scan, while that is unfinished.
+    scan_cursor: Option<Vec<u8>>,
+    status: Status,
+    key_hashes: HashSet<KeyHash>,
+    differences: Findings,
+    warning_subjects: BTreeSet<String>,
+}
+
+impl Follower {
+    /// Loads `snapshot`, which `link` continues.
+    pub fn load_snapshot(
+        import: &'static Import,
+        (shard, source, link): (Shard, Source, Arc<Link>),
+        snapshot: &Snapshot,
+    ) -> anyhow::Result<Self> {
+        let (mut target, mut tracker) = (Target::connect(import)?, Tracker::default());
+        snapshot.load_keys(&mut target, |entry, unsupported_cause| {
+            tracker.record_copy(&entry.key, entry.expires_at, unsupported_cause);
+            shard.require_key(&entry.key)
+        })?;
+        Ok(Self {
+            offset: link.get_start_offset(),
+            import,
+            shard,
+            source,
+            link,
+            target,
+            tracker,
+            parser: RequestParser::new(usize::MAX),
+            input: Vec::new(),
+            selected_database: 0,
+            operations: Vec::new(),
+            scan_cursor: Some(b"0".into()),
+            status: Status::new(),
+            key_hashes: HashSet::new(),
+            differences: Findings::default(),
+            warning_subjects: BTreeSet::new(),
+        })
+    }
+
+    pub fn get_address(&self) -> &str {
+        &self.shard.address
+    }
+
+    /// Follows the source until `control` says to stop. `index` is that of this follower's status.
+    pub fn follow_source(mut self, control: &Control, index: usize) -> anyhow::Result<Outcome> {
+        let mut copy_at = Instant::now();
+        while !control.is_stopped() {
+            if control.is_cutting_over() && !self.status.is_cutting_over {
+                self.start_cut_over();
+            }
+            let (started_at, end_offset) = (Instant::now(), self.source.fetch_offset()?);
+            self.replay_stream(end_offset, VecDeque::new())?;
+            self.status.current_at = started_at;
+            self.status.stale_count = self.tracker.get_stale_count();
+            self.status.is_verified = self.scan_cursor.is_none();
+            control.publish_status(index, self.status);
+
+            let (mut samples, sampled_at) = (VecDeque::new(), Instant::now());
+            if self.status.is_cutting_over || sampled_at >= copy_at {
+                let keys = self.tracker.take_stale_keys(self.source.sample_count);
+                let copies = self.source.fetch_samples(keys)?;
+                samples.extend(copies.into_iter().map(|sample| (sample, Purpose::Copy)));
+                copy_at = Instant::now() + sampled_at.elapsed() * COPY_PAUSE_FACTOR;
+            }
+            if let Some(cursor) = &self.scan_cursor {
+                let (cursor, keys) = self.source.scan_keys(cursor)?;
+                self.scan_cursor = (cursor != b"0").then_some(cursor);
+                samples.extend(
+                    self.source.fetch_samples(keys)?.into_iter().map(|sample| (sample, Purpose::Comparison)),
+                );
+            }
+            match samples.back() {
+                Some((sample, _)) => self.replay_stream(sample.offset, samples)?,
+                None if self.scan_cursor.is_none() => std::thread::sleep(POLL_INTERVAL),
+                None => {}
+            }
+        }
+        let (mut key_counts, mut unsupported) =
+            (self.source.count_keys()?, self.tracker.list_unsupported_keys());
+        let key_count = key_counts.remove(&self.import.get_database()).unwrap_or(0);
+        for (database, key_count) in key_counts.into_iter().filter(|_| self.import.options.database.is_none())
+        {
+            unsupported.add_keys(&describe_other_database(database), key_count, []);
+        }
+        Ok(Outcome { key_count, unsupported, differences: self.differences, key_hashes: self.key_hashes })
+    }
+
+    fn start_cut_over(&mut self) {
+        self.status.is_cutting_over = true;
+        self.tracker.start_cut_over();
+        if !self.import.options.skip_final_verification {
+            (self.scan_cursor, self.status.compared_count) = (Some(b"0".into()), 0);
+        }
+    }
+
+    /// Applies the stream up to `end_offset`, with each of `samples` at its offset.
+    fn replay_stream(
+        &mut self,
+        end_offset: u64,
+        mut samples: VecDeque<(Sample, Purpose)>,
+    ) -> anyhow::Result<()> {
+        ensure!(end_offset >= self.offset, "its offset has decreased from {} to {end_offset}", self.offset);
+        loop {
+            let (mut input, mut position) = (std::mem::take(&mut self.input), 0);
+            let read_offset = self.offset + input.len() as u64;
+            let next_read_offset = end_offset.min(read_offset + STREAM_BYTES_PER_ROUND);
+            self.link.read_changes(read_offset..next_read_offset, &mut input)?;
+            loop {
+                while let Some((sample, purpose)) =
+                    samples.pop_front_if(|(sample, _)| sample.offset <= self.offset)
+                {
+                    self.queue_sample(sample, purpose)?;
+                }
+                let length = match self.parser.parse_request(&input[position..])? {
+                    ParsedRequest::Incomplete => break,
+                    ParsedRequest::Request { length, frame } => {
+                        self.queue_command(&frame).map(|()| length)?
+                    }
+                    ParsedRequest::Skipped { length } => length,
+                    ParsedRequest::Oversized { error, .. } => bail!(error),
+                };
+                position += length;
+                self.offset += length as u64;
+            }
+            input.drain(..position);
+            self.input = input;
+            self.finish_operations()?;
+            self.link.release_changes(self.offset);
+            if next_read_offset == end_offset {
+                ensure!(self.offset == end_offset, "its offset {end_offset} is inside a command");
+                return Ok(());
+            }
+        }
+    }
+
+    fn queue_command(&mut self, frame: &[u8]) -> anyhow::Result<()> {
+        let arguments = split_arguments(frame);
+        let describe_failure = || format!("cannot follow the command {}", quote_key(arguments[0]));
+        let copy_keys = |keys: Vec<&[u8]>| keys.into_iter().map(<[u8]>::to_vec).collect();
+        match classify_command(&arguments, frame.len(), self.selected_database, self.import.get_database()) {
+            Action::Ignore => {}
+            Action::WarnOfFunctions => {
+                self.warn_once("function library", "its functions have changed; none is imported")
+            }
+            Action::Select(database) => self.selected_database = database,
+            Action::OtherDatabase if self.import.options.database.is_some() => {}
+            Action::OtherDatabase => {
+                let cause = describe_other_database(self.selected_database);
+                self.warn_once(&cause, &format!("it has written an unsupported {cause}"));
+            }
+            Action::Flush => self.flush_keys()?,
+            Action::Replay(keys, effect) => self.queue_change(copy_keys(keys), effect, &arguments)?,
+            Action::Split(size, effect) => {
+                for group in arguments[1..].chunks(size) {
+                    self.queue_change(vec![group[0].to_vec()], effect, &[&arguments[..1], group].concat())?;
+                }
+            }
+            Action::Copy(keys) => self.queue_change(copy_keys(keys), Effect::NotReplayed, &[])?,
+            Action::CopyUnknownKeys => {
+                let keys = self.source.find_keys(&arguments).with_context(describe_failure)?;
+                self.queue_change(keys, Effect::NotReplayed, &[])?;
+            }
+            Action::Fail => bail!(describe_failure()),
+        }
+        Ok(())
+    }
+
+    fn queue_change(
+        &mut self,
+        keys: Vec<Vec<u8>>,
+        effect: Effect,
+        arguments: &[&[u8]],
+    ) -> anyhow::Result<()> {
+        keys.iter().try_for_each(|key| self.shard.require_key(key))?;
+        // The parts of a split command have not been checked against the size limits.
+        let is_replayed =
+            effect != Effect::NotReplayed && rushkv_commands::resolve_command(arguments).is_ok();
+        if is_replayed {
+            self.target.push_command(&keys[0], arguments, Expectation::Attempted(self.operations.len()))?;
+        }
+        self.operations.push(Operation::Change(keys, if is_replayed { effect } else { Effect::NotReplayed }));
+        Ok(())
+    }
+
+    /// Deletes this shard's keys one by one. A flush of partitions has no exactly-once record, and spans other shards.
+    fn flush_keys(&mut self) -> anyhow::Result<()> {
+        self.finish_operations()?;
+        self.target.visit_keys(
+            |target, key| if self.shard.owns_key(key) { target.delete_key(key) } else { Ok(()) },
+        )?;
+        self.tracker.record_flush();
+        self.status.written_at = Instant::now();
+        Ok(())
+    }
+
+    fn queue_sample(
+        &mut self,
+        Sample { key, payload, expires_at, .. }: Sample,
+        purpose: Purpose,
+    ) -> anyhow::Result<()> {
+        let value = payload.as_deref().map(|payload| decode_payload(payload, usize::MAX)).transpose();
+        let value = value.with_context(|| format!("cannot decode the key {}", quote_key(&key)))?;
+        let entry = value.map(|value| Entry { key: key.as_slice().into(), value, expires_at });
+        let unsupported_cause = entry.as_ref().and_then(find_unsupported_cause);
+        let (entry, tag) = (entry.filter(|_| unsupported_cause.is_none()), self.operations.len());
+        if purpose == Purpose::Copy || unsupported_cause.is_some() {
+            self.target.delete_key(&key)?;
+            entry.map_or(Ok(()), |entry| self.target.write_entry(&entry))?;
+            self.operations.push(Operation::Copy { key, expires_at, unsupported_cause });
+        } else {
+            match entry {
+                Some(entry) => self.target.check_entry(&entry, tag)?,
+                None => self.target.check_absence(&key, tag)?,
+            }
+            self.operations.push(Operation::Comparison { key, expires_at, is_absent: payload.is_none() });
+        }
+        Ok(())
+    }
+
+    /// Executes the queued commands, and then passes the operations to the tracker in their order.
+    fn finish_operations(&mut self) -> anyhow::Result<()> {
+        let mut failed_tags = self.target.finish_commands()?.into_iter().peekable();
+        let (now, instant) = (read_wall_time(), Instant::now());
+        for (tag, operation) in std::mem::take(&mut self.operations).into_iter().enumerate() {
+            let has_failed = failed_tags.next_if_eq(&tag).is_some();
+            match operation {
+                Operation::Change(keys, effect) => {
+                    if effect != Effect::Delete || !self.tracker.may_have_expired(&keys[0], now) {
+                        self.status.written_at = instant;
+                    }
+                    self.status.change_count += 1;
+                    self.tracker.record_change(
+                        &keys,
+                        if has_failed { Effect::NotReplayed } else { effect },
+                        now,
+                    );
+                    keys.iter()
+                        .filter(|_| effect != Effect::Delete)
+                        .for_each(|key| self.record_source_key(key));
+                }
+                Operation::Copy { key, expires_at, unsupported_cause } => {
+                    if let Some(cause) = &unsupported_cause
+                        && !self.import.options.skip_unsupported
+                    {
+                        self.warn_once(cause, &format!("{} is an unsupported {cause}", quote_key(&key)));
+                    }
+                    self.status.copied_count += 1;
+                    self.tracker.record_copy(&key, expires_at, unsupported_cause);
+                    self.record_source_key(&key);
+                }
+                Operation::Comparison { key, expires_at, is_absent } => {
+                    self.status.compared_count += 1;
+                    self.record_source_key(&key);
+                    // The source hides an expired key before the stream deletes it.
+                    let is_expiring = may_have_expired(expires_at, now)
+                        || (is_absent && self.tracker.may_have_expired(&key, now));
+                    if has_failed && !is_expiring && !self.tracker.is_stale(&key) {
+                        self.record_difference(&key);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record_source_key(&mut self, key: &[u8]) {
+        if self.status.is_cutting_over {
+            self.key_hashes.insert(hash_key(key));
+        }
+    }
+
+    /// During the cut-over the cause may be an application that already uses the cluster, whose write must stay.
+    fn record_difference(&mut self, key: &[u8]) {
+        if self.status.is_cutting_over {
+            self.differences.add_key(DIFFERENT_KEY, key);
+        } else {
+            self.warn_once(
+                DIFFERENT_KEY,
+                &format!("{} differs in the cluster, and is copied again", quote_key(key)),
+            );
+            self.status.repaired_count += 1;
+            self.tracker.mark_stale(key);
+        }
+    }
+
+    fn warn_once(&mut self, subject: &str, message: &str) {
+        if self.warning_subjects.insert(subject.to_owned()) {
+            eprintln!("warning: source {}: {message}", self.shard.address);
+        }
+    }
+}

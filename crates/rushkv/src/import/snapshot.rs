@@ -1,0 +1,167 @@
+//! The passes over one RDB file: inspecting, loading and verifying it.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use memmap2::Mmap;
+use rushkv_rdb::{Entry, FileReader, Record};
+
+use super::Import;
+use super::findings::Findings;
+use super::steps::find_unsupported_cause;
+use super::target::Target;
+use super::tracker::{KeyHash, hash_key, may_have_expired, read_wall_time};
+
+/// The cause of a key that fails its verification.
+pub const DIFFERENT_KEY: &str = "missing, or with another value or expiry time";
+const VERIFIED_KEYS_PER_ROUND: usize = 1 << 17;
+
+/// Returns the cause of a key in `database`, which is not imported.
+pub fn describe_other_database(database: impl std::fmt::Display) -> String {
+    format!("key in database {database} (see --database)")
+}
+
+pub struct Snapshot {
+    import: &'static Import,
+    name: String,
+    bytes: Mmap,
+}
+
+/// What snapshots hold.
+#[derive(Default)]
+pub struct Inventory {
+    /// The supported keys.
+    pub key_count: u64,
+    pub expired_count: u64,
+    pub unsupported: Findings,
+}
+
+impl Inventory {
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            key_count: self.key_count + other.key_count,
+            expired_count: self.expired_count + other.expired_count,
+            unsupported: [self.unsupported, other.unsupported].into_iter().sum(),
+        }
+    }
+}
+
+impl Snapshot {
+    pub fn open(path: &Path, import: &'static Import) -> anyhow::Result<Self> {
+        let open_file = || {
+            ensure!(path.metadata()?.is_file(), "it is not a regular file");
+            Self::from_file(&File::open(path)?, path.display().to_string(), import)
+        };
+        open_file().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn from_file(file: &File, name: String, import: &'static Import) -> anyhow::Result<Self> {
+        // SAFETY: Redis replaces an RDB file by renaming another, so the mapped one does not change.
+        Ok(Self { import, name, bytes: unsafe { Mmap::map(file) }? })
+    }
+
+    fn visit_records<'a>(
+        &'a self,
+        mut visit: impl FnMut(Record<'a>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut reader =
+            FileReader::open(&self.bytes).with_context(|| format!("cannot read {}", self.name))?;
+        loop {
+            match reader.read_record() {
+                Ok(Some(record)) => visit(record)?,
+                Ok(None) => return Ok(()),
+                Err(error) => {
+                    return Err(error).context(format!(
+                        "cannot read {} at byte {}",
+                        self.name,
+                        reader.get_offset()
+                    ));
+                }
+            }
+        }
+    }
+
+    /// Visits the keys of the imported database, each with the cause if it is unsupported.
+    fn visit_entries<'a>(
+        &'a self,
+        mut visit: impl FnMut(Entry<'a>, Option<String>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.visit_records(|record| match record {
+            Record::Key(database, entry) if database == self.import.get_database() => {
+                let cause = find_unsupported_cause(&entry);
+                self.import.add_progress(cause.is_none().into());
+                visit(entry, cause)
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Decodes every record, and checks the checksum.
+    pub fn inspect_records(&self) -> anyhow::Result<Inventory> {
+        let (mut inventory, now) = (Inventory::default(), read_wall_time());
+        self.visit_records(|record| {
+            match record {
+                Record::FunctionLibrary(source) => {
+                    let first_line = source.split(|&byte| byte == b'\n').next().unwrap_or_default();
+                    inventory.unsupported.add_key("function library", first_line);
+                }
+                Record::Key(database, entry) if database != self.import.get_database() => {
+                    if self.import.options.database.is_none() {
+                        inventory.unsupported.add_key(&describe_other_database(database), &entry.key);
+                    }
+                }
+                Record::Key(_, entry) => match find_unsupported_cause(&entry) {
+                    Some(cause) => inventory.unsupported.add_key(&cause, &entry.key),
+                    None => {
+                        inventory.key_count += 1;
+                        inventory.expired_count +=
+                            u64::from(entry.expires_at.is_some_and(|time| time <= now));
+                        self.import.add_progress(1);
+                    }
+                },
+            }
+            Ok(())
+        })?;
+        Ok(inventory)
+    }
+
+    /// Writes the supported keys, and calls `observe` with each key and the cause if it is unsupported.
+    pub fn load_keys(
+        &self,
+        target: &mut Target,
+        mut observe: impl FnMut(&Entry<'_>, Option<String>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.visit_entries(|entry, cause| {
+            let is_supported = cause.is_none();
+            observe(&entry, cause)?;
+            if is_supported { target.write_entry(&entry) } else { Ok(()) }
+        })?;
+        target.finish_commands().map(drop)
+    }
+
+    /// Compares the supported keys with the cluster. Returns their hashes, and those that differ.
+    pub fn verify_keys(&self, target: &mut Target) -> anyhow::Result<(HashSet<KeyHash>, Findings)> {
+        let (mut key_hashes, mut differences, mut round) = (HashSet::new(), Findings::default(), Vec::new());
+        let mut finish_round =
+            |target: &mut Target, round: &mut Vec<(rushkv_rdb::Bytes<'_>, Option<i64>)>| {
+                for (key, expires_at) in target.finish_commands()?.into_iter().map(|tag| &round[tag]) {
+                    if !may_have_expired(*expires_at, read_wall_time()) {
+                        differences.add_key(DIFFERENT_KEY, key);
+                    }
+                }
+                key_hashes.extend(round.drain(..).map(|(key, _)| hash_key(&key)));
+                Ok(())
+            };
+        self.visit_entries(|entry, cause| {
+            if cause.is_none() {
+                target.check_entry(&entry, round.len())?;
+                round.push((entry.key, entry.expires_at));
+            }
+            if round.len() == VERIFIED_KEYS_PER_ROUND { finish_round(target, &mut round) } else { Ok(()) }
+        })?;
+        finish_round(target, &mut round)?;
+        Ok((key_hashes, differences))
+    }
+}

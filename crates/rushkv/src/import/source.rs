@@ -1,0 +1,378 @@
+//! Ordinary connections to the source: its topology, its replication offset, and the values of its keys.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use rushkv_client::ClientConfig;
+use rushkv_resp::{Reply, ReplyFramer, encode_request, parse_reply};
+use rushkv_types::{SLOT_COUNT, Slot, compute_slot};
+use rustls::pki_types::ServerName;
+
+use super::findings::quote_key;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A source that is silent for this long has failed. It pings its replicas every 10 s by default.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+const READ_BYTES: usize = 256 << 10;
+/// The targets for one request for samples. The source buffers all its replies.
+const MAX_SAMPLE_COUNT: usize = 2000;
+const MAX_SAMPLE_BYTES: usize = 8 << 20;
+
+/// One primary of the source.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Shard {
+    pub address: String,
+    slot_ranges: Vec<RangeInclusive<Slot>>,
+}
+
+impl Shard {
+    /// Returns the primaries of the source that has a node at `address`.
+    pub fn discover_all(address: &str, config: &ClientConfig) -> anyhow::Result<Vec<Self>> {
+        let mut connection = Connection::open(address, config)?;
+        if connection.fetch_info("cluster")?.get("cluster_enabled").is_none_or(|value| value != "1") {
+            return Ok(vec![Self {
+                address: address.to_owned(),
+                slot_ranges: vec![0..=(SLOT_COUNT - 1) as Slot],
+            }]);
+        }
+        let reply = connection.execute_command(&["CLUSTER", "SLOTS"])?;
+        let parse_range = |range: &Reply<'_>| {
+            let [first, last, primary, ..] = range.as_array()? else { return None };
+            let [host, port, ..] = primary.as_array()? else { return None };
+            let host = str::from_utf8(host.as_bytes().unwrap_or_default()).ok()?;
+            let host = if host.is_empty() { get_host(address) } else { host };
+            let host = if host.contains(':') { format!("[{host}]") } else { host.to_owned() };
+            let slots =
+                Slot::try_from(first.as_integer()?).ok()?..=Slot::try_from(last.as_integer()?).ok()?;
+            Some((format!("{host}:{}", port.as_integer()?), slots))
+        };
+        let (mut ranges, mut slot_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for range in reply.as_array().unwrap_or_default() {
+            let (address, slots) = parse_range(range).context("the reply of CLUSTER SLOTS is malformed")?;
+            slot_count += slots.len();
+            ranges.entry(address).or_default().push(slots);
+        }
+        ensure!(slot_count == SLOT_COUNT as usize, "the source serves {slot_count} of {SLOT_COUNT} slots");
+        let create_shard = |(address, mut slot_ranges): (_, Vec<RangeInclusive<Slot>>)| {
+            slot_ranges.sort_by_key(|slots| *slots.start());
+            Self { address, slot_ranges }
+        };
+        Ok(ranges.into_iter().map(create_shard).collect())
+    }
+
+    pub fn owns_key(&self, key: &[u8]) -> bool {
+        let slot = compute_slot(key);
+        let index = self.slot_ranges.partition_point(|slots| *slots.end() < slot);
+        self.slot_ranges.get(index).is_some_and(|slots| slots.contains(&slot))
+    }
+
+    /// The streams of two primaries have no common order, so a key that moves between them could be lost.
+    pub fn require_key(&self, key: &[u8]) -> anyhow::Result<()> {
+        ensure!(self.owns_key(key), "the source is being resharded: {} is in a foreign slot", quote_key(key));
+        Ok(())
+    }
+}
+
+fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}
+
+/// Repeats `attempt` while it fails with an I/O error, for at most [`RECONNECT_TIMEOUT`].
+pub fn retry_connection<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let deadline = Instant::now() + RECONNECT_TIMEOUT;
+    loop {
+        match attempt() {
+            Err(error) if error.is::<io::Error>() && Instant::now() < deadline => {
+                std::thread::sleep(RECONNECT_INTERVAL)
+            }
+            result => return result,
+        }
+    }
+}
+
+trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
+
+/// A blocking, authenticated connection.
+pub struct Connection {
+    pub socket: TcpStream,
+    stream: Box<dyn Stream>,
+    buffer: Box<[u8]>,
+    /// The received bytes that have not been consumed.
+    pub input: Vec<u8>,
+}
+
+impl Connection {
+    pub fn open(address: &str, config: &ClientConfig) -> anyhow::Result<Self> {
+        let mut socket = Err(ErrorKind::NotFound.into());
+        for socket_address in address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&socket_address, CONNECT_TIMEOUT));
+        }
+        let socket = socket?;
+        socket.set_nodelay(true)?;
+        socket.set_read_timeout(Some(SILENCE_TIMEOUT))?;
+        socket.set_write_timeout(Some(SILENCE_TIMEOUT))?;
+        let stream: Box<dyn Stream> = match config.tls.clone() {
+            Some(tls) => {
+                let session =
+                    rustls::ClientConnection::new(tls, ServerName::try_from(get_host(address).to_owned())?)?;
+                Box::new(rustls::StreamOwned::new(session, socket.try_clone()?))
+            }
+            None => Box::new(socket.try_clone()?),
+        };
+        let mut connection = Self { socket, stream, buffer: vec![0; READ_BYTES].into(), input: Vec::new() };
+        if let Some(credentials) = &config.settings.credentials {
+            connection.execute_command(&["AUTH", &credentials.user, &credentials.password])?;
+        }
+        Ok(connection)
+    }
+
+    pub fn send_command(&mut self, arguments: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        let mut request = Vec::new();
+        encode_request(&mut request, arguments);
+        self.stream.write_all(&request).and_then(|()| self.stream.flush())
+    }
+
+    /// Appends at least one byte to `input`.
+    pub fn receive_bytes(&mut self) -> io::Result<()> {
+        match self.stream.read(&mut self.buffer) {
+            Ok(0) => {
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the source closed the connection"));
+            }
+            Ok(size) => self.input.extend_from_slice(&self.buffer[..size]),
+            Err(error) if error.kind() == ErrorKind::Interrupted => return self.receive_bytes(),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(ErrorKind::TimedOut.into()),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Returns the next `reply_count` replies, which may be errors.
+    pub fn read_replies(&mut self, reply_count: usize) -> anyhow::Result<Vec<Reply<'static>>> {
+        let (mut replies, mut framer, mut offset) = (Vec::new(), ReplyFramer::default(), 0);
+        while replies.len() < reply_count {
+            match framer.find_reply_length(&self.input[offset..])? {
+                Some(length) => {
+                    replies.extend(parse_reply(&self.input[offset..])?.map(|(reply, _)| reply.into_owned()));
+                    offset += length;
+                }
+                None => {
+                    self.input.drain(..std::mem::take(&mut offset));
+                    self.receive_bytes()?;
+                }
+            }
+        }
+        self.input.drain(..offset);
+        Ok(replies)
+    }
+
+    fn exchange_requests(
+        &mut self,
+        requests: &[u8],
+        reply_count: usize,
+    ) -> anyhow::Result<Vec<Reply<'static>>> {
+        self.stream.write_all(requests).and_then(|()| self.stream.flush())?;
+        self.read_replies(reply_count)
+    }
+
+    /// Executes one command, and fails on an error reply.
+    pub fn execute_command(&mut self, arguments: &[impl AsRef<[u8]>]) -> anyhow::Result<Reply<'static>> {
+        self.send_command(arguments)?;
+        let reply = self.read_replies(1)?.remove(0);
+        check_reply(&reply).with_context(|| format!("{} failed", arguments[0].as_ref().escape_ascii()))?;
+        Ok(reply)
+    }
+
+    fn fetch_info(&mut self, section: &str) -> anyhow::Result<BTreeMap<String, String>> {
+        let reply = self.execute_command(&["INFO", section])?;
+        let text = String::from_utf8_lossy(reply.as_bytes().unwrap_or_default());
+        Ok(text
+            .lines()
+            .filter_map(|line| line.split_once(':'))
+            .map(|(name, value)| (name.into(), value.into()))
+            .collect())
+    }
+}
+
+fn check_reply(reply: &Reply<'_>) -> anyhow::Result<()> {
+    match reply.as_error() {
+        Some(message) => bail!("{}", message.escape_ascii()),
+        None => Ok(()),
+    }
+}
+
+/// The state of a key at one offset of the replication stream.
+pub struct Sample {
+    pub offset: u64,
+    pub key: Vec<u8>,
+    /// The reply of `DUMP`, unless the key is absent.
+    pub payload: Option<Vec<u8>>,
+    pub expires_at: Option<i64>,
+}
+
+/// Queries one primary. It reconnects as long as that remains the same process.
+pub struct Source {
+    address: String,
+    config: ClientConfig,
+    database: usize,
+    run_id: Option<String>,
+    connection: Option<Connection>,
+    /// How many keys to sample at once. It follows the size of recent samples.
+    pub sample_count: usize,
+    /// The first index, last index and step of the keys of commands, or `None` if they depend on the arguments.
+    key_positions: HashMap<Vec<u8>, Option<[i64; 3]>>,
+}
+
+impl Source {
+    /// Fails unless the primary at `address` is recent enough, and permits the commands that the import needs.
+    pub fn connect(address: &str, config: &ClientConfig, database: usize) -> anyhow::Result<Self> {
+        let (address, config, key_positions) = (address.to_owned(), config.clone(), HashMap::new());
+        let mut source = Self {
+            address,
+            config,
+            database,
+            run_id: None,
+            connection: None,
+            sample_count: 1,
+            key_positions,
+        };
+        source.connection = Some(source.open_connection()?);
+        source.fetch_offset()?;
+        Ok(source)
+    }
+
+    fn open_connection(&mut self) -> anyhow::Result<Connection> {
+        let mut connection = Connection::open(&self.address, &self.config)?;
+        let mut info = connection.fetch_info("server")?;
+        let (version, run_id) = (info.remove("redis_version").unwrap_or_default(), info.remove("run_id"));
+        let is_recent = version.split('.').next().and_then(|major| major.parse().ok()) >= Some(7);
+        ensure!(
+            is_recent,
+            "it has version {version}; a live import needs Redis 7 or Valkey, so import its RDB file"
+        );
+        ensure!(self.run_id.is_none() || self.run_id == run_id, "it has restarted");
+        self.run_id = run_id;
+        if self.database != 0 {
+            connection.execute_command(&["SELECT", &self.database.to_string()])?;
+        }
+        Ok(connection)
+    }
+
+    fn run_query<T>(&mut self, query: impl Fn(&mut Connection) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        retry_connection(|| {
+            let mut connection = self.connection.take().map_or_else(|| self.open_connection(), Ok)?;
+            query(&mut connection).inspect(|_| self.connection = Some(connection))
+        })
+    }
+
+    /// Returns the offset that follows every finished write.
+    pub fn fetch_offset(&mut self) -> anyhow::Result<u64> {
+        parse_offset(&self.run_query(|connection| connection.execute_command(&["ROLE"]))?)
+    }
+
+    /// Reads each of `keys` atomically with the offset. The offsets ascend.
+    pub fn fetch_samples(&mut self, keys: Vec<Vec<u8>>) -> anyhow::Result<Vec<Sample>> {
+        const COMMANDS_PER_KEY: usize = 5;
+
+        let mut requests = Vec::new();
+        for key in &keys {
+            let commands: [&[&[u8]]; COMMANDS_PER_KEY] =
+                [&[b"MULTI"], &[b"DUMP", key], &[b"PEXPIRETIME", key], &[b"ROLE"], &[b"EXEC"]];
+            commands.iter().for_each(|arguments| encode_request(&mut requests, arguments));
+        }
+        let replies = self
+            .run_query(|connection| connection.exchange_requests(&requests, COMMANDS_PER_KEY * keys.len()))?;
+        replies.iter().try_for_each(check_reply).context("cannot read a key")?;
+        let results = replies.into_iter().skip(COMMANDS_PER_KEY - 1).step_by(COMMANDS_PER_KEY);
+        let parse_sample = |(key, result): (Vec<u8>, Reply<'_>)| {
+            let (payload, deadline, role) = match result.as_array() {
+                Some([payload @ (Reply::Bulk(_) | Reply::Null), Reply::Integer(deadline), role]) => {
+                    (payload.as_bytes().map(<[u8]>::to_vec), *deadline, role)
+                }
+                _ => bail!("the reply of DUMP for {} is malformed", quote_key(&key)),
+            };
+            Ok(Sample {
+                offset: parse_offset(role)?,
+                key,
+                payload,
+                expires_at: (deadline >= 0).then_some(deadline),
+            })
+        };
+        let samples = keys.into_iter().zip(results).map(parse_sample).collect::<anyhow::Result<Vec<_>>>()?;
+        let payload_bytes = samples.iter().flat_map(|sample| &sample.payload).map(Vec::len).sum();
+        if let Some(fitting_count) = (MAX_SAMPLE_BYTES * samples.len()).checked_div(payload_bytes) {
+            self.sample_count = fitting_count.clamp(1, MAX_SAMPLE_COUNT.min(2 * self.sample_count));
+        } else {
+            self.sample_count = self.sample_count.max(MAX_SAMPLE_COUNT.min(2 * samples.len()));
+        }
+        Ok(samples)
+    }
+
+    /// Returns the next cursor, which is `0` at the end, and about `sample_count` keys.
+    pub fn scan_keys(&mut self, cursor: &[u8]) -> anyhow::Result<(Vec<u8>, Vec<Vec<u8>>)> {
+        let count = self.sample_count.to_string();
+        let reply = self.run_query(|connection| {
+            connection.execute_command(&[b"SCAN", cursor, b"COUNT", count.as_bytes()])
+        })?;
+        let Some([Reply::Bulk(cursor), keys]) = reply.as_array() else {
+            bail!("the reply of SCAN is malformed")
+        };
+        Ok((cursor.to_vec(), collect_strings(keys)))
+    }
+
+    /// Returns the number of keys in each database that has any.
+    pub fn count_keys(&mut self) -> anyhow::Result<BTreeMap<usize, u64>> {
+        let parse_line = |(name, counts): (String, String)| {
+            let key_count = counts.strip_prefix("keys=")?.split(',').next()?.parse().ok()?;
+            Some((name.strip_prefix("db")?.parse().ok()?, key_count))
+        };
+        Ok(self
+            .run_query(|connection| connection.fetch_info("keyspace"))?
+            .into_iter()
+            .filter_map(parse_line)
+            .collect())
+    }
+
+    /// Returns the keys of the command `arguments`, or fails if it has none.
+    pub fn find_keys(&mut self, arguments: &[&[u8]]) -> anyhow::Result<Vec<Vec<u8>>> {
+        let name = arguments[0];
+        if !self.key_positions.contains_key(name) {
+            let reply =
+                self.run_query(|connection| connection.execute_command(&[b"COMMAND", &b"INFO"[..], name]))?;
+            self.key_positions.insert(name.to_vec(), parse_key_positions(&reply));
+        }
+        let Some([first, last, step]) = self.key_positions[name] else {
+            let request = [&[&b"COMMAND"[..], b"GETKEYS"], arguments].concat();
+            return Ok(collect_strings(&self.run_query(|connection| connection.execute_command(&request))?));
+        };
+        let end = if last < 0 { arguments.len() as i64 + last } else { last } + 1;
+        let keys = arguments.iter().take(end as usize).skip(first as usize).step_by(step as usize);
+        Ok(keys.map(|key| key.to_vec()).collect())
+    }
+}
+
+fn collect_strings(reply: &Reply<'_>) -> Vec<Vec<u8>> {
+    reply.as_array().unwrap_or_default().iter().filter_map(Reply::as_bytes).map(<[u8]>::to_vec).collect()
+}
+
+fn parse_key_positions(reply: &Reply<'_>) -> Option<[i64; 3]> {
+    let [_, _, flags, first, last, step, ..] = reply.as_array()?.first()?.as_array()? else { return None };
+    let positions @ [(1..), _, (1..)] = [first.as_integer()?, last.as_integer()?, step.as_integer()?] else {
+        return None;
+    };
+    collect_strings(flags).iter().all(|flag| flag != b"movablekeys").then_some(positions)
+}
+
+fn parse_offset(role: &Reply<'_>) -> anyhow::Result<u64> {
+    match role.as_array() {
+        Some([name, Reply::Integer(offset), ..]) if name.as_bytes() == Some(b"master") => Ok(*offset as u64),
+        _ => bail!("it is not a primary"),
+    }
+}

@@ -1,0 +1,126 @@
+//! The cluster that receives the data: commands that take effect exactly once, and in order within a slot.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use rushkv_client::{Client, Pipeline, ReplyAllowance};
+use rushkv_resp::encode_request;
+use rushkv_types::compute_slot;
+
+use super::Import;
+use crate::proxy::Keyspace;
+
+/// Commands wait until either limit is reached. With 16,384 slots, fewer would leave little to batch.
+const MAX_QUEUED_COUNT: usize = 1 << 18;
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+const REPLY_ALLOWANCE: ReplyAllowance = ReplyAllowance { total_bytes: 256 << 20, oldest_bytes: 128 << 20 };
+/// The longest outage of a partition that an import survives.
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The caller's number for a group of commands.
+pub type Tag = usize;
+
+/// What the reply of a command must be.
+pub enum Expectation {
+    /// A write whose error ends the import.
+    Required,
+    /// A write whose error is reported with the tag.
+    Attempted(Tag),
+    /// A read. Any other reply than this is reported with the tag.
+    Reply(Tag, Box<[u8]>),
+}
+
+pub struct Target {
+    import: &'static Import,
+    client: Client,
+    pipeline: Pipeline<Expectation>,
+    /// The size of the queued commands and of their expected replies.
+    queued_bytes: usize,
+    failed_tags: Vec<Tag>,
+    buffer: Vec<u8>,
+}
+
+impl Target {
+    pub fn connect(import: &'static Import) -> anyhow::Result<Self> {
+        let mut config = import.options.client.load_config()?;
+        // A wrong address or password fails here, rather than after `CALL_TIMEOUT`.
+        import.runtime.block_on(rushkv_client::Connection::open_any(&config))?;
+        (config.settings.call_timeout, config.settings.max_queue_delay) = (CALL_TIMEOUT, Duration::MAX);
+        let client = import.runtime.block_on(async { Client::new(config) });
+        let (pipeline, queued_bytes, failed_tags, buffer) = Default::default();
+        Ok(Self { import, client, pipeline, queued_bytes, failed_tags, buffer })
+    }
+
+    /// Queues a command whose keys are in the slot of `key`.
+    pub fn push_command(
+        &mut self,
+        key: &[u8],
+        arguments: &[&[u8]],
+        expectation: Expectation,
+    ) -> anyhow::Result<()> {
+        self.buffer.clear();
+        encode_request(&mut self.buffer, arguments);
+        let reply_bytes =
+            if let Expectation::Reply(_, reply) = &expectation { Some(reply.len()) } else { None };
+        self.queued_bytes += self.buffer.len() + reply_bytes.unwrap_or(0);
+        self.pipeline.push_step(compute_slot(key), reply_bytes.is_none(), &self.buffer, expectation);
+        if self.pipeline.get_step_count() >= MAX_QUEUED_COUNT || self.queued_bytes >= MAX_QUEUED_BYTES {
+            self.execute_queue()?;
+        }
+        Ok(())
+    }
+
+    /// Executes all queued commands. Returns the tags of those since the last call that missed their expectation.
+    pub fn finish_commands(&mut self) -> anyhow::Result<Vec<Tag>> {
+        self.execute_queue()?;
+        self.failed_tags.dedup();
+        Ok(std::mem::take(&mut self.failed_tags))
+    }
+
+    fn execute_queue(&mut self) -> anyhow::Result<()> {
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        self.queued_bytes = 0;
+        while self.pipeline.get_step_count() > 0 {
+            self.pipeline
+                .send_batches(REPLY_ALLOWANCE, |request, id| self.client.submit_batch(request, id, &sender));
+            let first_result = receiver.blocking_recv();
+            for (id, result) in
+                first_result.into_iter().chain(std::iter::from_fn(|| receiver.try_recv().ok()))
+            {
+                self.pipeline.complete_batch(id, result);
+            }
+            while let Some((expectation, result)) = self.pipeline.pop_result() {
+                let reply = result.context("the cluster does not answer")?;
+                match (expectation, reply.strip_prefix(b"-")) {
+                    (Expectation::Required, Some(message)) => {
+                        bail!("the cluster refused a write: {}", String::from_utf8_lossy(message).trim_end())
+                    }
+                    (Expectation::Attempted(tag), Some(_)) => self.failed_tags.push(tag),
+                    (Expectation::Reply(tag, expected), _) if *expected != *reply => {
+                        self.failed_tags.push(tag)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn count_keys(&self) -> anyhow::Result<i64> {
+        Ok(self.import.runtime.block_on(async { Keyspace::open(&self.client).await?.count_keys().await })?)
+    }
+
+    /// Calls `visit` with each key of the cluster. It may queue commands.
+    pub fn visit_keys(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, &[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (runtime, client) = (&self.import.runtime, self.client.clone());
+        let keyspace = runtime.block_on(Keyspace::open(&client))?;
+        let mut scan = keyspace.create_scan();
+        while let Some(keys) = runtime.block_on(scan.read_keys())? {
+            keys.iter().try_for_each(|key| visit(self, key))?;
+        }
+        Ok(())
+    }
+}

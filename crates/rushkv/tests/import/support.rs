@@ -1,0 +1,166 @@
+//! A Valkey process, an import process, and a comparison of their data that shares no code with the import.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, ensure};
+use tempfile::{NamedTempFile, TempDir};
+
+use crate::common::{Cluster, PlainClient, TIMEOUT, wait_until};
+use crate::proxy::{Proxy, find_free_port};
+
+/// Dropping it ends the process.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+pub struct Valkey {
+    pub port: u16,
+    _process: Process,
+    pub directory: TempDir,
+}
+
+impl Valkey {
+    /// Starts `VALKEY_SERVER`, or `valkey-server` from `PATH`, with `options`.
+    pub fn start(options: &str) -> Self {
+        let (directory, port) = (tempfile::tempdir().unwrap(), find_free_port());
+        let child = Command::new(std::env::var_os("VALKEY_SERVER").unwrap_or("valkey-server".into()))
+            .args(["--bind", "127.0.0.1", "--port", &port.to_string(), "--save", ""])
+            .args(["--repl-diskless-sync-delay", "0", "--repl-backlog-size", "100mb", "--pidfile", "pid"])
+            .args(options.split_whitespace())
+            .current_dir(directory.path())
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("cannot start valkey-server; scripts/test installs it");
+        let valkey = Self { port, _process: Process(child), directory };
+        // The file is written after the port is bound, so the listener is this process.
+        wait_until(TIMEOUT, || Ok(valkey.directory.path().join("pid").metadata()?)).unwrap();
+        wait_until(TIMEOUT, || Ok(TcpStream::connect(valkey.get_address())?)).unwrap();
+        valkey
+    }
+
+    pub fn get_address(&self) -> String {
+        format!("127.0.0.1:{}", self.port)
+    }
+
+    pub fn connect(&self) -> PlainClient {
+        PlainClient::connect(&self.get_address())
+    }
+
+    /// Executes the lines of `script` on one connection. None may fail.
+    #[track_caller]
+    pub fn run_script(&self, script: &str) {
+        let commands: Vec<_> = script.lines().map(str::trim).filter(|line| !line.is_empty()).collect();
+        for (command, reply) in commands.iter().zip(self.connect().execute_pipeline(&commands)) {
+            assert!(!matches!(reply.as_bytes(), [b'-', b'A'..=b'Z', ..]), "`{command}` returned `{reply}`");
+        }
+    }
+
+    pub fn save_file(&self) -> PathBuf {
+        self.run_script("SAVE");
+        self.directory.path().join("dump.rdb")
+    }
+}
+
+pub struct Importer {
+    process: Process,
+    log: NamedTempFile,
+}
+
+impl Importer {
+    pub fn start(cluster: &Cluster, arguments: &[&str]) -> Self {
+        let log = NamedTempFile::new().unwrap();
+        let output = File::options().append(true).open(log.path()).unwrap();
+        let mut command = cluster.create_tool_command("import");
+        command.args(arguments).arg("--spool-directory").arg(cluster.get_directory());
+        Self {
+            process: Process(command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap()),
+            log,
+        }
+    }
+
+    fn read_output(&self) -> String {
+        std::fs::read_to_string(self.log.path()).unwrap()
+    }
+
+    pub fn wait_for_output(&self, text: &str) {
+        wait_until(TIMEOUT, || {
+            let output = self.read_output();
+            ensure!(output.contains(text), "the output lacks `{text}`:\n{output}");
+            Ok(())
+        })
+        .unwrap();
+    }
+
+    pub fn send_signal(&self, signal: i32) {
+        // SAFETY: The process is a child that has not been reaped.
+        assert_eq!(unsafe { libc::kill(self.process.0.id() as i32, signal) }, 0);
+    }
+
+    /// Waits for the exit, and requires `expected_code` and each of `expected_texts` in the output.
+    #[track_caller]
+    pub fn assert_exit(mut self, expected_code: i32, expected_texts: &[&str]) {
+        let status = wait_until(TIMEOUT, || self.process.0.try_wait()?.context("the import still runs"));
+        let output = self.read_output();
+        assert_eq!(status.ok().and_then(|status| status.code()), Some(expected_code), "{output}");
+        for text in expected_texts {
+            assert!(output.contains(text), "the output lacks `{text}`:\n{output}");
+        }
+    }
+}
+
+/// Returns the type, the expiry time and the contents of each key.
+fn read_keyspace(mut client: PlainClient) -> BTreeMap<String, String> {
+    let split_array = |reply: &str| -> Vec<_> {
+        reply[1..reply.len() - 1].split(' ').filter(|word| !word.is_empty()).map(str::to_owned).collect()
+    };
+    let mut keyspace = BTreeMap::new();
+    for keys in split_array(&client.execute_command("KEYS *")).chunks(500) {
+        let mut run_for_keys = |format_command: &dyn Fn(usize, &String) -> String| {
+            let commands: Vec<_> =
+                keys.iter().enumerate().map(|(index, key)| format_command(index, key)).collect();
+            client.execute_pipeline(&commands)
+        };
+        let types = run_for_keys(&|_, key| format!("TYPE {key}"));
+        let deadlines = run_for_keys(&|_, key| format!("PEXPIRETIME {key}"));
+        let values = run_for_keys(&|index, key| match types[index].as_str() {
+            "hash" => format!("HGETALL {key}"),
+            "set" => format!("SMEMBERS {key}"),
+            "zset" => format!("ZRANGE {key} 0 -1 WITHSCORES"),
+            "list" => format!("LRANGE {key} 0 -1"),
+            _ => format!("GET {key}"),
+        });
+        for (index, mut value) in values.into_iter().enumerate() {
+            if let Some(group_size) = ["", "set", "hash"].iter().position(|name| *name == types[index]) {
+                let mut groups: Vec<_> =
+                    split_array(&value).chunks(group_size).map(|group| group.join("=")).collect();
+                groups.sort();
+                value = groups.join(" ");
+            }
+            keyspace.insert(keys[index].clone(), format!("{} {} {value}", types[index], deadlines[index]));
+        }
+    }
+    keyspace
+}
+
+/// Requires `cluster` to hold exactly the keys of `sources`, which must be at least `min_key_count`.
+#[track_caller]
+pub fn assert_identical(cluster: &Cluster, sources: &[Valkey], min_key_count: usize) {
+    let expected: BTreeMap<_, _> =
+        sources.iter().flat_map(|source| read_keyspace(source.connect())).collect();
+    let proxy = Proxy::start(cluster, &[]);
+    let actual = read_keyspace(proxy.connect());
+    assert!(expected.len() >= min_key_count, "the source has only {} keys", expected.len());
+    for key in expected.keys().chain(actual.keys()) {
+        let [actual, expected] =
+            [&actual, &expected].map(|keys| keys.get(key).map_or("absent", String::as_str));
+        assert!(actual == expected, "{key} is `{actual:.300}`, expected `{expected:.300}`");
+    }
+}
