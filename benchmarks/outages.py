@@ -342,9 +342,10 @@ def measure_two_member_kill(harness: Harness) -> Figures:
         with harness.stop_nodes(victims):
             time.sleep(2)
             harness.wait_for_status(
-                lambda status: status["partitions"][LARGE_PARTITION]["is_serving"], "service"
+                lambda status: status["partitions"][LARGE_PARTITION]["full_copy_count"] >= 2,
+                "second full copy",
             )
-            figures["serving_s"] = time.monotonic() - start_time
+            figures["repair_s"] = time.monotonic() - start_time
     return figures
 
 

@@ -67,6 +67,8 @@ pub(crate) struct PeerMonitor {
     pub record: HealthRecord,
     /// The time for which this peer may leave a probe unanswered.
     pub timeout: Duration,
+    /// An answer that takes longer ends an outage, and says nothing about the timeout that the peer needs.
+    pub outage_latency: Duration,
     pub late_entry: Option<LateEntry>,
     /// The connection was refused or reset after the latest frame.
     pub is_reset: bool,
@@ -75,10 +77,14 @@ pub(crate) struct PeerMonitor {
     peer_sent_at: Instant,
     received_at: Instant,
     latest_echo: Instant,
+    /// The end of the peer's latest outage. It answers the frames that were queued during the outage one by one.
+    recovered_at: Instant,
     is_probe_queued: bool,
     /// When the oldest unanswered probe, and the latest one, were queued.
     first_probe_at: Instant,
     last_probe_at: Instant,
+    /// The start of the probe that has made the peer unreachable.
+    overdue_since: Option<RunTime>,
 
     active_until: RunTime,
     watched_until: RunTime,
@@ -107,7 +113,14 @@ impl PeerMonitor {
             let probe_age = answered_probe
                 .filter(|_| self.window.get_latest().is_some())
                 .map_or(Duration::ZERO, |since| clock.run_time - since);
-            self.window.record_sample(round_trip.max(probe_age), clock.run_time);
+            let latency = round_trip.max(probe_age);
+            if latency > self.outage_latency && self.window.get_latest().is_some() {
+                self.recovered_at = clock.now;
+            }
+            match echo.time < self.recovered_at {
+                true => self.window.record_floor_sample(latency, clock.run_time),
+                false => self.window.record_sample(latency, clock.run_time),
+            }
         }
         true
     }
@@ -205,11 +218,69 @@ impl PeerMonitor {
     ) -> Option<Duration> {
         self.late_entry.take_if(|entry| now - entry.observed_at > timeouts.takeover_delay);
         let is_impaired = self.report.is_unfit || self.is_reset || self.late_entry.is_some();
-        let observed = classify_resource(&self.window, baseline, now).max(if is_impaired {
-            Health::Slow
-        } else {
-            Health::Healthy
-        });
+        let mut observed = classify_resource(&self.window, baseline, now);
+        // Only an answer ends a failure. A timeout that has grown meanwhile would interrupt the failover.
+        if self.overdue_since.is_some() && self.overdue_since == self.window.pending_since {
+            observed = Health::Unreachable;
+        }
+        self.overdue_since = self.window.pending_since.filter(|_| observed == Health::Unreachable);
+        let observed = observed.max(if is_impaired { Health::Slow } else { Health::Healthy });
         self.record.record_health(observed, timeouts.takeover_delay, now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(24);
+
+    fn advance_clock(clock: &mut Clock, milliseconds: u64) {
+        clock.advance_to(clock.now + Duration::from_millis(milliseconds), Instant::NEVER, Duration::ZERO);
+    }
+
+    fn answer_frame(monitor: &mut PeerMonitor, sent_at: Instant, clock: &Clock) {
+        let echo = Echo { time: sent_at, delay_us: 0, is_probe: false, is_active: false };
+        monitor.record_frame(clock.now, echo, SelfReport::default(), clock);
+    }
+
+    /// Returns a monitor with one round trip of 1 ms, which has just sent a probe.
+    fn create_probing_monitor() -> (PeerMonitor, Clock) {
+        let mut monitor = PeerMonitor { outage_latency: TIMEOUT * 5, ..Default::default() };
+        let mut clock = Clock::default();
+        advance_clock(&mut clock, 2);
+        answer_frame(&mut monitor, Instant::ZERO + Duration::from_millis(1), &clock);
+        monitor.start_probe(&clock);
+        (monitor, clock)
+    }
+
+    #[test]
+    fn answers_to_the_frames_of_an_outage_do_not_raise_the_peak() {
+        for (freeze_ms, expected_peak_ms) in [(110, 110), (400, 1)] {
+            let (mut monitor, mut clock) = create_probing_monitor();
+            let first_sent_at = clock.now;
+            advance_clock(&mut clock, freeze_ms - 100);
+            let second_sent_at = clock.now;
+            advance_clock(&mut clock, 100);
+            answer_frame(&mut monitor, first_sent_at, &clock);
+            answer_frame(&mut monitor, second_sent_at, &clock);
+            assert_eq!(monitor.window.get_peak(clock.run_time).as_millis(), expected_peak_ms);
+        }
+    }
+
+    #[test]
+    fn unreachable_peer_recovers_by_an_answer_and_not_by_a_longer_timeout() {
+        let (mut monitor, mut clock) = create_probing_monitor();
+        let sent_at = clock.now;
+        advance_clock(&mut clock, 30);
+        let classify_peer = |monitor: &mut PeerMonitor, timeout| {
+            let baseline = Baseline { timeout, max_floor: Duration::MAX };
+            monitor.update_health(baseline, &Timeouts::default(), clock.run_time);
+            monitor.record.health
+        };
+        assert_eq!(classify_peer(&mut monitor, TIMEOUT), Health::Unreachable);
+        assert_eq!(classify_peer(&mut monitor, TIMEOUT * 2), Health::Unreachable);
+        answer_frame(&mut monitor, sent_at, &clock);
+        assert_eq!(classify_peer(&mut monitor, TIMEOUT), Health::Healthy);
     }
 }

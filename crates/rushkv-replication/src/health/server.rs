@@ -14,10 +14,13 @@ use super::window::MAX_WORKING_LATENCY;
 use crate::clock::RunTime;
 use crate::context::Context;
 
-/// Each peer that fails only briefly adds to the timeout of all peers: an eighth of it at first, and at most four times it.
+/// Each peer that fails only briefly adds to the timeout of all peers: an eighth of it at first, and at most as much again.
 /// A peer's own peak cannot anticipate a network or a hypervisor that stalls a different machine each time.
 const NOISE_RULE: BackoffRule =
-    BackoffRule { free_count: 0, step_count: 6, decay_period: Duration::from_secs(20) };
+    BackoffRule { free_count: 0, step_count: 4, decay_period: Duration::from_secs(20) };
+/// A backlog of requests on either side multiplies the timeout of a peer. The timeout still follows the measured latency,
+/// because every failover saturates its successors for a moment; see `journal/outage-measurements.md`.
+const SATURATED_TIMEOUT_FACTOR: u32 = 2;
 /// Fewer late peers than this may all have failed, however few peers there are.
 const MIN_LATE_PEER_COUNT: usize = 3;
 /// Saturation explains no longer log write than this.
@@ -84,8 +87,11 @@ impl Context {
     }
 
     /// Returns the timeout of a resource whose recent latency peaked at `peak`.
-    pub fn compute_timeout(&self, peak: Duration) -> Duration {
+    pub fn compute_timeout(&self, peak: Duration, is_peer_saturated: bool) -> Duration {
+        let is_saturated = is_peer_saturated || self.health.saturation.is_saturated(self.get_run_time());
+        let factor = if is_saturated { SATURATED_TIMEOUT_FACTOR } else { 1 };
         (peak * 3 / 2).min(self.settings.timeouts.max_failure_timeout).max(self.health.common_timeout)
+            * factor
     }
 
     /// Returns the upper bound of the timeouts on a fast network.
@@ -109,10 +115,7 @@ impl Context {
         let network_timeout = compute_median(windows.clone().map(|window| window.get_peak(now))) * 2;
         let noise =
             self.health.noise_backoff.compute_delay(&NOISE_RULE, timeouts.min_failure_timeout / 8, now);
-        let base_timeout = match self.health.saturation.is_saturated(now) {
-            true => self.get_max_timeout(),
-            false => (timeouts.min_failure_timeout + noise).min(timeouts.max_failure_timeout),
-        };
+        let base_timeout = (timeouts.min_failure_timeout + noise).min(timeouts.max_failure_timeout);
         self.health.common_timeout = base_timeout.max(network_timeout.min(MAX_WORKING_LATENCY));
         compute_max_floor(windows.map(|window| window.get_floor()), timeouts.max_failure_timeout)
     }
@@ -174,10 +177,7 @@ impl Context {
         for position in 0..self.peers.linked.len() {
             let index = self.peers.linked[position];
             let monitor = &self.peers[index].monitor;
-            let timeout = match monitor.report.is_saturated {
-                true => self.get_max_timeout().max(self.health.common_timeout),
-                false => self.compute_timeout(monitor.window.get_peak(now)),
-            };
+            let timeout = self.compute_timeout(monitor.window.get_peak(now), monitor.report.is_saturated);
             // A peer that has not been measured may have to receive its map, and to connect.
             let allowance = match monitor.window.get_latest() {
                 Some(_) => Duration::ZERO,
@@ -186,7 +186,8 @@ impl Context {
             };
             let peer = &mut self.peers[index];
             let (monitor, previous) = (&mut peer.monitor, peer.health);
-            monitor.timeout = timeout;
+            (monitor.timeout, monitor.outage_latency) =
+                (timeout, (timeout * 4).max(timeouts.max_failure_timeout));
             let failure_duration =
                 monitor.update_health(Baseline { timeout: timeout + allowance, max_floor }, &timeouts, now);
             peer.health = if peer.is_current { monitor.record.health } else { Health::Unreachable };

@@ -27,6 +27,15 @@ pub(crate) struct LatencyWindow {
 impl LatencyWindow {
     #[inline]
     pub fn record_sample(&mut self, latency: Duration, now: RunTime) {
+        self.record_floor_sample(latency, now);
+        if latency >= self.get_peak(now) && latency <= MAX_WORKING_LATENCY {
+            (self.peak, self.peak_recorded_at) = (latency, now);
+        }
+    }
+
+    /// Records a `latency` that must not raise the peak unless it lasts.
+    #[inline]
+    pub fn record_floor_sample(&mut self, latency: Duration, now: RunTime) {
         let is_period_over =
             self.sample_count >= FLOOR_SAMPLE_COUNT && now - self.period_started_at >= FLOOR_PERIOD;
         if is_period_over || self.latest.is_none() {
@@ -36,9 +45,6 @@ impl LatencyWindow {
         self.current_minimum = self.current_minimum.min(latency);
         self.sample_count = self.sample_count.saturating_add(1);
         self.latest = Some(latency);
-        if latency >= self.get_peak(now) && latency <= MAX_WORKING_LATENCY {
-            (self.peak, self.peak_recorded_at) = (latency, now);
-        }
     }
 
     pub fn get_latest(&self) -> Option<Duration> {

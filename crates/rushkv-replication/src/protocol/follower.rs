@@ -197,7 +197,11 @@ impl Follower {
         };
         let delay = (self.succession_index.filter(|_| is_eligible))
             .and_then(|index| choose_failover_delay(describe_view(index), &timeouts));
-        self.suspected_since = delay.and(self.suspected_since.or(Some(now)));
+        // The answers of a flapping primary do not end the suspicion, or one on a lossy link would keep its role.
+        self.suspected_since = match delay {
+            Some(_) => self.suspected_since.or(Some(now)),
+            None => self.suspected_since.filter(|_| peer.health == Health::Flapping),
+        };
         self.unreachable_since =
             self.expects_failover(context).then(|| self.unreachable_since.unwrap_or(now));
         let is_due = |delay: Duration| {

@@ -38,8 +38,8 @@ impl Primary {
             Some(_) if versions.len() < REPLICA_COUNT => {}
             Some(index) => {
                 let monitor = &context.peers[index].monitor;
-                let disk_timeout =
-                    context.compute_timeout(Duration::from_millis(monitor.report.disk_peak_ms.into()));
+                let disk_peak = Duration::from_millis(monitor.report.disk_peak_ms.into());
+                let disk_timeout = context.compute_timeout(disk_peak, monitor.report.is_saturated);
                 let mut timeout = monitor.timeout.max(disk_timeout) * 5 / 4;
                 // A follower that has not answered this primary yet may be waiting for its map.
                 if lowest_version == Version::NONE {
@@ -53,7 +53,8 @@ impl Primary {
                 }
             }
             None => {
-                let timeout = context.compute_timeout(context.health.disk.window.get_peak(now)) * 3 / 2;
+                let timeout =
+                    context.compute_timeout(context.health.disk.window.get_peak(now), false) * 3 / 2;
                 if now - lag.since >= timeout
                     && let Some((batch, _)) = context.log.get_oldest_unsynced()
                 {
