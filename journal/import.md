@@ -43,6 +43,8 @@ into the stream at that offset. The same sample verifies a key while the source 
 | Detect it from the replies | `HSET` recreates the key, and `RPOPLPUSH` of an absent key is no error |
 | Keep each deadline in the importer, by key hash | Chosen. A command that finishes later than 5 s before a deadline of its keys makes them stale |
 
+With that rule disabled, two tests fail: a session ends as `b=2` instead of `a=1 b=2`.
+
 Staleness spreads through commands with several keys. It is computed after each round, in stream order, so one error reply needs no rollback.
 
 **Other cases.**
@@ -68,3 +70,16 @@ gives 16 per batch. Collections travel in commands of 512 members, so their size
 Loading meets the target of 200,000 small keys per second. The whole import straddles it for strings, and misses it for small hashes.
 The worst gap is large collections: one key is one partition, so one event loop per replica does the work. A list of a million loaded in
 1.8 s and a hash in 3.2 s, but those two with a set and a sorted set took 21.7 s. That was not profiled.
+
+A live comparison reaches only 80,000 keys/s per primary: it takes five commands per key on the source, and does not overlap them with the
+reads of the cluster. That is the downtime of a cut-over, hence `--skip-final-verification`.
+
+`DUMP` and `RESTORE` were timed with redis-py, one call at a time, through the proxy and with three durable copies. Valkey had no persistence.
+Medians of 200 and 5 calls, in ms:
+
+| Key | `DUMP`: RushKV, Valkey | `RESTORE`: RushKV, Valkey |
+|---|---|---|
+| Hash of 8 fields | 0.53, 0.15 | 1.3, 0.15 |
+| Sorted set of 8 members | 0.48, 0.14 | 1.2, 0.13 |
+| Hash of 100,000 fields | 37, 35 | 135, 34 |
+| Sorted set of 100,000 members | 27, 34 | 234, 43 |
