@@ -16,6 +16,8 @@ once, and the regression plans and scripts then showed which cases still mattere
 | A lossy link to the manager restarted the takeover timer for ever (seed 5097) | The timer measures how long the cause has lasted |
 | A backup with a lossy link deposed healthy primaries | It is a poor successor if the manager or most of its peers look late too |
 | A penalty of 1 s for a flapping manager link made one failover take 1,039 ms | 0.5 s |
+| Two members on a very slow link deposed each other every 2.4 s (`outage-swarm` 1572). One never backed off: its suspicion ended before the decision arrived | A failover counts toward the backoff if it was proposed |
+| A blocked primary relied on a learner that it had never probed (the same seed) | A blocked primary watches all its followers |
 | With an absence timeout near zero, a recovery with data loss ignored a running server (`timeout-swarm` 173) | That decision needs 1 s of silence, whatever the policy. It was the only timeout that affected data |
 
 **Idle pairs.** Pairwise beacons grow with the number of peers, so an idle pair now exchanges nothing. The manager already gets a

@@ -78,4 +78,8 @@ without delay and with 200 ms. With the delay restored, these are the simulated 
 | 200 ms | 2, 2, 2, 2 |
 
 The guess was that a latency window from before the delay cost the pair its allowance for a first contact. Clearing the window when a
-peer is unlinked changed no figure. The cause is not known. It costs a change of primary, and no safety.
+peer is unlinked changed no figure. Members of one partition stay linked, so that never happened.
+
+The cause was an old window after all. The common timeout is twice the median peak of all links, and the windows of idle pairs still
+held the latencies from before the delay. They now count only for 2 s after a sample. A second script covers the handover without
+silence. A silence longer than the timeout between two servers that have measured each other is a failure by design.

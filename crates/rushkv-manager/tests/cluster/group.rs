@@ -163,6 +163,9 @@ fn operator_rebuilds_a_group_that_lost_its_majority() {
         cluster.get_configuration(PartitionId(0)),
         Configuration { epoch: Epoch(REBUILT_EPOCH), ..configuration }
     );
+    cluster.wait_until(5_000, "all servers have the rebuilt map", |cluster| {
+        cluster.servers.iter().all(|server| server.map.partitions[0].epoch == Epoch(REBUILT_EPOCH))
+    });
     assert_eq!(advance_epoch(&mut cluster), Epoch(REBUILT_EPOCH + 1));
 }
 

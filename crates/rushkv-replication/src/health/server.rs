@@ -111,7 +111,7 @@ impl Context {
     fn update_common_timeout(&mut self) -> Duration {
         let (now, timeouts) = (self.get_run_time(), &self.settings.timeouts);
         let peers = self.peers.iter_linked().filter(|peer| peer.is_current).map(|peer| &peer.monitor.window);
-        let windows = peers.chain([&self.manager.window]).filter(|window| window.get_latest().is_some());
+        let windows = peers.chain([&self.manager.window]).filter(|window| window.is_current(now));
         let network_timeout = compute_median(windows.clone().map(|window| window.get_peak(now))) * 2;
         let noise =
             self.health.noise_backoff.compute_delay(&NOISE_RULE, timeouts.min_failure_timeout / 8, now);

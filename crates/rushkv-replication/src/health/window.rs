@@ -16,6 +16,8 @@ pub(crate) struct LatencyWindow {
     /// The start of the oldest request that has no answer.
     pub pending_since: Option<RunTime>,
     latest: Option<Duration>,
+    sampled_at: RunTime,
+
     current_minimum: Duration,
     previous_minimum: Duration,
     period_started_at: RunTime,
@@ -44,11 +46,17 @@ impl LatencyWindow {
         }
         self.current_minimum = self.current_minimum.min(latency);
         self.sample_count = self.sample_count.saturating_add(1);
-        self.latest = Some(latency);
+        (self.latest, self.sampled_at) = (Some(latency), now);
+
     }
 
     pub fn get_latest(&self) -> Option<Duration> {
         self.latest
+    }
+
+    /// Returns whether the window describes the present. That of an idle resource does not.
+    pub fn is_current(&self, now: RunTime) -> bool {
+        self.latest.is_some() && now - self.sampled_at <= PEAK_HALF_LIFE
     }
 
     /// Returns the latency that every recent request had at least. A burst of slow requests does not raise it.

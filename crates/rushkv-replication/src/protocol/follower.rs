@@ -32,6 +32,8 @@ pub(crate) struct Follower {
     pub suspected_since: Option<RunTime>,
     /// Since when that reason has been an unreachable primary.
     pub unreachable_since: Option<RunTime>,
+    /// This backup has proposed itself. Its reason may have ended before the managers decide.
+    pub has_proposed_failover: bool,
     /// The server holds requests, because a failover is likely.
     pub has_held_request: bool,
     pub copy: Option<Box<IncomingCopy>>,
@@ -234,6 +236,7 @@ impl Follower {
         let log_replicas =
             log_replicas.chain(state.is_log_replica().then_some(context.member.store)).collect();
         let change = Change { primary: context.member, backups, reason: ChangeReason::Failover };
+        self.has_proposed_failover = true;
         if state.propose_change(context, change, log_replicas) && is_alone {
             context.count_event("replication_failover_without_backup");
         }

@@ -100,6 +100,10 @@ impl Primary {
             && self
                 .blocked_since
                 .is_some_and(|since| now - since >= context.settings.timeouts.get_replacement_delay());
+        if is_blocked {
+            // A learner that has never answered gets no entries, so nothing else would probe it.
+            self.followers.iter().for_each(|follower| context.watch_peer(follower.peer));
+        }
         let best_learner = (self.followers.iter_mut())
             .filter(|learner| is_blocked && learner.get_health(context) < best_health)
             .min_by_key(|learner| {

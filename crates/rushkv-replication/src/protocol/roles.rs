@@ -137,7 +137,7 @@ impl Replica {
                     let peer = &mut context.peers[follower.primary];
                     state.fences.push(peer.grantor.revoke_lease(peer.member, context.map.revision));
                 }
-                if is_appointed && follower.suspected_since.is_some() {
+                if is_appointed && follower.has_proposed_failover {
                     state.failover_backoff.record_failure(&FAILOVER_RULE, context.get_run_time());
                 }
                 if let Some(copy) = follower.copy {

@@ -82,6 +82,21 @@ fn idle_primary_is_replaced_after_it_misses_its_heartbeats() {
 }
 
 #[test]
+fn handover_on_a_network_that_became_slow_causes_no_failover() {
+    run_script(|script| {
+        let machines = list_machines(script);
+        script.impair_link(&machines, &machines, LinkEffect::DelayMs(30), 9_000);
+        script.run_load(5_000);
+        let primary = script.get_primary();
+        let failover_count = script.count_probe("replication_failover_proposed");
+        script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+        script.wait_until(|script| script.get_primary() != primary);
+        script.run_for(1_500);
+        assert_eq!(script.count_probe("replication_failover_proposed"), failover_count);
+    });
+}
+
+#[test]
 fn new_primary_has_time_for_its_first_frame() {
     run_script(|script| {
         script.set_load_enabled(true);
