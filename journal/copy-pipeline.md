@@ -136,3 +136,10 @@ falling load of the host and not the version:
 |---|---|---|---|
 | Two | 91, 106, 110 | 7.7, 3.2, 2.2 | 14.9, 7.4, 4.4 |
 | One | 99, 103, 112 | 5.4, 4.9, 1.7 | 14.3, 10.8, 3.8 |
+
+## A segment beyond the replica
+
+The audit crashed a primary in `handle_segment_read`. The bisection gives each upper half the remainder of the estimate, so all
+estimation error collects in the highest interval. That interval lay above the end of the replica's key range. Its empty result
+could then replace the segment before it, which would have omitted that segment's keys from the snapshot. The simulator's estimates
+were exact, so the swarm could not reach this. With an error of up to 50% in them, 6 of 200 seeds crashed, and none after the fix.

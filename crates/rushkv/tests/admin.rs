@@ -104,3 +104,19 @@ fn manager_group_is_rebuilt_from_one_survivor() {
     write_keys(&address);
     assert_eq!(count_keys(&address), KEY_COUNT);
 }
+
+#[test]
+fn status_is_available_while_any_one_server_is_cut_off() {
+    let cluster = TestCluster::start(3);
+    for name in ["server-0", "server-1"] {
+        cluster.set_faults(name, &["block *"]).unwrap();
+        let wait_for_loss = || {
+            let status = cluster.fetch_status().expect("another listed server reaches the managers");
+            ensure!(!status.healthy, "{name} has not been missed yet");
+            Ok(())
+        };
+        wait_until(TIMEOUT, wait_for_loss).unwrap();
+        cluster.set_faults(name, &[]).unwrap();
+        cluster.wait_until_healthy(TIMEOUT).unwrap();
+    }
+}

@@ -47,7 +47,6 @@ impl LatencyWindow {
         self.current_minimum = self.current_minimum.min(latency);
         self.sample_count = self.sample_count.saturating_add(1);
         (self.latest, self.sampled_at) = (Some(latency), now);
-
     }
 
     pub fn get_latest(&self) -> Option<Duration> {

@@ -112,7 +112,8 @@ fn list_segments(
     let build_segment = |start, end| Segment { chunks: Vec::new(), next_key: Some(start), end };
     let (mut segments, mut remainder, mut gathered_bytes) = (VecDeque::new(), get_replica_range(replica), 0);
     // Bisects the eight bytes after the replica prefix. Each element has two inclusive bounds and a size.
-    let mut stack = vec![(0, u64::MAX, size_bytes)];
+    // The error of the estimates collects in the highest interval, which must still lie within the replica's range.
+    let mut stack = vec![(0, (0xff << 56) - 1, size_bytes)];
     while let Some((first, last, byte_count)) = stack.pop() {
         if byte_count > segment_bytes && first < last {
             let middle = u64::midpoint(first, last);
@@ -128,6 +129,10 @@ fn list_segments(
         }
     }
     segments.push_back(build_segment(remainder.start, remainder.end));
+    assert!(
+        segments.iter().is_sorted_by(|lower, upper| lower.end < upper.end),
+        "the segments of replica {replica:?} overlap"
+    );
     segments
 }
 
@@ -382,7 +387,8 @@ impl Primary {
             Ok(segment) => segment,
             Err(error) => return context.fail_store(error),
         };
-        let segment_index = copy.segments.partition_point(|earlier| earlier.end < segment.end);
+        let segment_index = (copy.segments.binary_search_by(|other| other.end.cmp(&segment.end)))
+            .expect("a segment stays listed until its read has completed");
         if segment_index > 0 {
             context.count_event("replication_segment_read_out_of_order");
         }

@@ -286,6 +286,9 @@ impl Engine for Device {
     }
 
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64 {
-        self.padding.map_or_else(|| self.engine.estimate_size(start, end), |padding| padding.replica_bytes)
+        // Like those of a real engine, the estimates of two halves do not add up to that of the whole.
+        let percent = 50 + xxhash_rust::xxh3::xxh3_64(&[start, end].concat()) % 100;
+        let estimate_bytes = || self.engine.estimate_size(start, end) * percent / 100;
+        self.padding.map_or_else(estimate_bytes, |padding| padding.replica_bytes)
     }
 }

@@ -7,7 +7,8 @@ use anyhow::{Context, bail};
 use rushkv_client::{ClientConfig, Connection, ConnectionPool};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_resp::Reply;
-use tokio::time::timeout;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 /// It covers several elections, and the time after which managers without a leader say so.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,6 +62,32 @@ impl AdminClient {
 
     /// Returns the state of the cluster. `duration` limits the wait for a server, and then for the managers.
     pub async fn fetch_status_within(&self, duration: Duration) -> anyhow::Result<ClusterStatus> {
+        // The first server may be cut off from the managers, so the others are asked too if it is late.
+        let mut attempts = JoinSet::new();
+        for index in 1..self.config.settings.addresses.len() {
+            let mut client = self.clone();
+            client.config.settings.addresses.rotate_left(index);
+            attempts.spawn(async move {
+                sleep(duration / 10 * index as u32).await;
+                client.forward_status_request(duration).await
+            });
+        }
+        let first_success = async {
+            while let Some(result) = attempts.join_next().await {
+                if let Ok(Ok(status)) = result {
+                    return Some(status);
+                }
+            }
+            None
+        };
+        tokio::select! {
+            result = self.forward_status_request(duration) => result,
+            Some(status) = first_success => Ok(status),
+        }
+    }
+
+    /// Asks the managers for the status through the first server that answers.
+    async fn forward_status_request(&self, duration: Duration) -> anyhow::Result<ClusterStatus> {
         let create_timeout =
             |name: &str| Error::new(ErrorKind::TimedOut, format!("{name}: no reply within {duration:?}"));
         let connection = timeout(duration, Connection::open_any(&self.config)).await;
