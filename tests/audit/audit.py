@@ -12,7 +12,6 @@ import shutil
 import sys
 import tempfile
 import traceback
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -20,14 +19,13 @@ from pathlib import Path
 import lease_faults
 import log_replica_faults
 import manager_faults
-from checker import check_history, compute_outage
+from checker import check_history, print_violations
 from cluster import Cluster
 from connection import Connection
 from dev_cluster import find_base_port, wait_until
 from faults import FaultInjector
 from recorder import (
     CONSTANT_KEYS,
-    LARGE_HASH_KEYS,
     Client,
     Recorder,
     build_constant_value,
@@ -138,22 +136,10 @@ class Audit:
             self.check_restore()
 
     def print_summary(self) -> None:
-        operations = self.history.operations
         print("faults:", dict(sorted(self.injector.fault_counts.items())))
-        print(
-            "operations:",
-            dict(sorted(Counter(f"{each.client} {each.outcome}" for each in operations).items())),
-        )
-        print("events:", dict(sorted(self.cluster.count_events().items())))
-        print("errors:", dict(Counter(each.error.split()[0] for each in operations if each.error)))
-        large_count = sum(each.outcome == "ok" and each.hash_key in LARGE_HASH_KEYS for each in operations)
-        print(
-            f"large operations: {large_count}, expiry reads: {len(self.history.expiry_reads)}, scans: {self.recorder.scan_count}"
-        )
-        print(f"list operations: {len(self.history.list_operations)}")
         print("situations:", dict(sorted(self.injector.situation_counts.items())))
-        outages = (compute_outage(each, self.history) for each in operations if each.client == "proxy")
-        print(f"longest outage: {max(outages, default=0):.2f} s")
+        print("events:", dict(sorted(self.cluster.count_events().items())))
+        self.recorder.print_summary()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -205,7 +191,7 @@ def main() -> int:
         violations += [
             f"panic: {log.name}: {line}" for line in log.read_text().splitlines() if "panicked" in line
         ]
-    print(*violations[:20], f"violations: {len(violations)}", sep="\n")
+    print_violations(violations)
     if violations:
         (directory / "history.json").write_text(json.dumps(dataclasses.asdict(recorder.history)))
     else:

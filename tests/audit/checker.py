@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 MAX_OUTAGE_SECONDS = 10
-EXPIRY_TOLERANCE_SECONDS = 0.05
+MAX_PRINTED_VIOLATION_COUNT = 10
 
 Outcome = Literal["ok", "refused", "unknown"]
 
@@ -62,6 +62,7 @@ class History:
     final_logs: dict[str, list[str]] = field(default_factory=dict)
     # Disjoint intervals in which several nodes were faulty, so that partitions were allowed to stop.
     multiple_fault_intervals: list[tuple[float, float]] = field(default_factory=list)
+    expiry_tolerance_seconds: float = 0.05
 
 
 def find_inversions(ranked: list[tuple[int, Operation]]) -> Iterator[tuple[Operation, Operation]]:
@@ -170,16 +171,16 @@ def check_job_list(operations: list[Operation]) -> Iterator[str]:
         yield f"order: {later} popped an older item than {earlier}"
 
 
-def check_expiry(reads: Iterable[ExpiryRead]) -> Iterator[str]:
+def check_expiry(reads: Iterable[ExpiryRead], tolerance_seconds: float) -> Iterator[str]:
     absent_since: dict[str, float] = {}
     for read in sorted(reads, key=lambda each: each.end):
         if not read.is_present:
             absent_since.setdefault(read.key, read.end)
-            if read.deadline is not None and read.end < read.deadline - EXPIRY_TOLERANCE_SECONDS:
+            if read.deadline is not None and read.end < read.deadline - tolerance_seconds:
                 yield f"expiry: absent before the deadline: {read}"
         elif read.start > absent_since.get(read.key, math.inf):
             yield f"expiry: present after it was absent: {read}"
-        elif read.deadline is not None and read.start > read.deadline + EXPIRY_TOLERANCE_SECONDS:
+        elif read.deadline is not None and read.start > read.deadline + tolerance_seconds:
             yield f"expiry: present after the deadline: {read}"
 
 
@@ -218,6 +219,16 @@ def check_history(history: History) -> list[str]:
             for each in check_log(operations, history.final_logs[key])
         ),
         *check_partition_versions(history.operations),
-        *check_expiry(history.expiry_reads),
+        *check_expiry(history.expiry_reads, history.expiry_tolerance_seconds),
         *check_availability(history),
     ]
+
+
+def print_violations(violations: list[str]) -> None:
+    """Prints the first violations of each promise, and then the counts."""
+    counts = Counter[str]()
+    for violation in violations:
+        counts[promise := violation.split(":")[0]] += 1
+        if counts[promise] <= MAX_PRINTED_VIOLATION_COUNT:
+            print(violation)
+    print(f"violations: {len(violations)}", *(f"({name}: {count})" for name, count in counts.items()))

@@ -35,6 +35,7 @@ class Node:
         self.pidfd = os.pidfd_open(description["pid"])
         self.process: subprocess.Popen[bytes] | None = None
         self.start_count = 0
+        self.is_faulty = False
         # The latest sample of each event counter, by the start count of its process and its name.
         self.event_counts: dict[tuple[int, str], int] = {}
 
@@ -123,7 +124,9 @@ class Cluster(contextlib.ExitStack):
         self.enter_context(run_subcommand("proxy", f"--listen={self.proxy}", self.address_option))
 
     def run_admin(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        command = [os.environ["RUSHKV"], "admin", self.address_option, *arguments]
+        """Omits the faulty servers, because one that is cut off from the managers cannot forward a request."""
+        addresses = ",".join(server.address for server in self.servers if not server.is_faulty)
+        command = [os.environ["RUSHKV"], "admin", f"--address={addresses}", *arguments]
         return subprocess.run(command, check=False, capture_output=True, text=True, timeout=300)
 
     def fetch_partitions(self) -> list[dict[str, Any]]:

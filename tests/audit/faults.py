@@ -67,6 +67,8 @@ class FaultInjector:
             fault = "kill"
         self.log_fault(node, fault, seconds)
         with contextlib.ExitStack() as stack:
+            stack.callback(setattr, node, "is_faulty", node.is_faulty)
+            node.is_faulty = True
             if fault in ("kill", "kill-during-copy", "terminate", *DISK_FAULTS):
                 node.send_signal(signal.SIGTERM if fault == "terminate" else signal.SIGKILL)
                 node.wait_for_exit()

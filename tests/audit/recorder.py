@@ -7,10 +7,11 @@ import random
 import threading
 import time
 import traceback
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from checker import ExpiryRead, History, Operation, Outcome
+from checker import ExpiryRead, History, Operation, Outcome, compute_outage
 from connection import Command, Connection, ErrorReply, compute_slot
 
 TOKEN_BYTES = 8
@@ -521,3 +522,16 @@ class Recorder:
         self.is_stopping.set()
         for thread in self.threads:
             thread.join()
+
+    def print_summary(self) -> None:
+        history, operations = self.history, self.history.operations
+        outcome_counts = Counter(f"{each.client} {each.outcome}" for each in operations)
+        print(f"operations: {len(operations)}", dict(sorted(outcome_counts.items())))
+        print("errors:", dict(Counter(each.error.split()[0] for each in operations if each.error)))
+        large_count = sum(each.outcome == "ok" and each.hash_key in LARGE_HASH_KEYS for each in operations)
+        print(
+            f"large operations: {large_count}, list operations: {len(history.list_operations)}, "
+            f"expiry reads: {len(history.expiry_reads)}, scans: {self.scan_count}"
+        )
+        outages = (compute_outage(each, history) for each in operations if each.client == "proxy")
+        print(f"longest outage: {max(outages, default=0):.2f} s")
