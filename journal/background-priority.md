@@ -30,6 +30,6 @@ It removes the collapses. It gains nothing while cores are spare, may lengthen t
 
 ## io_uring by default
 
-In the session of the last row, the log thread gave 2.4 / 8.9 against 1.3 / 5.8 with io_uring. With ten times the keys at 200,000 ops/s, it gave
+On the machine of the last row, the log thread gave 2.4 / 8.9 against 1.3 / 5.8 with io_uring. With ten times the keys at 200,000 ops/s, it gave
 2.4 / 9.7 against 1.6 / 4.9. So io_uring is the default wherever a ring can be created. The risk named in `throughput.md` remains: a journaling
 file system may block the loop while it updates the time of the log. That was not measured, and `--no-io-uring` avoids it.

@@ -11,8 +11,8 @@ of 1 GiB on five cores of an 8-core virtual machine, and one run. Such machines 
 
 | Step | Times per byte | CPU per GB |
 |---|---|---|
-| Log | 1 | In the event loops' 12 s, with the requests |
-| Checkpoint | 1 | 7 s |
+| Log | 1 | In the event loops' 35 s, with the requests |
+| Checkpoint | 1 | 20 s |
 | Level 0 into the base level | 1 + base ÷ batch, about 2.2 | 20 to 25 s each time, with entries of about 60 bytes |
 | Each further level | 1 + about half the ratio of the sizes: 3.5 at 3.3 GB, and 11 at 30 GB (calculated) | The same |
 
@@ -37,7 +37,7 @@ A compaction filter that keeps every entry is the hook through which compactions
 | Rule for urgency | 100,000 ops/s right after the preload |
 |---|---|
 | The release | 499 / 534 and 671 / 729, after 13 s at half that rate |
-| Checkpoints use half, or a quarter, of the permitted rate | 340 to 2,000, and failed requests in 13 of 20 runs. The average rate outlasts the load by seconds, during which unlimited compaction meets a cold cache |
+| Checkpoints use half, or a quarter, of the permitted rate | Mostly 80 to 2,000, and failed requests in about half of the runs. The average rate outlasts the load by seconds, during which unlimited compaction meets a cold cache |
 | The server has just held a write (kept) | 5.3 / 11, 21 / 28, 12 / 19, 22 / 34, 2.4 / 17, 7.6 / 22. These builds also have io_uring and the last changes of `cold-reads.md` |
 
 A debt that holds no writer and is not in level 0 harms nobody, so it is paid slowly.
@@ -80,3 +80,9 @@ With the page cache then limited to about 4 GiB, and a network whose round trip 
 | 28,333 ops/s for 240 s | 4.3 / 19 | 13 / 33 | 5 to 17 | 14.6 to 17.6 GB |
 
 No request failed, and the peak resident size was 3,970 MiB. After `SIGKILL`, a server was ready in 0.3 s.
+
+## The whole change on 9 cores
+
+[The figures](../docs/performance.md#default-settings) include the new failure detection, which was written at the same time. With the earlier
+detection and an earlier controller, single runs at 200,000 ops/s had 1.4 / 4.6 and 1.6 / 4.9 once the first seconds had passed, and 5.6 / 14 at 300,000.
+Whether the evictions during the preload come from the detectors, from io_uring or from unlimited compaction was not traced.
