@@ -203,7 +203,9 @@ impl Server {
                 // The incarnation keeps an id of an earlier run from naming an export of this run.
                 self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
                 let incarnation = self.replicator.get_member().incarnation;
-                let id = incarnation << 32 | u64::from(self.exports.opened_count);
+                // A rebuild of the managers raises incarnations by 2^31, and a RESP integer has 63 bits.
+                let run_id = rushkv_types::Random::new(incarnation).draw_u64() >> 33;
+                let id = run_id << 32 | u64::from(self.exports.opened_count);
                 let export =
                     Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
                 self.exports.idle.insert(id, (export, deadline));

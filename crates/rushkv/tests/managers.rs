@@ -42,10 +42,12 @@ fn move_manager(cluster: &mut TestCluster, name: &str) -> String {
     old_address
 }
 
-/// Requires three managers that carry out a failover, and all keys.
+/// Requires a backup, three managers that carry out a failover, and all keys.
 fn check_cluster(cluster: &mut TestCluster) {
     run_health_loop(cluster);
     assert_eq!(cluster.fetch_status().unwrap().managers.len(), 3);
+    let backup_directory = tempfile::tempdir().unwrap();
+    cluster.run_admin(&["backup", backup_directory.path().to_str().unwrap()]).unwrap();
     cluster.kill_nodes(&["server-1"]).unwrap();
     let check_failover = || {
         let (status, address) = (cluster.fetch_status()?, &cluster.get_node("server-1").address);

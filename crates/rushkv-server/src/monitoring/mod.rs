@@ -96,9 +96,18 @@ impl Monitor {
         if self.turn_started_at.is_none() {
             self.turn_started_at = Some(now);
             if let Some(pause) = self.pause_detector.begin_turn(now) {
-                (self.latest_pause, self.backlog_ends_at) = (pause, Instant::NEVER);
+                self.record_pause(pause);
             }
         }
+    }
+
+    /// A pause that starts before the input of the previous one has been read continues that one.
+    fn record_pause(&mut self, Pause { started_at, duration }: Pause) {
+        let ended_at = started_at + duration;
+        let started_at =
+            if started_at < self.backlog_ends_at { self.latest_pause.started_at } else { started_at };
+        self.latest_pause = Pause { started_at, duration: ended_at - started_at };
+        self.backlog_ends_at = Instant::NEVER;
     }
 
     /// Returns when input that is read at `now` arrived, given the connection's previous arrival.
@@ -163,8 +172,7 @@ impl Server {
         if self.monitor.backlog_ends_at == Instant::NEVER {
             self.monitor.backlog_ends_at = now + PAUSE_BACKLOG_PERIOD;
         }
-        let late_start = self.monitor.pause_detector.begin_turn(started_at);
-        if let Some(pause) = late_start {
+        if let Some(pause) = self.monitor.pause_detector.begin_turn(started_at) {
             self.record_incident(
                 "was paused: frozen, swapped out or without a core",
                 pause.started_at,
@@ -172,9 +180,7 @@ impl Server {
             );
         }
         if let Some(pause) = self.monitor.pause_detector.finish_turn(started_at, now, deadline) {
-            let paused_at = late_start.unwrap_or(pause).started_at;
-            self.monitor.latest_pause = Pause { started_at: paused_at, duration: now - paused_at };
-            self.monitor.backlog_ends_at = Instant::NEVER;
+            self.monitor.record_pause(pause);
             self.record_incident(
                 "had a slow event loop turn, or was paused in it",
                 started_at,
