@@ -387,7 +387,7 @@ impl FaultGenerator<'_> {
     }
 
     /// Causes the proposal of a new primary, interrupts the managers while they decide it, and keeps the outcome from
-    /// one server. Independent faults rarely lead to a proposal that commits after its withdrawal.
+    /// one server. Independent faults rarely lead to a proposal that commits after its cause has ended.
     fn draw_undecided_proposal(&mut self) -> [Fault; 3] {
         use FaultClass::{Crash, Freeze, StalledDisk};
         let (at_ms, failover_ms) =
