@@ -39,7 +39,7 @@ EPISODES = (
     "rebuild-managers,drain,two-lost,few,drift-clocks,restart-all,log-replica+burst,many,no-managers,"
     "swap+burst,damage-tables,many+burst,idle,restart-all+burst,drain+burst,"
     "undecided+pipelines,copy,many+pipelines,undecided,restart-all+pipelines,"
-    "many+queue,swap+queue,long+queue"
+    "log-replica-restart,many+queue,swap+queue,long+queue"
 )
 TARGETED_EPISODES: dict[str, Callable[[FaultInjector], None]] = {
     "lease-end": lease_faults.freeze_near_lease_end,
@@ -48,6 +48,7 @@ TARGETED_EPISODES: dict[str, Callable[[FaultInjector], None]] = {
     "stop-both-clocks": lambda injector: lease_faults.stop_clocks(injector, ("monotonic", "wall")),
     "two-lost": log_replica_faults.lose_two_members,
     "log-replica": log_replica_faults.lose_primary_of_log_replica,
+    "log-replica-restart": log_replica_faults.restart_beside_log_replica,
     "replace-managers": manager_faults.replace_managers,
     "rebuild-managers": manager_faults.rebuild_managers,
 }

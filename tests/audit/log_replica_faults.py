@@ -9,6 +9,7 @@ from checker import MAX_OUTAGE_SECONDS
 from cluster import Node
 from dev_cluster import wait_until
 from faults import DISK_FAULTS, FaultInjector
+from manager_faults import erase_managers, recover_managers
 from recorder import IMPORTED_HASH_KEY, Client, get_time
 
 LOSS_FAULTS = ("kill", "kill", "freeze", "block *")
@@ -43,6 +44,13 @@ def start_loss(injector: FaultInjector) -> Iterator[Loss]:
             set(cluster.list_members(each)) - set(nodes) for each in cluster.fetch_partitions()
         )
         yield Loss([first, second], stall, has_survivors)
+
+
+def end_faults(injector: FaultInjector, faults: list[contextlib.ExitStack]) -> None:
+    """Ends `faults` in random order, within about 2 s."""
+    for stack in injector.random.sample(faults, len(faults)):
+        time.sleep(injector.random.uniform(0, 3.2 / len(faults)))
+        stack.close()
 
 
 def write_to_imported_partition(injector: FaultInjector) -> float:
@@ -92,9 +100,7 @@ def lose_primary_of_log_replica(injector: FaultInjector) -> None:
                 injector.inject_faults(members[1], [(random.uniform(0, 1), "kill", random.uniform(0, 0.5))])
             elif random.random() < 0.6:
                 resume_with_former_members(injector, loss)
-            for stack in random.sample([*loss.member_faults, loss.import_stall, primary_fault], 4):
-                time.sleep(random.uniform(0, 0.8))
-                stack.close()
+            end_faults(injector, [*loss.member_faults, loss.import_stall, primary_fault])
     injector.history.multiple_fault_intervals.append((start, get_time()))
     wait_until(injector.cluster.is_healthy, "a healthy cluster")
 
@@ -107,3 +113,29 @@ def resume_with_former_members(injector: FaultInjector, loss: Loss) -> None:
     seconds = write_to_imported_partition(injector)
     assert seconds < MAX_OUTAGE_SECONDS, f"a log replica and the former members served after {seconds:.1f} s"
     injector.situation_counts["handover from a log replica to a former member"] += 1
+
+
+def restart_beside_log_replica(injector: FaultInjector) -> None:
+    """Kills the remaining servers, or some of them and the managers' state, while a log replica has unique writes."""
+    cluster, random, start = injector.cluster, injector.random, get_time()
+    needs_rebuild = random.random() < 0.5
+    with start_loss(injector) as loss:
+        if loss.has_survivors:
+            write_to_imported_partition(injector)
+        members = find_primary_and_log_replica(injector)
+        injector.situation_counts[f"{'rebuild' if needs_rebuild else 'restart'} beside a log replica"] += (
+            bool(members)
+        )
+        if needs_rebuild:
+            erase_managers(injector)
+            nodes = random.sample(members, random.randint(0, len(members)))
+        else:
+            nodes = [node for node in cluster.nodes if not node.is_faulty]
+        with contextlib.ExitStack() as kills:
+            faults = [kills.enter_context(contextlib.ExitStack()) for _ in nodes] + loss.member_faults
+            for node, stack in zip(nodes, faults, strict=False):
+                stack.enter_context(injector.apply_fault(node, "kill"))
+            end_faults(injector, faults)
+        if needs_rebuild:
+            recover_managers(cluster)
+    injector.history.multiple_fault_intervals.append((start, get_time()))

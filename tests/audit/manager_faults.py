@@ -46,33 +46,41 @@ def replace_managers(injector: FaultInjector) -> None:
         wait_until(cluster.is_healthy, "a healthy cluster")
 
 
-def rebuild_managers(injector: FaultInjector) -> None:
-    """Erases a majority of the managers or all of them. Unless a server fails too, it counts as outage time."""
-    cluster, random, start = injector.cluster, injector.random, get_time()
-    erased_count = random.choice((len(cluster.managers) // 2 + 1, len(cluster.managers)))
-    server = random.choice(cluster.servers) if random.random() < 0.5 else None
-    with ThreadPoolExecutor(1) as executor:
-        # The managers are erased during the changes that the server's fault causes.
-        faults = server and executor.submit(
-            injector.inject_faults, server, [injector.draw_fault(server, TRANSIENT_FAULTS, 0.1)]
-        )
-        time.sleep(0.1)
-        erased_managers = random.sample(cluster.managers, erased_count)
-        for manager in erased_managers:
-            manager.kill_process()
-        for manager in erased_managers:
-            injector.log_fault(manager, "wipe", 0)
-            manager.change_disk("wipe")
-            manager.start_process()
-        if faults:
-            faults.result()
+def erase_managers(injector: FaultInjector) -> None:
+    """Restarts a majority of the managers, or all of them, with empty disks."""
+    managers = injector.cluster.managers
+    erased_count = injector.random.choice((len(managers) // 2 + 1, len(managers)))
+    erased_managers = injector.random.sample(managers, erased_count)
+    for manager in erased_managers:
+        manager.kill_process()
+    for manager in erased_managers:
+        injector.log_fault(manager, "wipe", 0)
+        manager.change_disk("wipe")
+        manager.start_process()
+    injector.situation_counts[f"rebuild with {len(managers) - erased_count} surviving managers"] += 1
 
+
+def recover_managers(cluster: Cluster) -> None:
     def try_rebuild() -> bool:
         result = cluster.run_admin("recover", "--managers")
-        print(f"{get_time():.3f} operator: recover --managers: {result.stdout}{result.stderr}", flush=True)
+        print(f"{get_time():.3f} operator: {(result.stdout + result.stderr).strip()}", flush=True)
         return result.returncode == 0
 
     wait_until(try_rebuild, "a rebuild of the managers")
-    injector.situation_counts[f"rebuild with {len(cluster.managers) - erased_count} surviving managers"] += 1
-    if server:
+
+
+def rebuild_managers(injector: FaultInjector) -> None:
+    """Erases the managers, often during the changes after a server's fault. Otherwise it counts as outage time."""
+    start, servers = (
+        get_time(),
+        injector.random.sample(injector.cluster.servers, injector.random.randint(0, 1)),
+    )
+    with ThreadPoolExecutor(1) as executor:
+        schedules = [[injector.draw_fault(server, TRANSIENT_FAULTS, 0.1)] for server in servers]
+        faults = executor.map(injector.inject_faults, servers, schedules)
+        time.sleep(0.1)
+        erase_managers(injector)
+        list(faults)
+    recover_managers(injector.cluster)
+    if servers:
         injector.history.multiple_fault_intervals.append((start, get_time()))
