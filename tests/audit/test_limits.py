@@ -31,8 +31,9 @@ class LimitTest(unittest.TestCase):
             f"--data-dir={directory}/data",
             f"--base-port={cls.base_port}",
             f"--credentials={cls.secrets}",
-            # These clients follow no redirect, so a busy machine must not move the primary.
-            "--server-option=min-eviction-timeout=120",
+            # These clients follow no redirect. On a busy machine, a reply of 64 MiB takes over 120 ms.
+            "--server-option=min-eviction-timeout=5000",
+            "--server-option=max-eviction-timeout=5000",
         ]
         cls.enterClassContext(run_subcommand("dev", "--json", "--servers=3", "--partitions=1", *options))
         cls.proxy = f"127.0.0.1:{cls.base_port + 200}"
