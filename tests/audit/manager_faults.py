@@ -1,5 +1,6 @@
 """Episodes that follow the procedures for managers in docs/operations.md."""
 
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +14,8 @@ def move_manager(cluster: Cluster, manager: Node) -> str:
     """Gives `manager` another address in the command of every node, and returns the old address."""
     old_address, manager.address = manager.address, cluster.spare_manager_address
     cluster.spare_manager_address = old_address
+    # A manager refuses a directory from another address, so no roll-back may restore this one.
+    shutil.rmtree(manager.directory.with_suffix(".old"), ignore_errors=True)
     for node in cluster.nodes:
         node.command = [argument.replace(old_address, manager.address) for argument in node.command]
     return old_address
