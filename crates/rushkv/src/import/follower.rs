@@ -23,6 +23,8 @@ use super::tracker::{Effect, KeyHash, Tracker, hash_key, may_have_expired, read_
 use super::{Import, POLL_INTERVAL};
 
 const STREAM_BYTES_PER_ROUND: u64 = 8 << 20;
+/// Larger rounds put more reads into each batch. Before the cut-over they would raise the lag and the source's load.
+const CUT_OVER_KEYS_PER_ROUND: usize = 1 << 16;
 
 /// Until the cut-over, copies pause for this multiple of the time that they took, which bounds the source's load.
 const COPY_PAUSE_FACTOR: u32 = 3;
@@ -64,6 +66,8 @@ pub struct Follower {
     operations: Vec<Operation>,
     /// The cursor of the verification's scan, while that is unfinished.
     scan_cursor: Option<Vec<u8>>,
+    /// The samples that the next round compares.
+    scanned_samples: Vec<Sample>,
     status: Status,
     key_hashes: HashSet<KeyHash>,
     differences: Findings,
@@ -71,14 +75,14 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// Loads `snapshot`, which `link` continues.
-    pub fn load_snapshot(
+    /// Reads the deadlines in `snapshot`, which `link` continues. The caller loads its keys.
+    pub fn from_snapshot(
         import: &'static Import,
         (shard, source, link): (Shard, Source, Arc<Link>),
         snapshot: &Snapshot,
     ) -> anyhow::Result<Self> {
-        let (mut target, mut tracker) = (Target::connect(import)?, Tracker::default());
-        snapshot.load_keys(&mut target, |entry, unsupported_cause| {
+        let (target, mut tracker) = (Target::connect(import)?, Tracker::default());
+        snapshot.visit_entries(|entry, unsupported_cause| {
             tracker.record_copy(&entry.key, entry.expires_at, unsupported_cause);
             shard.require_key(&entry.key)
         })?;
@@ -95,6 +99,7 @@ impl Follower {
             selected_database: 0,
             operations: Vec::new(),
             scan_cursor: Some(b"0".into()),
+            scanned_samples: Vec::new(),
             status: Status::new(),
             key_hashes: HashSet::new(),
             differences: Findings::default(),
@@ -108,38 +113,45 @@ impl Follower {
 
     /// Follows the source until `control` says to stop. `index` is that of this follower's status.
     pub fn follow_source(mut self, control: &Control, index: usize) -> anyhow::Result<Outcome> {
-        let mut copy_at = Instant::now();
+        let (mut copy_at, mut scanner) = (Instant::now(), self.source.duplicate_client());
         while !control.is_stopped() {
             if control.is_cutting_over() && !self.status.is_cutting_over {
                 self.start_cut_over();
             }
             let (started_at, end_offset) = (Instant::now(), self.source.fetch_offset()?);
-            self.replay_stream(end_offset, VecDeque::new())?;
-            self.status.current_at = started_at;
-            self.status.stale_count = self.tracker.get_stale_count();
-            self.status.is_verified = self.scan_cursor.is_none();
-            control.publish_status(index, self.status);
-
-            let (mut samples, sampled_at) = (VecDeque::new(), Instant::now());
-            if self.status.is_cutting_over || sampled_at >= copy_at {
+            let comparisons = self.scanned_samples.drain(..);
+            let mut samples: VecDeque<_> = comparisons.map(|sample| (sample, Purpose::Comparison)).collect();
+            if self.status.is_cutting_over || started_at >= copy_at {
                 let keys = self.tracker.take_stale_keys(self.source.sample_count);
                 let copies = self.source.fetch_samples(keys)?;
                 samples.extend(copies.into_iter().map(|sample| (sample, Purpose::Copy)));
-                copy_at = Instant::now() + sampled_at.elapsed() * COPY_PAUSE_FACTOR;
+                copy_at = Instant::now() + started_at.elapsed() * COPY_PAUSE_FACTOR;
             }
-            if let Some(cursor) = &self.scan_cursor {
-                let (cursor, keys) = self.source.scan_keys(cursor)?;
-                self.scan_cursor = (cursor != b"0").then_some(cursor);
-                samples.extend(
-                    self.source.fetch_samples(keys)?.into_iter().map(|sample| (sample, Purpose::Comparison)),
-                );
-            }
-            match samples.back() {
-                Some((sample, _)) => self.replay_stream(sample.offset, samples)?,
-                None if self.scan_cursor.is_none() => std::thread::sleep(POLL_INTERVAL),
-                None => {}
+            let end_offset = samples.back().map_or(0, |(sample, _)| sample.offset).max(end_offset);
+            let is_idle = samples.is_empty() && self.scan_cursor.is_none();
+            // The scan starts after `end_offset` was read, so the replay passes none of its samples.
+            std::thread::scope(|scope| {
+                let min_key_count = if self.status.is_cutting_over { CUT_OVER_KEYS_PER_ROUND } else { 0 };
+                let scanner = &mut scanner;
+                let scan = self.scan_cursor.take();
+                let scan =
+                    scan.map(|cursor| scope.spawn(move || scanner.scan_samples(cursor, min_key_count)));
+                self.replay_stream(end_offset, samples)?;
+                if let Some(scan) = scan {
+                    (self.scanned_samples, self.scan_cursor) =
+                        scan.join().expect("a panic aborts the process")?;
+                }
+                anyhow::Ok(())
+            })?;
+            self.status.current_at = started_at;
+            self.status.stale_count = self.tracker.get_stale_count();
+            self.status.is_verified = self.scan_cursor.is_none() && self.scanned_samples.is_empty();
+            control.publish_status(index, self.status);
+            if is_idle {
+                std::thread::sleep(POLL_INTERVAL);
             }
         }
+        self.source.require_no_promotion()?;
         let (mut key_counts, mut unsupported) =
             (self.source.count_keys()?, self.tracker.list_unsupported_keys());
         let key_count = key_counts.remove(&self.import.get_database()).unwrap_or(0);
@@ -155,6 +167,7 @@ impl Follower {
         self.tracker.start_cut_over();
         if !self.import.options.skip_final_verification {
             (self.scan_cursor, self.status.compared_count) = (Some(b"0".into()), 0);
+            self.scanned_samples.clear();
         }
     }
 

@@ -28,7 +28,7 @@ pub struct Link {
     spool: File,
     start_offset: u64,
     received_offset: AtomicU64,
-    /// The offset that the source is told, so that `WAIT` never counts a write that the cluster lacks.
+    /// Bounds the offset that the source is told, so that `WAIT` never counts a write that the cluster lacks.
     applied_offset: AtomicU64,
     failure: OnceLock<String>,
 }
@@ -92,7 +92,9 @@ impl Link {
             connection.input.clear();
             if Instant::now() >= acknowledge_at {
                 acknowledge_at = Instant::now() + ACKNOWLEDGEMENT_INTERVAL;
-                let offset = self.applied_offset.load(Ordering::Relaxed).to_string();
+                // `FAILOVER` would make the source a replica of the import if that acknowledged the last byte.
+                // `WAIT` is not affected, because it appends `REPLCONF GETACK` to the stream.
+                let offset = self.applied_offset.load(Ordering::Relaxed).saturating_sub(1).to_string();
                 if let Err(error) = connection.send_command(&["REPLCONF", "ACK", &offset]) {
                     return Ok(error);
                 }

@@ -10,7 +10,7 @@ use signal_hook::consts::SIGINT;
 
 use super::follower::Follower;
 use super::link::Link;
-use super::snapshot::Snapshot;
+use super::snapshot::{Snapshot, SnapshotPart};
 use super::source::{Shard, Source};
 use super::{INCOMPLETE, Import};
 use crate::admin::format_bytes;
@@ -138,14 +138,15 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
     let Some(inventory) = import.inspect_snapshots(&snapshots)? else { return Ok(()) };
 
     let links: Vec<_> = inputs.iter().map(|(_, _, link)| link.clone()).collect();
-    let load_snapshot =
-        move |(input, snapshot): (_, Arc<Snapshot>)| Follower::load_snapshot(import, input, &snapshot);
-    let followers = import.run_counted_stage(
-        "loading",
-        inventory.key_count,
-        inputs.into_iter().zip(snapshots),
-        load_snapshot,
-    );
+    let parts = SnapshotPart::split_snapshots(&snapshots);
+    let create_follower =
+        move |(input, snapshot): (_, Arc<Snapshot>)| Follower::from_snapshot(import, input, &snapshot);
+    let describe_progress = |_| Ok("reading the expiry times".to_owned());
+    let followers = import.run_stage(inputs.into_iter().zip(snapshots), create_follower, describe_progress);
+    let followers = followers.context("nothing was imported")?;
+    import
+        .run_counted_stage("loading", inventory.key_count, parts, SnapshotPart::load_keys)
+        .context(INCOMPLETE)?;
     let check_topology = |current_shards| {
         ensure!(current_shards == shards, "the source has been resharded or has failed over");
         Ok(())
@@ -159,7 +160,7 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
         // The followers decide whether an unreachable source is fatal.
         discover_shards().map_or_else(|error| if is_final { Err(error) } else { Ok(()) }, check_topology)
     };
-    follow_shards(import, followers.context(INCOMPLETE)?, &links, poll_topology)
+    follow_shards(import, followers, &links, poll_topology)
 }
 
 fn follow_shards(

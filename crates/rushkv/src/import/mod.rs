@@ -1,6 +1,6 @@
 //! `rushkv import`: copies the data of Redis or Valkey into an empty cluster. See `journal/import.md`.
 //!
-//! Each file or source primary has one thread with blocking I/O, and its own native client. The threads are not
+//! Each part of a snapshot, and each source primary, has one thread with blocking I/O, and its own native client. The threads are not
 //! scoped, so that the first error ends the process without waiting for the others.
 
 mod changes;
@@ -26,7 +26,7 @@ use rushkv_client::ClientOptions;
 use tokio::runtime::Runtime;
 
 use self::findings::Findings;
-use self::snapshot::{Inventory, Snapshot};
+use self::snapshot::{Inventory, Snapshot, SnapshotPart};
 use self::target::Target;
 use self::tracker::{KeyHash, hash_key};
 use crate::admin::Progress;
@@ -75,7 +75,7 @@ struct Import {
 
 /// Runs `rushkv import`.
 pub fn run_import(options: ImportOptions) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let import: &Import = Box::leak(Box::new(Import { options, runtime, progress_count: AtomicU64::new(0) }));
     import.require_empty_cluster()?;
     match &import.options.source {
@@ -89,13 +89,15 @@ fn import_files(import: &'static Import) -> anyhow::Result<()> {
     let snapshots = snapshots.collect::<anyhow::Result<Vec<_>>>()?;
     let Some(inventory) = import.inspect_snapshots(&snapshots)? else { return Ok(()) };
     let key_count = inventory.key_count;
-    let load_file =
-        move |snapshot: Arc<Snapshot>| snapshot.load_keys(&mut Target::connect(import)?, |_, _| Ok(()));
-    import.run_counted_stage("loading", key_count, snapshots.clone(), load_file).context(INCOMPLETE)?;
+    let parts = SnapshotPart::split_snapshots(&snapshots);
+    import
+        .run_counted_stage("loading", key_count, parts.clone(), SnapshotPart::load_keys)
+        .context(INCOMPLETE)?;
 
-    let verify_file = move |snapshot: Arc<Snapshot>| snapshot.verify_keys(&mut Target::connect(import)?);
-    let (key_hashes, differences): (_, Vec<_>) =
-        import.run_counted_stage("verifying", key_count, snapshots, verify_file)?.into_iter().unzip();
+    let (key_hashes, differences): (_, Vec<_>) = import
+        .run_counted_stage("verifying", key_count, parts, SnapshotPart::verify_keys)?
+        .into_iter()
+        .unzip();
     import.require_no_differences(Some(key_hashes), differences.into_iter().sum())?;
     println!("imported and verified {key_count} keys, of which {} had expired", inventory.expired_count);
     Ok(())

@@ -3,10 +3,12 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use memmap2::Mmap;
 use rushkv_rdb::{Entry, FileReader, Record};
+use rushkv_types::compute_slot;
 
 use super::Import;
 use super::findings::Findings;
@@ -17,6 +19,9 @@ use super::tracker::{KeyHash, hash_key, may_have_expired, read_wall_time};
 /// The cause of a key that fails its verification.
 pub const DIFFERENT_KEY: &str = "missing, or with another value or expiry time";
 const VERIFIED_KEYS_PER_ROUND: usize = 1 << 17;
+/// Each thread decodes its whole snapshot, which takes about a fifth of the time of sending it.
+const MIN_THREAD_COUNT: usize = 4;
+const KEYS_PER_PROGRESS_UPDATE: usize = 64;
 
 /// Returns the cause of a key in `database`, which is not imported.
 pub fn describe_other_database(database: impl std::fmt::Display) -> String {
@@ -84,14 +89,13 @@ impl Snapshot {
     }
 
     /// Visits the keys of the imported database, each with the cause if it is unsupported.
-    fn visit_entries<'a>(
+    pub fn visit_entries<'a>(
         &'a self,
         mut visit: impl FnMut(Entry<'a>, Option<String>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.visit_records(|record| match record {
             Record::Key(database, entry) if database == self.import.get_database() => {
                 let cause = find_unsupported_cause(&entry);
-                self.import.add_progress(cause.is_none().into());
                 visit(entry, cause)
             }
             _ => Ok(()),
@@ -126,23 +130,58 @@ impl Snapshot {
         })?;
         Ok(inventory)
     }
+}
 
-    /// Writes the supported keys, and calls `observe` with each key and the cause if it is unsupported.
-    pub fn load_keys(
-        &self,
-        target: &mut Target,
-        mut observe: impl FnMut(&Entry<'_>, Option<String>) -> anyhow::Result<()>,
+/// The keys of a snapshot whose slots have one remainder. One thread loads or verifies them.
+#[derive(Clone)]
+pub struct SnapshotPart {
+    snapshot: Arc<Snapshot>,
+    index: usize,
+    part_count: usize,
+}
+
+impl SnapshotPart {
+    /// Divides `snapshots` into at least [`MIN_THREAD_COUNT`] parts.
+    pub fn split_snapshots(snapshots: &[Arc<Snapshot>]) -> Vec<Self> {
+        let part_count = MIN_THREAD_COUNT.div_ceil(snapshots.len());
+        let split_snapshot = |snapshot| {
+            (0..part_count).map(move |index| Self { snapshot: Arc::clone(snapshot), index, part_count })
+        };
+        snapshots.iter().flat_map(split_snapshot).collect()
+    }
+
+    fn connect_target(&self) -> anyhow::Result<Target> {
+        Ok(Target::connect(self.snapshot.import)?.divide_queue_limits(self.part_count))
+    }
+
+    /// Visits the supported keys.
+    fn visit_entries<'a>(
+        &'a self,
+        mut visit: impl FnMut(Entry<'a>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.visit_entries(|entry, cause| {
-            let is_supported = cause.is_none();
-            observe(&entry, cause)?;
-            if is_supported { target.write_entry(&entry) } else { Ok(()) }
-        })?;
+        let mut key_count = 0;
+        self.snapshot.visit_entries(|entry, cause| {
+            if cause.is_some() || usize::from(compute_slot(&entry.key)) % self.part_count != self.index {
+                return Ok(());
+            }
+            key_count += 1;
+            if key_count % KEYS_PER_PROGRESS_UPDATE == 0 {
+                self.snapshot.import.add_progress(KEYS_PER_PROGRESS_UPDATE);
+            }
+            visit(entry)
+        })
+    }
+
+    /// Writes the supported keys.
+    pub fn load_keys(self) -> anyhow::Result<()> {
+        let mut target = self.connect_target()?;
+        self.visit_entries(|entry| target.write_entry(&entry))?;
         target.finish_commands().map(drop)
     }
 
     /// Compares the supported keys with the cluster. Returns their hashes, and those that differ.
-    pub fn verify_keys(&self, target: &mut Target) -> anyhow::Result<(HashSet<KeyHash>, Findings)> {
+    pub fn verify_keys(self) -> anyhow::Result<(HashSet<KeyHash>, Findings)> {
+        let (target, round_size) = (&mut self.connect_target()?, VERIFIED_KEYS_PER_ROUND / self.part_count);
         let (mut key_hashes, mut differences, mut round) = (HashSet::new(), Findings::default(), Vec::new());
         let mut finish_round =
             |target: &mut Target, round: &mut Vec<(rushkv_rdb::Bytes<'_>, Option<i64>)>| {
@@ -154,12 +193,10 @@ impl Snapshot {
                 key_hashes.extend(round.drain(..).map(|(key, _)| hash_key(&key)));
                 Ok(())
             };
-        self.visit_entries(|entry, cause| {
-            if cause.is_none() {
-                target.check_entry(&entry, round.len())?;
-                round.push((entry.key, entry.expires_at));
-            }
-            if round.len() == VERIFIED_KEYS_PER_ROUND { finish_round(target, &mut round) } else { Ok(()) }
+        self.visit_entries(|entry| {
+            target.check_entry(&entry, round.len())?;
+            round.push((entry.key, entry.expires_at));
+            if round.len() == round_size { finish_round(target, &mut round) } else { Ok(()) }
         })?;
         finish_round(target, &mut round)?;
         Ok((key_hashes, differences))

@@ -1,6 +1,6 @@
 //! Ordinary connections to the source: its topology, its replication offset, and the values of its keys.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::ops::RangeInclusive;
@@ -23,6 +23,8 @@ const READ_BYTES: usize = 256 << 10;
 /// The targets for one request for samples. The source buffers all its replies.
 const MAX_SAMPLE_COUNT: usize = 2000;
 const MAX_SAMPLE_BYTES: usize = 8 << 20;
+/// The source reads about this many pipelined samples at once anyway, so a transaction blocks it no longer.
+const KEYS_PER_TRANSACTION: usize = 64;
 
 /// One primary of the source.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,7 +37,7 @@ impl Shard {
     /// Returns the primaries of the source that has a node at `address`.
     pub fn discover_all(address: &str, config: &ClientConfig) -> anyhow::Result<Vec<Self>> {
         let mut connection = Connection::open(address, config)?;
-        if connection.fetch_info("cluster")?.get("cluster_enabled").is_none_or(|value| value != "1") {
+        if !connection.is_cluster_enabled()? {
             return Ok(vec![Self {
                 address: address.to_owned(),
                 slot_ranges: vec![0..=(SLOT_COUNT - 1) as Slot],
@@ -47,10 +49,9 @@ impl Shard {
             let [host, port, ..] = primary.as_array()? else { return None };
             let host = str::from_utf8(host.as_bytes().unwrap_or_default()).ok()?;
             let host = if host.is_empty() { get_host(address) } else { host };
-            let host = if host.contains(':') { format!("[{host}]") } else { host.to_owned() };
             let slots =
                 Slot::try_from(first.as_integer()?).ok()?..=Slot::try_from(last.as_integer()?).ok()?;
-            Some((format!("{host}:{}", port.as_integer()?), slots))
+            Some((format_address(host, port.as_integer()?), slots))
         };
         let (mut ranges, mut slot_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for range in reply.as_array().unwrap_or_default() {
@@ -83,6 +84,10 @@ fn get_host(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
+fn format_address(host: &str, port: impl std::fmt::Display) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
 /// Repeats `attempt` while it fails with an I/O error, for at most [`RECONNECT_TIMEOUT`].
 pub fn retry_connection<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let deadline = Instant::now() + RECONNECT_TIMEOUT;
@@ -90,6 +95,9 @@ pub fn retry_connection<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> an
         match attempt() {
             Err(error) if error.is::<io::Error>() && Instant::now() < deadline => {
                 std::thread::sleep(RECONNECT_INTERVAL)
+            }
+            Err(error) if error.is::<io::Error>() => {
+                return Err(error.context(format!("it has been unreachable for {RECONNECT_TIMEOUT:?}")));
             }
             result => return result,
         }
@@ -190,6 +198,10 @@ impl Connection {
         Ok(reply)
     }
 
+    fn is_cluster_enabled(&mut self) -> anyhow::Result<bool> {
+        Ok(self.fetch_info("cluster")?.get("cluster_enabled").is_some_and(|value| value == "1"))
+    }
+
     fn fetch_info(&mut self, section: &str) -> anyhow::Result<BTreeMap<String, String>> {
         let reply = self.execute_command(&["INFO", section])?;
         let text = String::from_utf8_lossy(reply.as_bytes().unwrap_or_default());
@@ -223,7 +235,11 @@ pub struct Source {
     config: ClientConfig,
     database: usize,
     run_id: Option<String>,
+    /// In a Redis Cluster, a transaction must stay within one slot.
+    is_cluster: bool,
     connection: Option<Connection>,
+    /// Every replica that the primary has listed.
+    replica_addresses: BTreeSet<String>,
     /// How many keys to sample at once. It follows the size of recent samples.
     pub sample_count: usize,
     /// The first index, last index and step of the keys of commands, or `None` if they depend on the arguments.
@@ -239,13 +255,29 @@ impl Source {
             config,
             database,
             run_id: None,
+            is_cluster: false,
             connection: None,
+            replica_addresses: BTreeSet::new(),
             sample_count: 1,
             key_positions,
         };
         source.connection = Some(source.open_connection()?);
+        source.is_cluster = source.run_query(Connection::is_cluster_enabled)?;
         source.fetch_offset()?;
         Ok(source)
+    }
+
+    /// Returns a second client of the same process.
+    pub fn duplicate_client(&self) -> Self {
+        Self {
+            address: self.address.clone(),
+            config: self.config.clone(),
+            run_id: self.run_id.clone(),
+            connection: None,
+            replica_addresses: BTreeSet::new(),
+            key_positions: HashMap::new(),
+            ..*self
+        }
     }
 
     fn open_connection(&mut self) -> anyhow::Result<Connection> {
@@ -274,38 +306,69 @@ impl Source {
 
     /// Returns the offset that follows every finished write.
     pub fn fetch_offset(&mut self) -> anyhow::Result<u64> {
-        parse_offset(&self.run_query(|connection| connection.execute_command(&["ROLE"]))?)
+        let role = self.run_query(|connection| connection.execute_command(&["ROLE"]))?;
+        self.replica_addresses.extend(parse_replica_addresses(&role));
+        parse_offset(&role)
+    }
+
+    /// Fails if a replica of this primary has become a primary. This one may not know, and then only appears idle.
+    pub fn require_no_promotion(&mut self) -> anyhow::Result<()> {
+        let role = self.run_query(|connection| connection.execute_command(&["ROLE"]))?;
+        let mut info = self.run_query(|connection| connection.fetch_info("replication"))?;
+        let replication_id = info.remove("master_replid").context("INFO lacks master_replid")?;
+        self.replica_addresses.extend(parse_replica_addresses(&role));
+        for address in &self.replica_addresses {
+            let connection = Connection::open(address, &self.config);
+            match connection.and_then(|mut connection| connection.fetch_info("replication")) {
+                // A promoted replica, and each replica that follows it, keeps the previous id as its second.
+                Ok(info) => ensure!(
+                    info.get("master_replid2") != Some(&replication_id),
+                    "it has failed over: its replica {address} has left it for a new primary, or has become one"
+                ),
+                Err(error) => eprintln!(
+                    "warning: source {}: cannot exclude a failover to its former replica {address}: {error:#}",
+                    self.address
+                ),
+            }
+        }
+        Ok(())
     }
 
     /// Reads each of `keys` atomically with the offset. The offsets ascend.
-    pub fn fetch_samples(&mut self, keys: Vec<Vec<u8>>) -> anyhow::Result<Vec<Sample>> {
-        const COMMANDS_PER_KEY: usize = 5;
-
-        let mut requests = Vec::new();
-        for key in &keys {
-            let commands: [&[&[u8]]; COMMANDS_PER_KEY] =
-                [&[b"MULTI"], &[b"DUMP", key], &[b"PEXPIRETIME", key], &[b"ROLE"], &[b"EXEC"]];
-            commands.iter().for_each(|arguments| encode_request(&mut requests, arguments));
-        }
-        let replies = self
-            .run_query(|connection| connection.exchange_requests(&requests, COMMANDS_PER_KEY * keys.len()))?;
-        replies.iter().try_for_each(check_reply).context("cannot read a key")?;
-        let results = replies.into_iter().skip(COMMANDS_PER_KEY - 1).step_by(COMMANDS_PER_KEY);
-        let parse_sample = |(key, result): (Vec<u8>, Reply<'_>)| {
-            let (payload, deadline, role) = match result.as_array() {
-                Some([payload @ (Reply::Bulk(_) | Reply::Null), Reply::Integer(deadline), role]) => {
-                    (payload.as_bytes().map(<[u8]>::to_vec), *deadline, role)
-                }
-                _ => bail!("the reply of DUMP for {} is malformed", quote_key(&key)),
-            };
-            Ok(Sample {
-                offset: parse_offset(role)?,
-                key,
-                payload,
-                expires_at: (deadline >= 0).then_some(deadline),
-            })
+    pub fn fetch_samples(&mut self, mut keys: Vec<Vec<u8>>) -> anyhow::Result<Vec<Sample>> {
+        let (mut requests, mut reply_count) = (Vec::new(), 0);
+        let mut push_request = |arguments: &[&[u8]]| {
+            encode_request(&mut requests, arguments);
+            reply_count += 1;
         };
-        let samples = keys.into_iter().zip(results).map(parse_sample).collect::<anyhow::Result<Vec<_>>>()?;
+        let find_slot = |key: &Vec<u8>| self.is_cluster.then(|| compute_slot(key));
+        keys.sort_by_cached_key(find_slot);
+        let slot_groups = keys.chunk_by(|first, second| find_slot(first) == find_slot(second));
+        for group in slot_groups.flat_map(|keys| keys.chunks(KEYS_PER_TRANSACTION)) {
+            push_request(&[b"MULTI"]);
+            push_request(&[b"ROLE"]);
+            for key in group {
+                push_request(&[b"DUMP", key]);
+                push_request(&[b"PEXPIRETIME", key]);
+            }
+            push_request(&[b"EXEC"]);
+        }
+        let replies = self.run_query(|connection| connection.exchange_requests(&requests, reply_count))?;
+        replies.iter().try_for_each(check_reply).context("cannot read a key")?;
+        let (key_count, mut keys) = (keys.len(), keys.into_iter());
+        let mut samples = Vec::with_capacity(key_count);
+        for (role, results) in replies.iter().filter_map(|reply| reply.as_array()?.split_first()) {
+            let offset = parse_offset(role)?;
+            for (result, key) in results.chunks(2).zip(&mut keys) {
+                let [payload @ (Reply::Bulk(_) | Reply::Null), Reply::Integer(deadline)] = result else {
+                    bail!("the reply of DUMP for {} is malformed", quote_key(&key))
+                };
+                let (payload, expires_at) =
+                    (payload.as_bytes().map(<[u8]>::to_vec), (*deadline >= 0).then_some(*deadline));
+                samples.push(Sample { offset, key, payload, expires_at });
+            }
+        }
+        ensure!(samples.len() == key_count, "it has returned {} of {key_count} keys", samples.len());
         let payload_bytes = samples.iter().flat_map(|sample| &sample.payload).map(Vec::len).sum();
         if let Some(fitting_count) = (MAX_SAMPLE_BYTES * samples.len()).checked_div(payload_bytes) {
             self.sample_count = fitting_count.clamp(1, MAX_SAMPLE_COUNT.min(2 * self.sample_count));
@@ -315,8 +378,28 @@ impl Source {
         Ok(samples)
     }
 
+    /// Samples the keys from `cursor` on: one page, and more until there are `min_key_count` or they are large.
+    /// Returns them with the next cursor, which is `None` at the end.
+    pub fn scan_samples(
+        &mut self,
+        mut cursor: Vec<u8>,
+        min_key_count: usize,
+    ) -> anyhow::Result<(Vec<Sample>, Option<Vec<u8>>)> {
+        let (mut samples, mut payload_bytes) = (Vec::new(), 0);
+        loop {
+            let keys;
+            (cursor, keys) = self.scan_keys(&cursor)?;
+            let page = self.fetch_samples(keys)?;
+            payload_bytes += page.iter().flat_map(|sample| &sample.payload).map(Vec::len).sum::<usize>();
+            samples.extend(page);
+            if cursor == b"0" || samples.len() >= min_key_count || payload_bytes >= MAX_SAMPLE_BYTES {
+                return Ok((samples, (cursor != b"0").then_some(cursor)));
+            }
+        }
+    }
+
     /// Returns the next cursor, which is `0` at the end, and about `sample_count` keys.
-    pub fn scan_keys(&mut self, cursor: &[u8]) -> anyhow::Result<(Vec<u8>, Vec<Vec<u8>>)> {
+    fn scan_keys(&mut self, cursor: &[u8]) -> anyhow::Result<(Vec<u8>, Vec<Vec<u8>>)> {
         let count = self.sample_count.to_string();
         let reply = self.run_query(|connection| {
             connection.execute_command(&[b"SCAN", cursor, b"COUNT", count.as_bytes()])
@@ -373,6 +456,17 @@ fn parse_key_positions(reply: &Reply<'_>) -> Option<[i64; 3]> {
 fn parse_offset(role: &Reply<'_>) -> anyhow::Result<u64> {
     match role.as_array() {
         Some([name, Reply::Integer(offset), ..]) if name.as_bytes() == Some(b"master") => Ok(*offset as u64),
-        _ => bail!("it is not a primary"),
+        _ => bail!("it is not a primary: it is a replica, or has failed over"),
     }
+}
+
+/// Returns the replicas in a primary's reply to `ROLE`, without those that have no port, such as an import.
+fn parse_replica_addresses(role: &Reply<'_>) -> Vec<String> {
+    let Some([_, _, replicas]) = role.as_array() else { return Vec::new() };
+    let parse_address = |replica: &Reply<'_>| {
+        let [host, port, ..] = replica.as_array()? else { return None };
+        let [host, port] = [host.as_bytes()?, port.as_bytes()?].map(String::from_utf8_lossy);
+        (port != "0").then(|| format_address(&host, port))
+    };
+    replicas.as_array().unwrap_or_default().iter().filter_map(parse_address).collect()
 }

@@ -36,6 +36,8 @@ pub struct Target {
     pipeline: Pipeline<Expectation>,
     /// The size of the queued commands and of their expected replies.
     queued_bytes: usize,
+    /// The number of targets that share the limits of one queue.
+    limit_divisor: usize,
     failed_tags: Vec<Tag>,
     buffer: Vec<u8>,
 }
@@ -48,7 +50,12 @@ impl Target {
         (config.settings.call_timeout, config.settings.max_queue_delay) = (CALL_TIMEOUT, Duration::MAX);
         let client = import.runtime.block_on(async { Client::new(config) });
         let (pipeline, queued_bytes, failed_tags, buffer) = Default::default();
-        Ok(Self { import, client, pipeline, queued_bytes, failed_tags, buffer })
+        Ok(Self { import, client, pipeline, queued_bytes, limit_divisor: 1, failed_tags, buffer })
+    }
+
+    /// Adapts the queue to a caller that uses one slot in `limit_divisor`.
+    pub fn divide_queue_limits(self, limit_divisor: usize) -> Self {
+        Self { limit_divisor, ..self }
     }
 
     /// Queues a command whose keys are in the slot of `key`.
@@ -64,7 +71,9 @@ impl Target {
             if let Expectation::Reply(_, reply) = &expectation { Some(reply.len()) } else { None };
         self.queued_bytes += self.buffer.len() + reply_bytes.unwrap_or(0);
         self.pipeline.push_step(compute_slot(key), reply_bytes.is_none(), &self.buffer, expectation);
-        if self.pipeline.get_step_count() >= MAX_QUEUED_COUNT || self.queued_bytes >= MAX_QUEUED_BYTES {
+        if self.pipeline.get_step_count() >= MAX_QUEUED_COUNT / self.limit_divisor
+            || self.queued_bytes >= MAX_QUEUED_BYTES / self.limit_divisor
+        {
             self.execute_queue()?;
         }
         Ok(())

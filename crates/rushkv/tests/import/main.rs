@@ -5,6 +5,7 @@ mod common;
 #[allow(dead_code, reason = "these tests use a part of the proxy's harness")]
 #[path = "../proxy/support.rs"]
 mod proxy;
+mod source_faults;
 mod support;
 
 use std::io::Write;

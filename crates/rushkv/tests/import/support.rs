@@ -30,7 +30,17 @@ pub struct Valkey {
 impl Valkey {
     /// Starts `VALKEY_SERVER`, or `valkey-server` from `PATH`, with `options`.
     pub fn start(options: &str) -> Self {
-        let (directory, port) = (tempfile::tempdir().unwrap(), find_free_port());
+        Self::start_process(tempfile::tempdir().unwrap(), find_free_port(), options)
+    }
+
+    /// Kills the process, and starts another with the same port and files.
+    pub fn restart_process(self) -> Self {
+        drop(self._process);
+        std::fs::remove_file(self.directory.path().join("pid")).unwrap();
+        Self::start_process(self.directory, self.port, "")
+    }
+
+    fn start_process(directory: TempDir, port: u16, options: &str) -> Self {
         let child = Command::new(std::env::var_os("VALKEY_SERVER").unwrap_or("valkey-server".into()))
             .args(["--bind", "127.0.0.1", "--port", &port.to_string(), "--save", ""])
             .args(["--repl-diskless-sync-delay", "0", "--repl-backlog-size", "100mb", "--pidfile", "pid"])
