@@ -25,7 +25,7 @@ pub struct Command<'a> {
 
 /// Looks up the command that `arguments` start with, and checks its arity and the size limits. These are the
 /// errors that abort a transaction before it runs.
-#[inline]
+#[inline(always)]
 pub fn resolve_command<'a>(arguments: &'a [&'a [u8]]) -> Result<Command<'a>, CommandError> {
     let command = match_command(arguments)?;
     if command.spec.keys == KeyPositions::Wrapper {
@@ -37,7 +37,7 @@ pub fn resolve_command<'a>(arguments: &'a [&'a [u8]]) -> Result<Command<'a>, Com
     Ok(command)
 }
 
-#[inline]
+#[inline(always)]
 fn match_command<'a>(arguments: &'a [&'a [u8]]) -> Result<Command<'a>, CommandError> {
     let spec = arguments
         .first()
@@ -105,6 +105,9 @@ impl<'a> Command<'a> {
     /// Returns the slot of the keys, `None` if there is no key, or the `CROSSSLOT` error.
     #[inline]
     pub fn compute_slot(&self) -> Result<Option<Slot>, CommandError> {
+        if let KeyPositions::Range { first: 1, last: 1, .. } = self.spec.keys {
+            return Ok(Some(compute_slot(self.arguments[1])));
+        }
         let keys = self.get_keys();
         let mut slots = keys.iter().map(|key| compute_slot(key));
         let first_slot = slots.next();

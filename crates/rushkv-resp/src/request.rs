@@ -205,18 +205,27 @@ fn read_long_length_line(input: &[u8], reason: &'static str) -> Result<Option<(i
 /// Panics if `frame` is anything else.
 #[inline]
 pub fn split_arguments(frame: &[u8]) -> Arguments<'_> {
+    let mut arguments = Arguments::new();
+    append_arguments(&mut arguments, frame);
+    arguments
+}
+
+/// Like [`split_arguments`], but saves the move of the result.
+#[inline(always)]
+pub fn append_arguments<'a>(arguments: &mut Arguments<'a>, frame: &'a [u8]) {
     let read_length = |input: &[u8]| match read_length_line(input, "") {
         Ok(Some((value, line_bytes))) => (value as usize, line_bytes),
         _ => panic!("the frame was not validated by RequestParser"),
     };
     let (count, mut offset) = read_length(frame);
-    let mut arguments = Arguments::with_capacity(count);
+    if count > arguments.inline_size() {
+        arguments.reserve_exact(count);
+    }
     for _ in 0..count {
         let (bulk_bytes, line_bytes) = read_length(&frame[offset..]);
         arguments.push(&frame[offset + line_bytes..][..bulk_bytes]);
         offset += line_bytes + bulk_bytes + 2;
     }
-    arguments
 }
 
 /// Returns the second element of the array at the start of `input`, which is the first key of most commands,

@@ -9,7 +9,10 @@
 //! resumes at the first step without a reply. A batch of reads leaves no record, and is therefore alone in its slot.
 //!
 //! Each batch reserves memory for its replies, and the server executes only the steps whose replies fit. The memory
-//! of a pipeline is thus bounded although reply sizes are unknown. See `journal/proxy-pipelining.md`.
+//! of a pipeline is thus bounded although reply sizes are unknown.
+//!
+//! A call costs several times as much as a step in it. A batch therefore starts only when its first step is among the
+//! oldest, the *send window*, and includes the later steps of its slot. See `journal/proxy-pipelining.md`.
 
 mod slot_queue;
 mod steps;
@@ -32,6 +35,10 @@ use crate::{CallError, Request};
 /// The bounds of a batch's share of the allowance, which it reserves even if it expects smaller replies.
 const MIN_SHARE_BYTES: usize = 256;
 const MAX_SHARE_BYTES: usize = 16 << 10;
+/// The size of the send window, in steps. It bounds the calls in flight, and the steps that finish per round trip.
+const SEND_WINDOW_STEP_COUNT: u64 = 8192;
+/// The same while the caller has further steps ready, which would join the batches that wait.
+const READ_AHEAD_WINDOW_STEP_COUNT: u64 = 128;
 /// An empty pipeline frees its tables if that of its steps is larger.
 const RETAINED_TABLE_BYTES: usize = 2 << 10;
 
@@ -52,12 +59,14 @@ pub struct Pipeline<Token> {
     sendable_steps: BinaryHeap<Reverse<(StepIndex, Slot)>>,
     batch_count: u64,
     reservations: Reservations,
+    window_step_count: u64,
 }
 
 impl<Token> Default for Pipeline<Token> {
     fn default() -> Self {
         let (queues, sendable_steps, batch_count, reservations) = Default::default();
-        Self { steps: Steps::new(), queues, sendable_steps, batch_count, reservations }
+        let window_step_count = SEND_WINDOW_STEP_COUNT;
+        Self { steps: Steps::new(), queues, sendable_steps, batch_count, reservations, window_step_count }
     }
 }
 
@@ -85,10 +94,23 @@ impl<Token> Pipeline<Token> {
 
     /// Returns false if [`Self::send_batches`] would send nothing, whatever the allowance.
     pub fn has_sendable_steps(&self) -> bool {
-        !self.sendable_steps.is_empty()
+        self.peek_sendable_step().is_some()
+    }
+
+    /// Returns the oldest entry of `sendable_steps`, if it is within the send window.
+    fn peek_sendable_step(&self) -> Option<(StepIndex, Slot)> {
+        let &Reverse((index, slot)) = self.sendable_steps.peek()?;
+        (index < self.steps.oldest_index + self.window_step_count).then_some((index, slot))
+    }
+
+    /// States whether the caller is about to add more steps. Only the oldest steps are sent meanwhile.
+    pub fn set_reading_ahead(&mut self, is_reading_ahead: bool) {
+        self.window_step_count =
+            if is_reading_ahead { READ_AHEAD_WINDOW_STEP_COUNT } else { SEND_WINDOW_STEP_COUNT };
     }
 
     /// Adds a step whose keys are in `slot`: one RESP array, or several between `MULTI` and `EXEC`.
+    #[inline(always)]
     pub fn push_step(&mut self, slot: Slot, is_write: bool, commands: &[u8], token: Token) {
         let index = self.steps.push_unanswered_step(is_write, commands, token);
         let queue = self.queues.entry(slot).or_insert_with(|| SlotQueue::new(index));
@@ -109,9 +131,10 @@ impl<Token> Pipeline<Token> {
         self.steps.push_finished_step(reply, token);
     }
 
-    /// Removes the oldest step if it is finished.
-    pub fn pop_result(&mut self) -> Option<(Token, StepResult)> {
-        self.steps.pop_result()
+    /// Passes the oldest steps to `receive` and removes them, as far as they are finished.
+    #[inline(always)]
+    pub fn drain_results(&mut self, receive: impl FnMut(&mut Token, StepResult<'_>)) {
+        self.steps.drain_results(receive);
     }
 
     /// Frees the tables of an empty pipeline that has been long.
@@ -134,12 +157,16 @@ impl<Token> Pipeline<Token> {
         let share_bytes = (allowance.total_bytes / (2 * self.get_step_count().max(1)))
             .clamp(MIN_SHARE_BYTES, MAX_SHARE_BYTES);
         let step_reply_bytes = add_headroom(self.reservations.expected_reply_bytes);
+        // The replies of later steps would use up the allowance, and the older ones could then only run one by one.
+        let end_index =
+            self.steps.oldest_index + (allowance.total_bytes / 4 * 3 / step_reply_bytes) as StepIndex;
         let mut buffer = Vec::new();
-        while let Some(&Reverse((first_index, slot))) = self.sendable_steps.peek() {
+        while let Some((first_index, slot)) = self.peek_sendable_step() {
             let free_bytes = allowance.total_bytes.saturating_sub(self.get_reply_bytes());
             let queue = self.queues.get_mut(&slot);
-            let plan =
-                queue.as_ref().and_then(|queue| queue.plan_batch(&self.steps, first_index, step_reply_bytes));
+            let plan = queue
+                .as_ref()
+                .and_then(|queue| queue.plan_batch(&self.steps, first_index..end_index, step_reply_bytes));
             let Some((queue, BatchPlan { step_count, is_write, predecessor, next_index })) = queue.zip(plan)
             else {
                 self.sendable_steps.pop();

@@ -1,11 +1,13 @@
 //! The unanswered steps of one slot: how they form batches, and what the result of a batch means for them.
 
+use std::ops::Range;
+
 use rushkv_resp::native::Predecessor;
 use rushkv_resp::{ReplyFramer, parse_integer};
 use rushkv_types::Slot;
 use smallvec::SmallVec;
 
-use super::steps::{StepBytes, StepIndex, Steps};
+use super::steps::{StepBytes, StepIndex, Steps, overwrite_bytes};
 use crate::{CallError, Cause};
 
 /// The number of steps, and of expected reply bytes, of a batch with a write. Its replies are logged.
@@ -78,11 +80,12 @@ impl SlotQueue {
         }
     }
 
-    /// Returns the batch that starts at `first_index`, if that is the first unsent step and can be sent now.
+    /// Returns the batch that starts at `first_index`, if that is the first unsent step and can be sent now. Its other
+    /// steps precede `end_index`.
     pub fn plan_batch<Token>(
         &self,
         steps: &Steps<Token>,
-        first_index: StepIndex,
+        Range { start: first_index, end: end_index }: Range<StepIndex>,
         step_reply_bytes: usize,
     ) -> Option<BatchPlan> {
         let predecessor = match self.sent_batches.last() {
@@ -100,7 +103,7 @@ impl SlotQueue {
             let (step_count, is_write) = (plan.step_count + 1, plan.is_write || step.is_write);
             let (max_step_count, max_reply_bytes) =
                 if is_write { WRITE_BATCH_LIMITS } else { READ_BATCH_LIMITS };
-            request_bytes += step.commands.len();
+            request_bytes += step.command_bytes;
             let is_within_limits = step_count <= max_step_count.min(self.max_step_count as usize)
                 && step_count * step_reply_bytes <= max_reply_bytes
                 && request_bytes <= MAX_BATCH_BYTES;
@@ -108,6 +111,9 @@ impl SlotQueue {
                 break;
             }
             plan = BatchPlan { step_count, is_write, predecessor, next_index: step.next_index };
+            if step.next_index.is_some_and(|index| index >= end_index) {
+                break;
+            }
         }
         Some(plan)
     }
@@ -145,15 +151,11 @@ impl SlotQueue {
         reply: Vec<u8>,
     ) {
         let (mut next_index, mut largest_bytes) = (Some(batch.first_index), 0);
-        let mut finish_step = |reply: StepBytes| {
-            largest_bytes = largest_bytes.max(reply.len());
-            next_index = steps.finish_step(next_index.expect("each reply has a step"), |_| Ok(reply));
-        };
         let executed_count = match parse_batch_reply(&reply, batch.step_count) {
             Some(BatchReply::Executed(lengths)) => {
-                let count = lengths.len() as u32;
-                split_replies(reply, &lengths, finish_step);
-                count
+                largest_bytes = lengths.iter().copied().max().unwrap_or(0);
+                next_index = answer_steps(steps, batch.first_index, reply, &lengths);
+                lengths.len() as u32
             }
             Some(BatchReply::TooLarge(size)) => {
                 (self.required_reply_bytes, largest_bytes) = (size, size as usize);
@@ -163,7 +165,9 @@ impl SlotQueue {
             Some(BatchReply::Refused) if batch.step_count > 1 => 0,
             // No successor can execute after this step either, because its record is absent or holds an error.
             Some(BatchReply::Refused) => {
-                finish_step(StepBytes::from_vec(reply));
+                largest_bytes = reply.len();
+                next_index =
+                    steps.answer_step(batch.first_index, |bytes| *bytes = StepBytes::from_vec(reply));
                 0
             }
             None => {
@@ -190,15 +194,15 @@ impl SlotQueue {
     fn fail_batch<Token>(&mut self, steps: &mut Steps<Token>, batch: &SentBatch, error: &CallError) {
         let (CallError::NotApplied(cause) | CallError::Uncertain(cause)) = error;
         let create_error = |is_sent_write| match is_sent_write {
-            true => Err(Box::new(error.clone())),
-            false => Err(Box::new(CallError::NotApplied(cause.clone()))),
+            true => error.clone(),
+            false => CallError::NotApplied(cause.clone()),
         };
         let mut next_index = Some(batch.first_index);
         for _ in 0..batch.step_count {
-            next_index = steps.finish_step(next_index.expect("the batch has this step"), create_error);
+            next_index = steps.fail_step(next_index.expect("the batch has this step"), create_error);
         }
         while let Some(index) = self.unsent_index.filter(|_| self.sent_batches.is_empty()) {
-            self.unsent_index = steps.finish_step(index, |_| create_error(false));
+            self.unsent_index = steps.fail_step(index, |_| create_error(false));
         }
     }
 }
@@ -235,15 +239,25 @@ fn parse_batch_reply(reply: &[u8], step_count: u32) -> Option<BatchReply> {
     }
 }
 
-/// Calls `visit` with each of the elements at the end of the encoded `array`, which have `lengths`.
-fn split_replies(mut array: Vec<u8>, lengths: &[usize], mut visit: impl FnMut(StepBytes)) {
+/// Answers the steps from `first_index` on with the elements at the end of the encoded `array`, which have `lengths`.
+/// Returns the next step of their slot.
+fn answer_steps<Token>(
+    steps: &mut Steps<Token>,
+    first_index: StepIndex,
+    mut array: Vec<u8>,
+    lengths: &[usize],
+) -> Option<StepIndex> {
     let mut offset = array.len() - lengths.iter().sum::<usize>();
     if lengths.len() == 1 {
         array.drain(..offset);
-        return visit(StepBytes::from_vec(array));
+        return steps.answer_step(first_index, |bytes| *bytes = StepBytes::from_vec(array));
     }
+    let mut next_index = Some(first_index);
     for &length in lengths {
-        visit(StepBytes::from_slice(&array[offset..][..length]));
         offset += length;
+        let reply = &array[offset - length..offset];
+        next_index = steps
+            .answer_step(next_index.expect("each reply has a step"), |bytes| overwrite_bytes(bytes, reply));
     }
+    next_index
 }

@@ -1,6 +1,10 @@
 //! The steps of a pipeline in their order. The unanswered steps of each slot also form a linked list.
+//!
+//! A step is filled, answered and read in its table entry. Moving it right after a write of its bytes would stall on
+//! store forwarding.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 
 use smallvec::SmallVec;
 
@@ -10,23 +14,46 @@ use crate::CallError;
 pub(super) type StepIndex = u64;
 pub(super) type StepBytes = SmallVec<[u8; 48]>;
 
-/// One encoded RESP reply, or the reason for having none.
-pub type StepResult = Result<StepBytes, Box<CallError>>;
+/// One encoded RESP reply, which the receiver may take, or the reason for having none.
+pub type StepResult<'a> = Result<&'a mut StepBytes, Box<CallError>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StepState {
+    Unanswered { is_write: bool },
+    Answered,
+    Failed,
+}
+
+struct Step<Token> {
+    token: Token,
+    /// The commands, and later the reply.
+    bytes: StepBytes,
+}
+
+/// The part of a step that a traversal of its slot's list reads. These are stored apart, and fit in the CPU's cache.
+#[derive(Clone, Copy)]
+struct Link {
+    /// The distance to the next step of the same slot.
+    next_distance: Option<NonZeroU32>,
+    /// The size of the commands, or `u32::MAX` if that is smaller.
+    command_bytes: u32,
+    state: StepState,
+}
 
 pub(super) struct UnansweredStep {
-    pub commands: StepBytes,
+    pub index: StepIndex,
+    pub command_bytes: usize,
     pub is_write: bool,
     /// The next step of the same slot.
     pub next_index: Option<StepIndex>,
 }
 
-enum StepState {
-    Unanswered(UnansweredStep),
-    Finished(StepResult),
-}
-
 pub(super) struct Steps<Token> {
-    entries: VecDeque<(Token, StepState)>,
+    entries: VecDeque<Step<Token>>,
+    /// One for each of `entries`.
+    links: VecDeque<Link>,
+    /// The error of each failed step.
+    errors: BTreeMap<StepIndex, Box<CallError>>,
     pub oldest_index: StepIndex,
     /// The size of the commands of the unanswered steps.
     pub request_bytes: usize,
@@ -36,7 +63,14 @@ pub(super) struct Steps<Token> {
 
 impl<Token> Steps<Token> {
     pub fn new() -> Self {
-        Self { entries: VecDeque::new(), oldest_index: 0, request_bytes: 0, reply_bytes: 0 }
+        Self {
+            entries: VecDeque::new(),
+            links: VecDeque::new(),
+            errors: BTreeMap::new(),
+            oldest_index: 0,
+            request_bytes: 0,
+            reply_bytes: 0,
+        }
     }
 
     pub fn get_step_count(&self) -> usize {
@@ -44,38 +78,58 @@ impl<Token> Steps<Token> {
     }
 
     pub fn get_table_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<(Token, StepState)>()
+        self.entries.capacity() * (size_of::<Step<Token>>() + size_of::<Link>())
     }
 
+    #[inline(always)]
+    fn push_step(&mut self, state: StepState, bytes: &[u8], token: Token) {
+        let command_bytes = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
+        self.links.push_back(Link { next_distance: None, command_bytes, state });
+        self.entries.push_back(Step { token, bytes: StepBytes::new() });
+        overwrite_bytes(&mut self.entries.back_mut().expect("a step has been added").bytes, bytes);
+    }
+
+    #[inline(always)]
     pub fn push_unanswered_step(&mut self, is_write: bool, commands: &[u8], token: Token) -> StepIndex {
         self.request_bytes += commands.len();
-        let step = UnansweredStep { commands: StepBytes::from_slice(commands), is_write, next_index: None };
-        self.entries.push_back((token, StepState::Unanswered(step)));
+        self.push_step(StepState::Unanswered { is_write }, commands, token);
         self.oldest_index + self.entries.len() as StepIndex - 1
     }
 
     pub fn push_finished_step(&mut self, reply: &[u8], token: Token) {
         self.reply_bytes += reply.len();
-        self.entries.push_back((token, StepState::Finished(Ok(StepBytes::from_slice(reply)))));
+        self.push_step(StepState::Answered, reply, token);
+    }
+
+    #[inline(always)]
+    fn get_link_mut(&mut self, index: StepIndex) -> &mut Link {
+        &mut self.links[(index - self.oldest_index) as usize]
+    }
+
+    #[inline(always)]
+    fn get_commands(&self, index: StepIndex) -> &[u8] {
+        &self.entries[(index - self.oldest_index) as usize].bytes
     }
 
     /// Makes the step `next_index` follow the unanswered step `index` in its slot.
+    #[inline(always)]
     pub fn link_steps(&mut self, index: StepIndex, next_index: StepIndex) {
-        match &mut self.entries[(index - self.oldest_index) as usize].1 {
-            StepState::Unanswered(step) => step.next_index = Some(next_index),
-            StepState::Finished(_) => panic!("step {index} is finished, but is the last of its slot"),
-        }
+        let distance = u32::try_from(next_index - index).expect("a pipeline has fewer than 2^32 steps");
+        self.get_link_mut(index).next_distance = NonZeroU32::new(distance);
     }
 
-    fn get_unanswered_step(&self, index: StepIndex) -> &UnansweredStep {
-        match &self.entries[(index - self.oldest_index) as usize].1 {
-            StepState::Unanswered(step) => step,
-            StepState::Finished(_) => panic!("step {index} is finished, but is in the list of its slot"),
-        }
+    #[inline(always)]
+    fn get_unanswered_step(&self, index: StepIndex) -> UnansweredStep {
+        let step = &self.links[(index - self.oldest_index) as usize];
+        let StepState::Unanswered { is_write } = step.state else {
+            panic!("step {index} is finished, but is in the list of its slot")
+        };
+        let next_index = step.next_distance.map(|distance| index + StepIndex::from(distance.get()));
+        UnansweredStep { index, command_bytes: step.command_bytes as usize, is_write, next_index }
     }
 
     /// Yields the unanswered step `first_index` and the later steps of its slot.
-    pub fn iter_slot_steps(&self, first_index: StepIndex) -> impl Iterator<Item = &UnansweredStep> {
+    pub fn iter_slot_steps(&self, first_index: StepIndex) -> impl Iterator<Item = UnansweredStep> {
         let mut next_index = Some(first_index);
         std::iter::from_fn(move || {
             let step = self.get_unanswered_step(next_index?);
@@ -92,35 +146,75 @@ impl<Token> Steps<Token> {
         buffer: &'a mut Vec<u8>,
     ) -> &'a [u8] {
         if step_count == 1 {
-            return &self.get_unanswered_step(first_index).commands;
+            return self.get_commands(first_index);
         }
         buffer.clear();
         self.iter_slot_steps(first_index)
             .take(step_count)
-            .for_each(|step| buffer.extend_from_slice(&step.commands));
+            .for_each(|step| buffer.extend_from_slice(self.get_commands(step.index)));
         buffer
     }
 
-    /// Stores the result that `create_result` gives for the step's `is_write`, and returns the next step of its slot.
-    pub fn finish_step(
+    /// Lets `write_reply` replace the commands of the step, and returns the next step of its slot.
+    #[inline(always)]
+    pub fn answer_step(
         &mut self,
         index: StepIndex,
-        create_result: impl FnOnce(bool) -> StepResult,
+        write_reply: impl FnOnce(&mut StepBytes),
     ) -> Option<StepIndex> {
-        let &UnansweredStep { ref commands, is_write, next_index } = self.get_unanswered_step(index);
-        self.request_bytes -= commands.len();
-        let result = create_result(is_write);
-        self.reply_bytes += result.as_ref().map_or(0, |reply| reply.len());
-        self.entries[(index - self.oldest_index) as usize].1 = StepState::Finished(result);
+        let next_index = self.get_unanswered_step(index).next_index;
+        self.get_link_mut(index).state = StepState::Answered;
+        let step = &mut self.entries[(index - self.oldest_index) as usize];
+        self.request_bytes -= step.bytes.len();
+        write_reply(&mut step.bytes);
+        self.reply_bytes += step.bytes.len();
         next_index
     }
 
-    /// Removes the oldest step if it is finished.
-    pub fn pop_result(&mut self) -> Option<(Token, StepResult)> {
-        let entry = self.entries.pop_front_if(|(_, state)| matches!(state, StepState::Finished(_)))?;
-        let (token, StepState::Finished(result)) = entry else { unreachable!("the step is finished") };
-        self.oldest_index += 1;
-        self.reply_bytes -= result.as_ref().map_or(0, |reply| reply.len());
-        Some((token, result))
+    /// Stores the error that `create_error` gives for the step's `is_write`, and returns the next step of its slot.
+    pub fn fail_step(
+        &mut self,
+        index: StepIndex,
+        create_error: impl FnOnce(bool) -> CallError,
+    ) -> Option<StepIndex> {
+        self.errors.insert(index, Box::new(create_error(self.get_unanswered_step(index).is_write)));
+        let next_index = self.answer_step(index, |bytes| *bytes = StepBytes::new());
+        self.get_link_mut(index).state = StepState::Failed;
+        next_index
+    }
+
+    /// Passes the oldest steps to `receive` and removes them, as far as they are finished.
+    #[inline(always)]
+    pub fn drain_results(&mut self, mut receive: impl FnMut(&mut Token, StepResult<'_>)) {
+        while let Some(Link { state, .. }) = self.links.front()
+            && let Some(Step { token, bytes }) = self.entries.front_mut()
+        {
+            let result = match state {
+                StepState::Unanswered { .. } => return,
+                StepState::Answered => {
+                    self.reply_bytes -= bytes.len();
+                    Ok(bytes)
+                }
+                StepState::Failed => {
+                    Err(self.errors.remove(&self.oldest_index).expect("a failed step has an error"))
+                }
+            };
+            receive(token, result);
+            self.entries.pop_front();
+            self.links.pop_front();
+            self.oldest_index += 1;
+        }
+    }
+}
+
+/// Replaces the contents of `target`, and frees its previous allocation.
+#[inline(always)]
+pub(super) fn overwrite_bytes(target: &mut StepBytes, bytes: &[u8]) {
+    if bytes.len() > target.inline_size() {
+        *target = StepBytes::from_vec(bytes.to_vec());
+    } else {
+        *target = StepBytes::from_const([0; _]);
+        target[..bytes.len()].copy_from_slice(bytes);
+        target.truncate(bytes.len());
     }
 }

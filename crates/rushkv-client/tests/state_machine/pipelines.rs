@@ -132,10 +132,10 @@ impl Caller {
                 self.pipeline.complete_batch(id, result.map(|text| (text + "\r\n").into_bytes()));
                 false
             });
-            while let Some((step, result)) = self.pipeline.pop_result() {
-                let result = result.map(|bytes| parse_reply(&bytes).unwrap().unwrap().0.into_owned());
-                self.results.push((step, result.map_err(|error| *error)));
-            }
+            self.pipeline.drain_results(|step, result| {
+                let result = result.map(|bytes| parse_reply(bytes).unwrap().unwrap().0.into_owned());
+                self.results.push((*step, result.map_err(|error| *error)));
+            });
         }
     }
 
@@ -226,10 +226,42 @@ fn unknown_reply_sizes_stay_within_the_allowance() {
     caller.check_results();
 }
 
+/// Returns the id and the step count of each batch that `pipeline` sends. Each step must have one byte.
+fn collect_batches(pipeline: &mut Pipeline<()>, total_bytes: usize) -> Vec<(BatchId, usize)> {
+    let mut batches = Vec::new();
+    pipeline.send_batches(ReplyAllowance { total_bytes, oldest_bytes: usize::MAX }, |request, id| {
+        batches.push((id, request.commands.len()));
+        None
+    });
+    batches
+}
+
+#[test]
+fn batches_wait_for_their_later_steps_while_the_caller_reads_ahead() {
+    let (mut pipeline, mut step_counts) = (Pipeline::default(), Vec::new());
+    for round_index in 0..20 {
+        (0..1_000).for_each(|slot| pipeline.push_step(slot, false, b"x", ()));
+        pipeline.set_reading_ahead(round_index < 19);
+        step_counts.extend(collect_batches(&mut pipeline, 8 << 20).iter().map(|&(_, count)| count));
+    }
+    assert_eq!(step_counts, [vec![1; 128], vec![20; 872]].concat());
+}
+
+#[test]
+fn replies_of_later_steps_leave_memory_for_the_oldest_step_of_each_slot() {
+    let (mut pipeline, total_bytes) = (Pipeline::default(), 1 << 20);
+    pipeline.push_step(0, false, b"x", ());
+    let (id, _) = collect_batches(&mut pipeline, total_bytes)[0];
+    pipeline.complete_batch(id, Ok(format!("*1\r\n+{}\r\n", "v".repeat(1_000)).into_bytes()));
+    pipeline.drain_results(|(), result| assert!(result.is_ok()));
+    (0..8_000).for_each(|index| pipeline.push_step(index % 100, false, b"x", ()));
+    assert_eq!(collect_batches(&mut pipeline, total_bytes).len(), 100);
+}
+
 #[test]
 fn random_faults_keep_each_slot_in_order_and_exactly_once() {
     let (mut chained_batch_count, mut uncertain_count, mut success_count, mut step_count) = (0, 0, 0, 0);
-    for seed in 0..100 {
+    for seed in 0..100_u64 {
         let cluster = Cluster::new(seed, |settings| {
             (settings.call_timeout, settings.expiry_margin) =
                 (Duration::from_secs(1), Duration::from_millis(100));
@@ -248,11 +280,13 @@ fn random_faults_keep_each_slot_in_order_and_exactly_once() {
                 caller.cluster.servers[random.draw_below(SERVER_COUNT as u64) as usize].reverses_frames ^=
                     true;
             }
+            caller.pipeline.set_reading_ahead(seed.is_multiple_of(5) && caller.step_count.is_multiple_of(2));
             caller.advance_time(random.draw_below(20));
         }
         for server in &mut caller.cluster.servers {
             *server = Server { routes: server.routes.clone(), ..Server::default() };
         }
+        caller.pipeline.set_reading_ahead(false);
         caller.advance_time(12_000);
         KEYS.into_iter().for_each(|key| caller.push_step(key, false));
         caller.advance_time(1_000);

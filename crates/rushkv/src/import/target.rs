@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use rushkv_client::{Client, Pipeline, ReplyAllowance};
+use rushkv_client::{Client, Pipeline, ReplyAllowance, StepResult};
 use rushkv_resp::encode_request;
 use rushkv_types::compute_slot;
 
@@ -98,19 +98,13 @@ impl Target {
             {
                 self.pipeline.complete_batch(id, result);
             }
-            while let Some((expectation, result)) = self.pipeline.pop_result() {
-                let reply = result.context("the cluster does not answer")?;
-                match (expectation, reply.strip_prefix(b"-")) {
-                    (Expectation::Required, Some(message)) => {
-                        bail!("the cluster refused a write: {}", String::from_utf8_lossy(message).trim_end())
-                    }
-                    (Expectation::Attempted(tag), Some(_)) => self.failed_tags.push(tag),
-                    (Expectation::Reply(tag, expected), _) if *expected != *reply => {
-                        self.failed_tags.push(tag)
-                    }
-                    _ => {}
+            let mut outcome = Ok(());
+            self.pipeline.drain_results(|expectation, result| {
+                if outcome.is_ok() {
+                    outcome = check_result(expectation, result).map(|tag| self.failed_tags.extend(tag));
                 }
-            }
+            });
+            outcome?;
         }
         Ok(())
     }
@@ -131,5 +125,18 @@ impl Target {
             keys.iter().try_for_each(|key| visit(self, key))?;
         }
         Ok(())
+    }
+}
+
+/// Returns the tag of `expectation` if `result` misses it.
+fn check_result(expectation: &Expectation, result: StepResult<'_>) -> anyhow::Result<Option<Tag>> {
+    let reply = result.context("the cluster does not answer")?;
+    match (expectation, reply.strip_prefix(b"-")) {
+        (Expectation::Required, Some(message)) => {
+            bail!("the cluster refused a write: {}", String::from_utf8_lossy(message).trim_end())
+        }
+        (Expectation::Attempted(tag), Some(_)) => Ok(Some(*tag)),
+        (Expectation::Reply(tag, expected), _) if **expected != **reply => Ok(Some(*tag)),
+        _ => Ok(None),
     }
 }

@@ -36,13 +36,13 @@ struct Limits {
 impl Limits {
     /// Many clients send a whole pipeline before they read, and would deadlock if the proxy stopped reading too.
     const LOW_PRESSURE: Self = Self {
-        step_count: 8192,
+        step_count: 1 << 16,
         pipeline_bytes: 8 << 20,
         output_bytes: 64 << 20,
         blocked_input_bytes: 32 << 20,
         read_bytes: CHUNK_BYTES,
     };
-    const MODERATE_PRESSURE: Self = Self { output_bytes: 1 << 20, ..Self::LOW_PRESSURE };
+    const MODERATE_PRESSURE: Self = Self { step_count: 8192, output_bytes: 1 << 20, ..Self::LOW_PRESSURE };
     const HIGH_PRESSURE: Self = Self {
         step_count: 32,
         pipeline_bytes: 16 << 10,
@@ -70,6 +70,8 @@ struct Connection<Stream> {
     account: MemoryAccount,
     /// Whether the connection may receive the rest of a large request, and is charged for it and its copy in advance.
     has_input_grant: bool,
+    /// Whether the last attempt to read filled its buffer, so that the socket probably holds more requests.
+    has_unread_input: bool,
     authentication_timer: Option<Pin<Box<Sleep>>>,
 }
 
@@ -80,8 +82,15 @@ pub async fn serve_connection(
     account: MemoryAccount,
 ) -> io::Result<()> {
     let (socket, parser) = (Socket::new(stream), RequestParser::default());
-    let mut connection =
-        Connection { socket, parser, session, account, has_input_grant: false, authentication_timer: None };
+    let mut connection = Connection {
+        socket,
+        parser,
+        session,
+        account,
+        has_input_grant: false,
+        has_unread_input: false,
+        authentication_timer: None,
+    };
     connection.serve_requests().await?;
     connection.socket.close_stream().await
 }
@@ -104,6 +113,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Box::pin(self.execute_exclusive_request(&frame)).await?;
                 continue;
             }
+            self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
             let has_reply_memory = self.send_requests();
             let is_input_finished =
                 self.session.is_closing || (self.socket.input.is_closed && stop == Stop::NeedsInput);
@@ -238,16 +248,72 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let mut has_progress = self.socket.poll_output(context)?.is_ready();
             has_progress |= self.session.requests.poll_results(context).is_ready();
             has_progress |= spare_memory.as_mut().is_some_and(|wait| wait.as_mut().poll(context).is_ready());
+            // The batches that have waited for more input must start if there is none.
+            has_progress |= std::mem::take(&mut self.has_unread_input);
             if should_read && let Poll::Ready(size) = self.socket.poll_input(context)? {
                 (read_bytes, has_progress) = (size, true);
             }
             if has_progress { Poll::Ready(io::Result::Ok(())) } else { Poll::Pending }
         })
         .await?;
+        self.has_unread_input = read_bytes == CHUNK_BYTES;
         // A long pipeline must not delay the other connections, or the sending of its own calls.
-        if read_bytes == CHUNK_BYTES {
+        if self.has_unread_input {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use rushkv_client::ClientConfig;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+    use tokio::task::LocalSet;
+    use tokio::time::{Instant, sleep, timeout};
+
+    use super::super::{Backends, MemoryBudget, ThreadMetrics};
+    use super::*;
+    use crate::frontend::Frontend;
+
+    /// Returns the client's end of an in-memory connection to a proxy that knows no server.
+    fn open_connection(requires_authentication: bool) -> DuplexStream {
+        let (address, cluster) = (([127, 0, 0, 1], 0).into(), ClientConfig::new(Vec::new()));
+        let backends = Backends::new(&Frontend { address, cluster, tls: None, requires_authentication });
+        let session = Session::new(1, Rc::new(backends), Rc::new(ThreadMetrics::new(None)), false);
+        let (client, stream) = tokio::io::duplex(CHUNK_BYTES);
+        MemoryBudget::new(256 << 20)
+            .spawn_connection(1, |account| serve_connection(stream, session, account));
+        client
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unauthenticated_connection_is_closed_after_30_seconds_despite_requests() {
+        let test = async {
+            let (mut client, start_time, mut replies) =
+                (open_connection(true), Instant::now(), String::new());
+            for _ in 0..2 {
+                sleep(Duration::from_secs(14)).await;
+                client.write_all(b"PING\r\n").await.unwrap();
+            }
+            timeout(Duration::from_secs(3600), client.read_to_string(&mut replies)).await.unwrap().unwrap();
+            assert_eq!(replies, "-NOAUTH Authentication required.\r\n".repeat(2));
+            assert_eq!(start_time.elapsed().as_secs(), 30);
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn authenticated_connection_has_no_timeout() {
+        let test = async {
+            let (mut client, mut reply) = (open_connection(false), [0; 7]);
+            sleep(2 * AUTHENTICATION_TIMEOUT).await;
+            client.write_all(b"PING\r\n").await.unwrap();
+            client.read_exact(&mut reply).await.unwrap();
+            assert_eq!(&reply, b"+PONG\r\n");
+        };
+        LocalSet::new().run_until(test).await;
     }
 }

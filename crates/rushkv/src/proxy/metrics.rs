@@ -113,7 +113,9 @@ impl ThreadMetrics {
     }
 
     pub fn finish_request(&self, timing: Option<RequestTiming>) {
-        self.answered_requests.borrow_mut().extend(timing);
+        if let Some(timing) = timing {
+            self.answered_requests.borrow_mut().push(timing);
+        }
     }
 
     pub fn count_failure(&self, error: &CallError) {

@@ -1,5 +1,6 @@
 //! The unanswered requests of one connection, on a [`Pipeline`].
 
+use std::mem::take;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
@@ -65,6 +66,11 @@ impl Requests {
         self.pipeline.get_step_count() >= MIN_BACKLOG_STEP_COUNT && self.pipeline.has_sendable_steps()
     }
 
+    /// See [`Pipeline::set_reading_ahead`].
+    pub fn set_reading_ahead(&mut self, is_reading_ahead: bool) {
+        self.pipeline.set_reading_ahead(is_reading_ahead);
+    }
+
     /// Returns whether any call is unfinished. Each holds a clone of the sender.
     pub fn has_calls(&self) -> bool {
         self.sender.strong_count() > 1
@@ -75,6 +81,7 @@ impl Requests {
     }
 
     /// Adds a command whose keys are in `slot`.
+    #[inline(always)]
     pub fn push_command(&mut self, slot: Slot, command: Command<'_>, frame: &[u8]) {
         let timing = self.metrics.begin_request(command.spec, command.is_write());
         self.pipeline.push_step(slot, command.is_write(), frame, (Purpose::Reply, timing));
@@ -122,12 +129,12 @@ impl Requests {
 
     /// Moves the replies of the oldest requests to `output`, as far as they are finished.
     pub fn collect_replies(&mut self, output: &mut Output) {
-        while let Some(((purpose, timing), result)) = self.pipeline.pop_result() {
-            self.metrics.finish_request(timing);
+        self.pipeline.drain_results(|(purpose, timing), result| {
+            self.metrics.finish_request(*timing);
             let result = result.inspect_err(|error| self.metrics.count_failure(error));
             match (purpose, result) {
-                (Purpose::Reply, Ok(reply)) if reply.spilled() => output.adopt_reply(reply.into_vec()),
-                (Purpose::Reply, Ok(reply)) => output.copy_reply(&reply),
+                (Purpose::Reply, Ok(reply)) if reply.spilled() => output.adopt_reply(take(reply).into_vec()),
+                (Purpose::Reply, Ok(reply)) => output.copy_reply(reply),
                 (Purpose::Reply, Err(error)) => {
                     let mut reply = Vec::new();
                     ReplyWriter::new(&mut reply, Protocol::Resp2).write_error(convert_call_error(*error));
@@ -135,13 +142,13 @@ impl Requests {
                 }
                 (Purpose::Part(plan), result) => {
                     self.part_results
-                        .push_result(result.map(|reply| reply.into_vec()).map_err(|error| *error));
+                        .push_result(result.map(|reply| take(reply).into_vec()).map_err(|error| *error));
                     if let Some(plan) = plan {
                         self.plan_bytes -= plan.get_memory_bytes();
-                        output.adopt_reply(plan.merge_results(std::mem::take(&mut self.part_results)));
+                        output.adopt_reply(plan.merge_results(take(&mut self.part_results)));
                     }
                 }
             }
-        }
+        });
     }
 }

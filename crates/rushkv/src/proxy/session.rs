@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use rushkv_client::{Client, ReplyAllowance, Request};
 use rushkv_commands::{Command, CommandError, execute_keyless_command, resolve_command};
-use rushkv_resp::{Protocol, ReplyWriter, encode_request, split_arguments};
+use rushkv_resp::{Arguments, Protocol, ReplyWriter, append_arguments, encode_request, split_arguments};
 use rushkv_types::{Version, WallTime};
 
 use super::backends::Backends;
@@ -84,7 +84,8 @@ impl Session {
 
     /// Adds the request in `frame` to the pipeline, unless it is exclusive.
     pub fn dispatch_request(&mut self, frame: &[u8]) -> Dispatch {
-        let arguments = split_arguments(frame);
+        let mut arguments = Arguments::new();
+        append_arguments(&mut arguments, frame);
         let result = match resolve_command(&arguments) {
             Ok(command) if self.is_exclusive(command) => return Dispatch::Exclusive,
             Ok(command) => match self.expand_script(command) {
