@@ -34,7 +34,8 @@ const MIN_IMPORT_RATE: u64 = 64 << 20;
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(3200);
 
 struct Piece {
     partition: PartitionId,
@@ -68,6 +69,7 @@ pub(crate) struct IncomingCopy {
     pub received_at: RunTime,
     /// When the last chunk arrived or the last retry was sent.
     progressed_at: RunTime,
+    retry_interval: Duration,
 }
 
 impl IncomingCopy {
@@ -195,6 +197,7 @@ impl Follower {
             heard_at: now,
             received_at: now,
             progressed_at: now,
+            retry_interval: MIN_RETRY_INTERVAL,
         }));
         self.request_chunks(state, context, true);
         state.request_tick(context);
@@ -227,6 +230,12 @@ impl Follower {
         if copy.offer.attempt != chunk.attempt {
             return context.count_event("replication_stale_copy_message_ignored");
         }
+        // A duplicate shows that a retry was premature: its chunks had been queued behind those of other copies. Further
+        // retries would fill the link with duplicates.
+        if chunk.index < copy.next_index {
+            copy.retry_interval = (copy.retry_interval * 2).min(MAX_RETRY_INTERVAL);
+            context.count_event("replication_duplicate_chunk_received");
+        }
         if copy.next_index != chunk.index {
             return;
         }
@@ -245,7 +254,7 @@ impl Follower {
 
         let Some(copy) = &mut self.copy else { return };
         let is_waiting = copy.next_index < copy.limit_index && !copy.has_last_chunk;
-        let is_retry = is_waiting && now - copy.progressed_at >= RETRY_INTERVAL;
+        let is_retry = is_waiting && now - copy.progressed_at >= copy.retry_interval;
         if is_retry || !is_waiting {
             copy.progressed_at = now;
         }

@@ -144,6 +144,18 @@ fn urgent_copy_does_not_run_at_background_priority() {
 }
 
 #[test]
+fn copy_whose_chunks_are_late_stops_requesting_duplicates() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let (learner, primary) = (start_urgent_snapshot(script), script.get_primary());
+        // Each window of 32 chunks then arrives after the first retry interval.
+        script.impair_link(&[primary], &[learner], LinkEffect::DelayMs(250), 6_000);
+        script.wait_for_probe("replication_snapshot_installed");
+        let duplicate_count = script.count_probe("replication_duplicate_chunk_received");
+        assert!((1..=64).contains(&duplicate_count), "the learner received {duplicate_count} duplicates");
+    });
+}
+
+#[test]
 fn import_that_outlasts_its_copy_leaves_no_keys() {
     run_adjusted_script(require_slow_snapshots, |script| {
         let learner = start_urgent_snapshot(script);
