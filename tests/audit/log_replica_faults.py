@@ -77,7 +77,8 @@ def find_primary_and_log_replica(injector: FaultInjector) -> list[Node]:
 def lose_two_members(injector: FaultInjector) -> None:
     """The loss outlasts the permitted outage and counts as outage time, so only a log replica can end it."""
     start = get_time()
-    with start_loss(injector) as loss:
+    # A log replica that is full makes its partition hold writes, and with the least --memory that takes a few MiB.
+    with injector.recorder.pause_large_writes(), start_loss(injector) as loss:
         if loss.has_survivors:
             time.sleep(max(0, MAX_OUTAGE_SECONDS + 2 - write_to_imported_partition(injector)))
             injector.situation_counts["log replica for 12 s"] += bool(find_primary_and_log_replica(injector))

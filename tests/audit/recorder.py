@@ -17,6 +17,7 @@ from connection import Command, Connection, ErrorReply, compute_slot
 TOKEN_BYTES = 8
 LARGE_VALUE_REPETITIONS = 1 << 17  # 1 MiB
 LARGE_MEMBER_COUNT = 17_000  # Above the 16,384 elements that a request may visit on the event loop.
+LARGE_WRITE_SHARE = 0.5
 LARGE_HASH_KEYS = ("collection-0", "collection-1", "collection-renamed", "value-0", "value-1")
 # 64 MiB of constant values, which exceeds the object caches at the minimum --memory.
 CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
@@ -241,6 +242,7 @@ class Recorder:
         self.is_running = threading.Event()
         self.is_running.set()
         self.extra_load = ""  # Empty, "burst", "pipelines" or "queue".
+        self.large_write_share = LARGE_WRITE_SHARE
         self.threads: list[threading.Thread] = []
         self.token_numbers = itertools.count()
         self.once_requests: list[tuple[str, str]] = []
@@ -319,8 +321,16 @@ class Recorder:
         if self.delayed_hash_key:
             self.record_operation(client, self.delayed_hash_key, is_log_only=True)
 
+    @contextlib.contextmanager
+    def pause_large_writes(self) -> Iterator[None]:
+        self.large_write_share = 0
+        try:
+            yield
+        finally:
+            self.large_write_share = LARGE_WRITE_SHARE
+
     def send_large_request(self, client: Client) -> None:
-        token = self.create_token() if client.random.random() < 0.5 else ""
+        token = self.create_token() if client.random.random() < self.large_write_share else ""
         self.record_operation(client, client.random.choice(LARGE_HASH_KEYS), token)
 
     def send_burst_requests(self, client: Client) -> None:
