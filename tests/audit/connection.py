@@ -3,7 +3,7 @@
 import binascii
 import socket
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, ClassVar
 
 Command = Sequence[bytes | str | int]
 
@@ -22,11 +22,18 @@ def encode_command(command: Command) -> bytes:
 
 
 class Connection:
+    # The password of the user `default`, for a cluster that runs with --credentials and --plaintext.
+    password: ClassVar[str | None] = None
+
     def __init__(self, address: str, timeout_seconds: float = 60) -> None:
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout_seconds)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.reader = self.socket.makefile("rb")
+        if self.password:
+            reply = self.execute_command("AUTH", self.password)
+            if reply != b"OK":
+                raise ConnectionError(f"{address} answered AUTH with {reply}")
 
     def close(self) -> None:
         self.reader.close()

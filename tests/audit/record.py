@@ -9,6 +9,7 @@ import itertools
 import sys
 import time
 from contextlib import closing
+from pathlib import Path
 
 import checker
 from connection import Connection
@@ -23,6 +24,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--proxy", required=True, help="the address of a proxy")
     parser.add_argument("--partitions", type=int, required=True, help="the partition count of the cluster")
     parser.add_argument("--duration", type=float, required=True, help="seconds of load")
+    parser.add_argument(
+        "--password-file", type=Path, help="the password of the user default; TLS is unsupported"
+    )
     parser.add_argument("--seed", type=int, default=1, help="determines the requests")
     parser.add_argument(
         "--expiry-tolerance", type=float, default=50, help="milliseconds by which the wall clocks may differ"
@@ -32,6 +36,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
+    if arguments.password_file:
+        Connection.password = arguments.password_file.read_text().strip()
     recorder = Recorder(arguments.partitions, arguments.seed)
     recorder.history.expiry_tolerance_seconds = arguments.expiry_tolerance / 1000
     with closing(Connection(arguments.proxy)) as proxy:
