@@ -8,13 +8,16 @@
 //! 1. The candidates for the next call form a stubborn set, which starts with the target. A candidate
 //!    that fits the current state adds the calls that share a key with it. One that does not fit adds only the calls
 //!    that could remove one of its mismatches. All other calls commute with the candidates, and are considered later.
-//! 2. Writes with reported versions are linearized in version order, and pipelined calls in their order.
+//! 2. Writes with reported versions are linearized in version order, and pipelined calls in their order. A read of a
+//!    version follows the writes up to that version.
 //! 3. A read that fits the current state is linearized at once, without alternatives. Of the reads that change it in
 //!    the same way, by an expiry or by revealing a version, only one is tried.
 //! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls.
 //!
-//! The order of the search cannot change its verdict. It tries completed calls before uncertain ones. After a dead end it
-//! jumps back to the latest choice that concerns the mismatched keys, and keeps the other alternatives for later.
+//! The order of the search cannot change its verdict. It first tries the choices that are refuted soonest if they are
+//! wrong. A premature expiry fails at the next call that finds the key, whereas an omitted read fails only when it
+//! completes, so reads precede writes. Completed calls precede uncertain ones. After a dead end the search jumps back to
+//! the latest choice that concerns the mismatched keys, and keeps the other alternatives for later.
 //!
 //! A wrong choice just before an outage is refuted only by all orders of the calls that overlap it. A slow search is
 //! therefore interrupted by searches that stay close to the order of completion. Only their success counts.
@@ -249,8 +252,8 @@ impl<'a, 'b> Search<'a, 'b> {
             candidates.extend(unrelated.extract_if(.., |other| call.conflicts_with(&calls[*other])));
         }
         node.choice_keys = self.collect_keys(successors.iter().map(|&(index, _)| index));
-        // The stack yields the target first: most calls take effect in the order of their completion.
-        successors.sort_by_key(|&(index, _)| index);
+        // Within each group, the stack yields the target first: most calls take effect in the order of their completion.
+        successors.sort_by_key(|&(index, _)| (!self.calls[index].is_observation(), index));
         for (index, state) in successors.into_iter().rev() {
             self.push_node(&node, index, state);
         }
@@ -326,8 +329,14 @@ fn find_predecessors(calls: &[Call<'_>]) -> Vec<Vec<usize>> {
     let version_pairs = versions.windows(2).map(|pair| (pair[0].1, pair[1].1));
     let pipeline_pairs =
         positions.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| (pair[0].2, pair[1].2));
+    let read_pairs = calls.iter().enumerate().filter_map(|(index, call)| {
+        let read_version = call.get_read_version()?;
+        let write_count = versions.partition_point(|&(version, _)| version <= read_version);
+        versions[..write_count].last().map(|&(_, write_index)| (write_index, index))
+    });
+    let pairs = version_pairs.chain(read_pairs).chain(pipeline_pairs);
     let mut predecessors = vec![Vec::new(); calls.len()];
-    for (earlier, later) in version_pairs.chain(pipeline_pairs).filter(|pair| calls[pair.0].reply.is_some()) {
+    for (earlier, later) in pairs.filter(|pair| calls[pair.0].reply.is_some()) {
         predecessors[later].push(earlier);
     }
     predecessors

@@ -62,6 +62,19 @@ impl<'a> Call<'a> {
         self.operation.pipeline_index.map(|_| (self.operation.client, self.operation.invoked_at))
     }
 
+    /// Returns the reply of `RKV.VERSION`, or `None` for any other call.
+    pub fn get_read_version(&self) -> Option<Version> {
+        match (self.commands[0].words.as_slice(), self.reply?) {
+            (["RKV.VERSION", _], Reply::Integer(version)) => Some(Version(version.unsigned_abs())),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the call is neither a write nor a watch, so it can only reveal an expiry or a version.
+    pub fn is_observation(&self) -> bool {
+        !self.is_write && self.commands[0].words[0] != "WATCH"
+    }
+
     /// Returns whether the order of the two calls can matter.
     pub fn conflicts_with(&self, other: &Call<'_>) -> bool {
         self.keys.iter().any(|key| other.keys.contains(key))
@@ -70,9 +83,7 @@ impl<'a> Call<'a> {
     /// Returns whether the call can change one of `keys` in `state`: by a write, a watch or an expiry.
     pub fn can_change_keys(&self, keys: &[&str], state: &State<'_>) -> bool {
         self.keys.iter().filter(|key| keys.contains(key)).any(|key| {
-            self.is_write
-                || self.commands[0].words[0] == "WATCH"
-                || state.objects.get(key).is_some_and(|object| object.deadline.is_some())
+            !self.is_observation() || state.objects.get(key).is_some_and(|object| object.deadline.is_some())
         })
     }
 

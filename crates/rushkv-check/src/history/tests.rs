@@ -228,6 +228,38 @@ fn wrong_choice_is_revised_before_the_orders_of_another_key() {
     assert_eq!(list_violations(&parse_script(&script), &settings), []);
 }
 
+/// Returns `round_count` rounds of concurrent writes of `key` from `start_ms` on. Each round has 720 valid orders.
+fn build_concurrent_writes(key: &str, start_ms: u64, round_count: u64) -> String {
+    let build_write = |index: u64| {
+        let invoked_ms = start_ms + index / 6 * 2;
+        format!("{invoked_ms} {} SET {key} v{index} -> \"OK\"\n", invoked_ms + 1)
+    };
+    (0..6 * round_count).map(build_write).collect()
+}
+
+#[test]
+fn long_read_that_needs_an_expiry_is_tried_before_the_next_write() {
+    let script = format!(
+        r#"0 1 SET {{k}}a x PX 5 -> "OK"
+        0 1 SET {{k}}b first -> "OK"
+        2 900 MGET {{k}}a {{k}}b -> [null,"?"]
+        {}"#,
+        build_concurrent_writes("{k}b", 10, 50)
+    );
+    let settings = CheckSettings { max_search_steps: 0, ..CheckSettings::default() };
+    let report = check_history(&parse_script(&script.replace('?', "first")), &settings);
+    assert_eq!(report.violations, []);
+    assert!(report.step_count < 3_000, "the search took {} steps", report.step_count);
+    assert_nonlinearizable(&script, "first", "never");
+}
+
+#[test]
+fn read_of_a_version_follows_the_writes_up_to_that_version() {
+    // The version of `{k}a` is not reported, so only the write of `{k}b` bounds it.
+    let script = "0 1 SET {k}a x -> \"OK\" \n 2 3 RKV.VERSION {k}a -> ? \n 4 5 SET {k}b y -> \"OK\" @7";
+    assert_nonlinearizable(script, "6", "8");
+}
+
 #[test]
 fn counterexample_names_the_operations() {
     let history = parse_script("0 1 SET k x -> \"OK\" @7 \n 2 3 GET k -> null");
