@@ -276,7 +276,8 @@ impl Injector {
         let world = &mut *scope.world;
         world.trace.add_note(world.now, Some(machine), None, format_args!("OUTAGE {kind:?}"));
         if kind == OutageKind::Separate {
-            self.separated_machines.push(machine);
+            self.cut_links
+                .extend(targets.iter().filter(|&&other| other != machine).map(|&other| (machine, other)));
         } else {
             self.unavailable_machines.push(machine);
         }
@@ -326,7 +327,7 @@ impl Injector {
     pub fn end_outages(&mut self, world: &mut World) {
         world.trace.add_note(world.now, None, None, format_args!("ALL FAULTS HAVE ENDED"));
         world.network.rules.clear();
-        self.separated_machines.clear();
+        self.cut_links.clear();
         for machine in std::mem::take(&mut self.unavailable_machines) {
             world.freeze_process(machine, 0);
             world.stall_disk(machine, 0);

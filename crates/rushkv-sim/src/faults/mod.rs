@@ -81,8 +81,8 @@ pub struct Injector {
     end_time: Time,
     /// The machines that an outage currently affects.
     pub unavailable_machines: Vec<Endpoint>,
-    /// The servers that an outage currently cuts off from each other.
-    separated_machines: Vec<Endpoint>,
+    /// The pairs of servers that an outage currently cuts off from each other, in both orders.
+    cut_links: Vec<(Endpoint, Endpoint)>,
     /// The largest amount by which any wall clock has been behind true time.
     pub max_wall_clock_lag_ms: u64,
 }
@@ -102,7 +102,7 @@ impl Injector {
             wall_clock_jump_end: 0,
             end_time: 0,
             unavailable_machines: Vec::new(),
-            separated_machines: Vec::new(),
+            cut_links: Vec::new(),
             max_wall_clock_lag_ms: 0,
         }
     }

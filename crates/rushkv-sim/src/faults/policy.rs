@@ -150,17 +150,17 @@ impl Injector {
                     cluster.get_replicator(machine).is_some_and(|run| run.get_member() == member);
             }
         }
-        let are_connected = |first: Endpoint, second: Endpoint| {
-            first == second || ![first, second].iter().all(|end| self.separated_machines.contains(end))
-        };
+        let are_connected = |first: Endpoint, second: Endpoint| !self.cut_links.contains(&(first, second));
         let log_machines: Vec<_> = (configuration.log_replicas.iter())
             .filter_map(|&store| cluster.find_store(world, store))
             .filter(|machine| intact_machines.contains(machine))
             .collect();
-        // A restarted member may have an old disk, so it needs the entries of the log replicas.
+        // A restarted member may have an old disk, so it needs the entries of one log replica.
         let has_full_member = configuration.iter_full_members().any(|member| {
             cluster.find_intact_member(world, member).filter(is_available).is_some_and(|machine| {
-                cluster.map.is_current(member) || log_machines.iter().all(|&log| are_connected(log, machine))
+                cluster.map.is_current(member)
+                    || log_machines.is_empty()
+                    || log_machines.iter().any(|&log| are_connected(log, machine))
             })
         });
         let is_completed = |&machine: &Endpoint| {
@@ -178,9 +178,11 @@ impl Injector {
             .filter(is_available)
             .collect();
         // Separated servers serve only together with a server that they can reach.
-        if !self.separated_machines.is_empty()
-            && active_machines.iter().all(|machine| self.separated_machines.contains(machine))
-        {
+        let is_separated = |&machine: &Endpoint| {
+            self.cut_links.iter().any(|link| link.0 == machine)
+                && active_machines.iter().all(|&other| other == machine || !are_connected(machine, other))
+        };
+        if !self.cut_links.is_empty() && active_machines.iter().all(is_separated) {
             return false;
         }
         let has_second_store = active_machines.iter().any(|machine| !intact_machines.contains(machine));
