@@ -12,7 +12,8 @@
 //!    version follows the writes up to that version.
 //! 3. A read that fits the current state is linearized at once, without alternatives. Of the reads that change it in
 //!    the same way, by an expiry or by revealing a version, only one is tried.
-//! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls.
+//! 4. A node is skipped if an equal one was reached that had used a subset of its uncertain calls, and a superset of its
+//!    reads. No call depends on a read: it can find a key expired, or assume its version, by itself.
 //!
 //! The order of the search cannot change its verdict. It first tries the choices that are refuted soonest if they are
 //! wrong. A premature expiry fails at the next call that finds the key, whereas an omitted read fails only when it
@@ -72,8 +73,23 @@ impl Node<'_> {
     }
 }
 
-/// The target, the early calls and the state digest of a node.
+/// The target, the early writes and watches, and the state digest of a node.
 type NodeKey = (usize, Vec<usize>, u64);
+
+/// The calls in which nodes with the same [`NodeKey`] differ.
+struct Visit {
+    uncertain_calls: Vec<usize>,
+    /// In ascending order.
+    early_reads: Vec<usize>,
+}
+
+impl Visit {
+    /// Returns whether the node of `self` has a linearization if that of `other` has one.
+    fn subsumes_visit(&self, other: &Self) -> bool {
+        self.uncertain_calls.iter().all(|index| other.uncertain_calls.contains(index))
+            && other.early_reads.iter().all(|index| self.early_reads.binary_search(index).is_ok())
+    }
+}
 
 /// The target, the number of uncertain calls used, and the step at which a node was deferred.
 type Priority = (usize, Reverse<usize>, u64);
@@ -91,8 +107,8 @@ pub(super) struct Search<'a, 'b> {
     early_change_limit: usize,
     /// The first node with the highest target.
     deepest: Node<'a>,
-    /// The sets of uncertain calls with which each node was reached.
-    visited: HashMap<NodeKey, Vec<Vec<usize>>, FixedState>,
+    /// The ways in which each node was reached, of which none subsumes another.
+    visited: HashMap<NodeKey, Vec<Visit>, FixedState>,
     stack: Vec<Node<'a>>,
     /// Nodes whose uncertain candidates are untried. The last entry goes first.
     deferred: BTreeMap<Priority, (Node<'a>, Vec<usize>)>,
@@ -301,10 +317,13 @@ impl<'a, 'b> Search<'a, 'b> {
         if early_changes.len() > self.early_change_limit {
             return;
         }
-        let known_sets =
-            self.visited.entry((target, early_calls.clone(), state.compute_digest())).or_default();
-        if !known_sets.iter().any(|known| known.iter().all(|index| uncertain_calls.contains(index))) {
-            known_sets.push(uncertain_calls.clone());
+        let (early_reads, early_writes) =
+            early_calls.iter().partition(|&&index| self.calls[index].is_observation());
+        let visit = Visit { uncertain_calls: uncertain_calls.clone(), early_reads };
+        let visits = self.visited.entry((target, early_writes, state.compute_digest())).or_default();
+        if !visits.iter().any(|known| known.subsumes_visit(&visit)) {
+            visits.retain(|known| !visit.subsumes_visit(known));
+            visits.push(visit);
             self.stack.push(Node {
                 target,
                 early_calls,

@@ -253,6 +253,22 @@ fn long_read_that_needs_an_expiry_is_tried_before_the_next_write() {
     assert_nonlinearizable(&script, "first", "never");
 }
 
+/// The history is from the simulator. The replies on three connections took up to a second, and overlap about 90 reads.
+#[test]
+fn history_with_delayed_replies_gets_a_verdict() {
+    let mut history = History::read_lines(&include_bytes!("../../tests/delayed_replies.jsonl")[..]).unwrap();
+    let settings = CheckSettings {
+        expiry_tolerance: Duration::from_millis(285),
+        max_search_steps: 0,
+        ..CheckSettings::default()
+    };
+    assert_eq!(check_history(&history, &settings).violations, []);
+    let stale_read = "2400 2440 GET {k.2.0}:b -> \"v4.88\"";
+    history.merge_history(parse_script(stale_read));
+    let settings = CheckSettings { max_search_steps: 200_000, ..settings };
+    assert_eq!(list_violations(&history, &settings), [ViolationKind::NotLinearizable]);
+}
+
 #[test]
 fn read_of_a_version_follows_the_writes_up_to_that_version() {
     // The version of `{k}a` is not reported, so only the write of `{k}b` bounds it.
