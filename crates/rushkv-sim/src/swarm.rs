@@ -3,13 +3,13 @@
 //! Each seed enables only a random subset of the fault kinds, because faults mask each other: a run with
 //! frequent crashes never reaches the states that a long freeze produces. Faults come in bursts that
 //! concentrate on one partition, since most protocol bugs need a second fault during the first recovery.
-//! One plan in four has `sequences` of faults in a fixed order, in addition to the bursts or instead of them.
+//! One plan in three has `sequences` of faults in a fixed order, in addition to the bursts or instead of them.
 
 mod probes;
 mod sequences;
 
 use rushkv_types::{PartitionId, Random};
-use sequences::SEQUENCE_KINDS;
+use sequences::{SEQUENCE_KINDS, SequenceKind};
 
 use crate::driver::{Hardware, LinkEffect};
 use crate::plan::{
@@ -100,7 +100,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     if random.draw_chance(1, 16) {
         enable_large_values(&mut plan, choose_value(&mut random, &[32 << 10, 128 << 10, 512 << 10, 2 << 20]));
     }
-    let sequence_kind = random.draw_chance(1, 4).then(|| choose_value(&mut random, &SEQUENCE_KINDS));
+    let sequence_kind = random.draw_chance(1, 3).then(|| choose_value(&mut random, &SEQUENCE_KINDS));
     sequence_kind.inspect(|kind| kind.adapt_plan(&mut plan));
     let mut generator = FaultGenerator { random, plan: &plan, partition: PartitionId::FIRST };
     let has_bursts = sequence_kind.is_none() || generator.random.draw_chance(1, 3);
@@ -125,12 +125,24 @@ pub fn draw_plan(seed: u64) -> Plan {
 pub fn draw_outage_plan(seed: u64) -> Plan {
     let mut random = Random::new(seed ^ 0x0074_a6e5_0074_a6e5);
     let fault_phase_ms = choose_value(&mut random, &[500, 1_500, 3_000]);
-    let plan =
-        Plan { fault_phase_ms, has_faults_during_init: false, lost_partition: None, ..draw_plan(seed) };
+    let mut plan = Plan { has_faults_during_init: false, lost_partition: None, ..draw_plan(seed) };
+    let sequence_kind = seed.is_multiple_of(4).then_some(SequenceKind::LostBackups);
+    sequence_kind.inspect(|kind| kind.adapt_plan(&mut plan));
+    plan.fault_phase_ms = fault_phase_ms;
     let mut generator = FaultGenerator { random, plan: &plan, partition: PartitionId::FIRST };
-    let (faults, outages) = (generator.draw_schedule(), generator.draw_outages(100));
+    let mut faults = match sequence_kind {
+        Some(kind) => {
+            let at_ms = generator.random.draw_below(fault_phase_ms) + 1_000;
+            generator.draw_sequence(kind, at_ms)
+        }
+        None => generator.draw_schedule(),
+    };
+    faults.sort_by_key(|fault| fault.at_ms);
+    let outages = generator.draw_outages(100);
     let last_fault_ms = faults.last().expect("a schedule has at least one burst").at_ms;
-    let fault_phase_ms = last_fault_ms + draw_magnitude(&mut generator.random, 10, 1_000);
+    // A log replica starts only after a quarter of the takeover delay, and takes over after another half.
+    let min_delay_ms = if sequence_kind.is_some() { plan.tuning.takeover_delay_ms / 2 } else { 10 };
+    let fault_phase_ms = last_fault_ms + draw_magnitude(&mut generator.random, min_delay_ms, 1_000);
     Plan { fault_phase_ms, faults, outages, ..plan }
 }
 

@@ -11,6 +11,10 @@ pub const FAILOVER_PROPOSED: &str = "replication_failover_proposed";
 pub const HANDOVER_PROPOSED: &str = "replication_handover_proposed";
 /// A primary has proposed the successor that the managers prefer.
 pub const ROLE_SWAP_PROPOSED: &str = "replication_role_swap_proposed";
+/// A learner has become a log replica.
+pub const LOG_REPLICA_STARTED: &str = "replication_log_replica_started";
+/// A log replica has become the primary.
+pub const LOG_REPLICA_APPOINTED: &str = "replication_log_replica_appointed";
 /// The prefixes of the triggers in a burst. One that is listed twice is drawn twice as often.
 pub const BURST_PREFIXES: [&str; 5] = ["replication_", "replication_", "manager_", CONFIGURATION_CHANGED, ""];
 

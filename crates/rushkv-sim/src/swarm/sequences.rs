@@ -6,7 +6,7 @@
 use rushkv_types::PartitionId;
 
 use super::{FaultClass, FaultGenerator, choose_value, create_fault, draw_magnitude, probes};
-use crate::driver::{JobClass, LinkEffect};
+use crate::driver::{Hardware, JobClass, LinkEffect};
 use crate::plan::{DataLoss, Fault, FaultKind, LinkDirection, Plan, Target, Trigger};
 
 /// The shortest fault phase of a plan with sequences. It leaves time for several after the servers have started.
@@ -21,9 +21,11 @@ pub(super) enum SequenceKind {
     IsolatedPrimary,
     DelayedCompletions,
     DelayedConnections,
+    LostBackups,
 }
 
-pub(super) const SEQUENCE_KINDS: [SequenceKind; 6] = {
+/// [`SequenceKind::LostBackups`] is listed twice, because it has the most variants.
+pub(super) const SEQUENCE_KINDS: [SequenceKind; 8] = {
     use SequenceKind::*;
     [
         InterruptedLeaseGrant,
@@ -32,6 +34,8 @@ pub(super) const SEQUENCE_KINDS: [SequenceKind; 6] = {
         IsolatedPrimary,
         DelayedCompletions,
         DelayedConnections,
+        LostBackups,
+        LostBackups,
     ]
 };
 
@@ -54,6 +58,12 @@ impl SequenceKind {
                 load.native_client_count = load.native_client_count.max(3);
                 load.sequential_client_count = load.sequential_client_count.min(1);
                 load.call_timeout_ms = 2_000;
+            }
+            // A learner becomes a log replica only if the log of the primary no longer reaches its own.
+            Self::LostBackups => {
+                tuning.checkpoint_interval_ms = tuning.checkpoint_interval_ms.min(300);
+                tuning.retained_log_bytes = tuning.retained_log_bytes.min(1 << 10);
+                tuning.takeover_delay_ms = tuning.takeover_delay_ms.min(400);
             }
             _ => {}
         }
@@ -92,31 +102,37 @@ impl FaultGenerator<'_> {
     pub(super) fn draw_sequences(&mut self, kind: SequenceKind) -> Vec<Fault> {
         let (mut faults, mut at_ms) = (Vec::new(), self.random.draw_below(1_500));
         while at_ms < self.plan.fault_phase_ms {
-            self.partition =
-                PartitionId(self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32);
-            let select_saved = |target| Target::Saved(Box::new(target));
-            let roles = Roles {
-                primary: select_saved(Target::Primary(self.partition)),
-                successor: select_saved(Target::Backup(self.partition, 0)),
-                other_backup: select_saved(Target::Backup(self.partition, 1)),
-            };
-            let sequence = match kind {
-                SequenceKind::InterruptedLeaseGrant => self.draw_interrupted_lease_grant(at_ms, &roles),
-                SequenceKind::DivergentOldDisk => self.draw_divergent_old_disk(at_ms, &roles),
-                SequenceKind::UninformedMembers => self.draw_uninformed_members(at_ms, &roles),
-                SequenceKind::IsolatedPrimary => self.draw_isolated_primary(at_ms, &roles),
-                SequenceKind::DelayedCompletions if self.random.draw_chance(2, 3) => {
-                    self.draw_overtaken_promotions(at_ms)
-                }
-                SequenceKind::DelayedCompletions => self.draw_delayed_completions(at_ms),
-                SequenceKind::DelayedConnections => self.draw_delayed_connections(at_ms, &roles),
-            };
-            faults.push(create_fault(at_ms, Target::Servers, FaultKind::SaveRoles, 0));
+            let sequence = self.draw_sequence(kind, at_ms);
             let end_ms = sequence.iter().map(|fault| fault.at_ms + fault.duration_ms).max().unwrap_or(at_ms);
             at_ms = end_ms + self.random.draw_between(200, 1_000);
             faults.extend(sequence);
         }
         faults
+    }
+
+    /// Draws one sequence of `kind` that starts at `at_ms`, for a random partition.
+    pub(super) fn draw_sequence(&mut self, kind: SequenceKind, at_ms: u64) -> Vec<Fault> {
+        self.partition =
+            PartitionId(self.random.draw_below(u64::from(self.plan.topology.partition_count)) as u32);
+        let select_saved = |target| Target::Saved(Box::new(target));
+        let roles = Roles {
+            primary: select_saved(Target::Primary(self.partition)),
+            successor: select_saved(Target::Backup(self.partition, 0)),
+            other_backup: select_saved(Target::Backup(self.partition, 1)),
+        };
+        let sequence = match kind {
+            SequenceKind::InterruptedLeaseGrant => self.draw_interrupted_lease_grant(at_ms, &roles),
+            SequenceKind::DivergentOldDisk => self.draw_divergent_old_disk(at_ms, &roles),
+            SequenceKind::UninformedMembers => self.draw_uninformed_members(at_ms, &roles),
+            SequenceKind::IsolatedPrimary => self.draw_isolated_primary(at_ms, &roles),
+            SequenceKind::DelayedCompletions if self.random.draw_chance(2, 3) => {
+                self.draw_overtaken_promotions(at_ms)
+            }
+            SequenceKind::DelayedCompletions => self.draw_delayed_completions(at_ms),
+            SequenceKind::DelayedConnections => self.draw_delayed_connections(at_ms, &roles),
+            SequenceKind::LostBackups => self.draw_lost_backups(at_ms, &roles),
+        };
+        [create_fault(at_ms, Target::Servers, FaultKind::SaveRoles, 0)].into_iter().chain(sequence).collect()
     }
 
     /// Returns the silence after which a backup proposes itself. The sequences scale with it.
@@ -256,6 +272,57 @@ impl FaultGenerator<'_> {
             faults.extend(Self::create_opposed_drift(at_ms, roles));
         }
         faults
+    }
+
+    /// Takes out both backups, and delays the copy to the log replica that replaces them. Before that copy ends, the
+    /// primary fails, or the log replica, or both.
+    fn draw_lost_backups(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        let Roles { primary, successor, other_backup } = roles;
+        let takeover_ms = self.plan.tuning.takeover_delay_ms + self.get_failover_timeout_ms();
+        let mut faults = Vec::new();
+        // With three servers, only a backup that returns without its log can become a log replica.
+        let has_empty_disk = self.plan.topology.server_count == 3 || self.random.draw_chance(1, 4);
+        if has_empty_disk {
+            let (kind, duration_ms) = (FaultKind::LoseData(DataLoss::EmptyDisk), self.draw_duration_ms());
+            faults.push(create_fault(at_ms, other_backup.clone(), kind, duration_ms.min(takeover_ms)));
+        } else {
+            faults.push(self.draw_member_failure(at_ms, other_backup, 4 * takeover_ms));
+        }
+        let second_failure_ms = at_ms + draw_magnitude(&mut self.random, 1, takeover_ms) - 1;
+        faults.push(self.draw_member_failure(second_failure_ms, successor, 4 * takeover_ms));
+        if self.random.draw_chance(7, 8) {
+            let kind = FaultKind::DelayCompletions { class: JobClass::Bulk, job_count: 16 };
+            let duration_ms = self.random.draw_between(takeover_ms, 3 * takeover_ms);
+            faults.push(create_fault(at_ms, primary.clone(), kind, duration_ms));
+        }
+        let Hardware { network_latency_us, sync_latency_us, .. } = self.plan.hardware;
+        let round_trip_us = 2 * network_latency_us + sync_latency_us;
+        let log_replica = Target::TriggerSource;
+        let victims = [primary, primary, primary, &log_replica, &join_targets(primary, &log_replica)];
+        let victim = choose_value(&mut self.random, &victims);
+        let mut later_faults = vec![self.draw_member_failure(at_ms, victim, 2 * takeover_ms)];
+        later_faults.push(self.create_polling(at_ms, roles, takeover_ms));
+        // The admission of the log replica takes a few round trips.
+        let delay_us = draw_magnitude(&mut self.random, 2 * round_trip_us, 64 * round_trip_us);
+        faults.extend(
+            later_faults.into_iter().map(|fault| add_trigger(fault, probes::LOG_REPLICA_STARTED, delay_us)),
+        );
+        if self.random.draw_chance(1, 3) {
+            let fault = self.draw_member_failure(at_ms, &log_replica, takeover_ms);
+            let delay_us = draw_magnitude(&mut self.random, 10, 1_000 * takeover_ms);
+            faults.push(add_trigger(fault, probes::LOG_REPLICA_APPOINTED, delay_us));
+        }
+        faults
+    }
+
+    /// Draws a failure of `target` that keeps its synced data, and lasts at least a third of `max_duration_ms`.
+    fn draw_member_failure(&mut self, at_ms: u64, target: &Target, max_duration_ms: u64) -> Fault {
+        use FaultClass::{Crash, Freeze, PowerLoss, Split, StalledDisk};
+        let duration_ms = self.random.draw_between(max_duration_ms / 3, max_duration_ms);
+        match choose_value(&mut self.random, &[Crash, PowerLoss, Freeze, StalledDisk, Split, Split]) {
+            Split => create_cut(at_ms, target, self.draw_direction(), &Target::Machines, duration_ms),
+            class => create_fault(at_ms, target.clone(), self.draw_kind(class), duration_ms),
+        }
     }
 
     /// Delays the completions of a few jobs on every server, several times.
