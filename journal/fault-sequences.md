@@ -74,3 +74,16 @@ history, so it now applies to each batch of 128 reads.
 
 Most bugs are caught within 32 seeds, so a full pool per bug ran mostly needless seeds. The first 32 seeds now run with one worker
 per bug, all bugs at once. The copy is rewritten only where it differs, so the build can run beside the swarm and be reused.
+
+## Lost backups
+
+A log replica became the primary in 8 of 3,000 seeds. That takes two failures, a learner whose log no longer connects, and a third failure
+within a copy that lasts milliseconds. The sequence therefore trims the log often, delays the primary's bulk jobs, and triggers the third
+failure on the start of the log replica. These were not measured separately. Sequences rose from one plan in four to one in three, so that
+each earlier kind keeps its share of 1/24.
+
+The appointment now occurs in 451 of 10,000 swarm seeds and in 121 of 2,500 outage-swarm seeds. We expected failures in the product, and found
+none. `learner_admitted_during_fence` is caught by the admission oracle, without any takeover.
+
+The rule that a log replica owes no service without a link to the earlier data was reviewed. It was too wide in two states: a restarted member
+that reached one of two log replicas, and two separate cuts, whose four ends all counted as cut off from each other. Both now owe service.

@@ -99,3 +99,21 @@ The model expired every overdue key that a call names, so the writes found nothi
 
 A special case for aborts would have left the same error in `SMOVE` without a source and in similar commands. The key may now stay
 whenever the call gives the same reply and changes nothing, with the key and without it. A reply that shows an overdue key is still rejected.
+
+## Long reads
+
+One swarm history (seed 3891 at f896ec9, 468 calls on one hash key) had no verdict after 10 minutes. It is linearizable. Three connections
+delayed their replies by up to a second, so about 90 reads overlapped all writes of that time. A read that changes nothing is taken at once,
+but these needed an expiry or revealed a version, so each was a choice. The search passed over an `MGET` that needed an expiry, and that was
+refuted only 370 ms of history later, after every combination of the other reads.
+
+| Rules | Steps (measured) |
+|---|---|
+| A read of a version follows the writes up to that version | No verdict in 250,000 |
+| Reads are tried before writes | No verdict in 250,000 |
+| Both | 129,088 |
+| Both, and a node with a superset of the reads subsumes another | 25,286 |
+
+The first guess was that early reads of versions were the whole cause. The order only helps a search that succeeds, so the third rule
+was added for refutations; it was not measured alone. The first rule is also a stricter check: a key can no longer show the version of a
+write that has not begun. The first second of that history is `crates/rushkv-check/tests/delayed_replies.jsonl`.
