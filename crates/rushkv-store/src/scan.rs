@@ -9,7 +9,7 @@ use rushkv_types::{ReplicaId, Version, WallTime};
 use crate::fragments::FragmentJoiner;
 use crate::layout;
 use crate::object::{HeaderFields, OwnedHeader, strip_value};
-use crate::partition::read_stored_state;
+use crate::partition::{Partition, read_stored_state};
 use crate::payload::Payload;
 use crate::{KeyPage, KeyScan, PayloadSource};
 
@@ -22,6 +22,9 @@ const MAX_EXPIRED_KEYS_PER_STEP: usize = 128;
 /// A scan reads this many bytes of the elements of a collection before it seeks past them. A seek reads a block of
 /// every sorted run.
 const MAX_SKIPPED_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
+/// The limits of [`RecentWrites::from_cache`], which runs on the event loop.
+const MAX_COPIED_HEADERS: u64 = 512;
+const MAX_COPIED_NAME_BYTES: usize = 64 << 10;
 
 /// The position at which a step of a scan starts, and the amounts after which it ends.
 #[derive(Clone, Copy)]
@@ -101,11 +104,29 @@ struct KeyWindow {
     headers: BTreeMap<(u64, Vec<u8>), Option<HeaderFields>>,
     /// The window shrinks when it has more headers.
     max_header_count: usize,
-    /// The time of the last payload.
+    /// The time of the last committed write.
     time: Option<WallTime>,
 }
 
 impl KeyWindow {
+    fn apply_recent_writes(&mut self, recent_writes: RecentWrites) -> StorageResult<()> {
+        let (mut joiner, mut result) = (FragmentJoiner::default(), Ok(()));
+        match recent_writes {
+            RecentWrites::CachedHeaders { headers, time, .. } => {
+                self.time = Some(time);
+                headers.iter().for_each(|(name, header)| self.update_header(name, *header));
+            }
+            RecentWrites::Payloads(payloads, committed_version) => payloads(&mut |version, entry| {
+                if version <= committed_version && result.is_ok() {
+                    result = joiner
+                        .push_entry(entry)
+                        .and_then(|payload| payload.map_or(Ok(()), |bytes| self.apply_payload(&bytes)));
+                }
+            }),
+        }
+        result
+    }
+
     /// Applies the changes of `payload` to the headers within the window. Its other mutations are only decoded.
     fn apply_payload(&mut self, payload: &[u8]) -> StorageResult<()> {
         let payload = Payload::decode_payload(payload)?;
@@ -120,13 +141,17 @@ impl KeyWindow {
                 (Keyspace::User, Change::DeleteHeader) => None,
                 _ => continue,
             };
-            let position = layout::compute_position(key.name);
-            if position >= self.start && self.end.is_none_or(|end| position < end) {
-                self.headers.insert((position, key.name.to_vec()), header);
-                self.shrink_window();
-            }
+            self.update_header(key.name, header);
         }
         Ok(())
+    }
+
+    fn update_header(&mut self, name: &[u8], header: Option<HeaderFields>) {
+        let position = layout::compute_position(name);
+        if position >= self.start && self.end.is_none_or(|end| position < end) {
+            self.headers.insert((position, name.to_vec()), header);
+            self.shrink_window();
+        }
     }
 
     /// Removes the last position of a window that is too large, unless it is the only one.
@@ -140,13 +165,38 @@ impl KeyWindow {
     }
 }
 
-/// Returns one step of `scan`: the stored keys, corrected by the `payloads` up to `committed_version`.
+/// What a key scan needs besides the engine, which lacks the latest committed writes.
+pub(crate) enum RecentWrites {
+    /// The unapplied log, of which the entries up to this version are committed.
+    Payloads(PayloadSource, Version),
+    /// The committed headers in the cache, which holds every key with an unpersisted write. `None` is an absent key.
+    CachedHeaders { headers: Vec<(Vec<u8>, Option<HeaderFields>)>, is_complete: bool, time: WallTime },
+}
+
+impl RecentWrites {
+    /// Copies the headers of `partition` if they are few, and fewer than its unpersisted log entries.
+    pub fn from_cache(partition: &Partition) -> Option<Self> {
+        let entry_count = partition.committed_version.0.saturating_sub(partition.persisted_version.0);
+        let cache = partition.is_open.then_some(&partition.cache)?;
+        if cache.get_object_count() as u64 >= entry_count.min(MAX_COPIED_HEADERS) {
+            return None;
+        }
+        let (mut headers, mut remaining_bytes) = (Vec::new(), MAX_COPIED_NAME_BYTES);
+        for (_, object) in cache.iter_objects().filter(|(keyspace, _)| *keyspace == Keyspace::User) {
+            remaining_bytes = remaining_bytes.checked_sub(object.get_name().len())?;
+            headers.push((object.get_name().to_vec(), object.get_header().ok()?.map(strip_value)));
+        }
+        let (is_complete, time) = (cache.is_complete(Keyspace::User), cache.state.time);
+        Some(Self::CachedHeaders { headers, is_complete, time })
+    }
+}
+
+/// Returns one step of `scan`: the stored keys, corrected by `recent_writes`.
 pub(crate) fn scan_keys(
     engine: &dyn Engine,
     replica: ReplicaId,
     scan: &KeyScan,
-    payloads: PayloadSource,
-    committed_version: Version,
+    recent_writes: RecentWrites,
 ) -> StorageResult<KeyPage> {
     let step = HeaderScan {
         keyspace: Keyspace::User,
@@ -154,22 +204,17 @@ pub(crate) fn scan_keys(
         header_count: scan.key_count,
         byte_count: MAX_STEP_BYTES,
     };
-    let mut headers = BTreeMap::new();
-    let end = scan_latest_headers(engine, replica, step, |position, name, header| {
-        headers.insert((position, name.to_vec()), Some(strip_value(header)));
-        true
-    })?;
+    let (mut headers, mut end) = (BTreeMap::new(), None);
+    // A complete cache also stands for a flush that the engine has not applied.
+    if !matches!(recent_writes, RecentWrites::CachedHeaders { is_complete: true, .. }) {
+        end = scan_latest_headers(engine, replica, step, |position, name, header| {
+            headers.insert((position, name.to_vec()), Some(strip_value(header)));
+            true
+        })?;
+    }
     let max_header_count = 2 * scan.key_count.max(1);
     let mut window = KeyWindow { start: scan.cursor, end, headers, max_header_count, time: None };
-    let (mut joiner, mut result) = (FragmentJoiner::default(), Ok(()));
-    payloads(&mut |version, entry| {
-        if version <= committed_version && result.is_ok() {
-            result = joiner
-                .push_entry(entry)
-                .and_then(|payload| payload.map_or(Ok(()), |bytes| window.apply_payload(&bytes)));
-        }
-    });
-    result?;
+    window.apply_recent_writes(recent_writes)?;
     // The cache does not know this time while a job builds it or commits to it.
     let committed_time =
         window.time.map_or_else(|| read_stored_state(engine, replica).map(|state| state.time), Ok)?;

@@ -91,11 +91,13 @@ impl Store {
     /// after the applied version. After a demotion, [`StoreEvent::Ready`] asks for another attempt instead.
     pub fn start_key_scan(&mut self, host: &mut dyn Host, scan: KeyScan, payloads: PayloadSource) -> Ticket {
         let partition = get_partition(&self.partitions, scan.partition);
-        let (promotion, committed_version) = (partition.promotion, partition.committed_version);
+        let promotion = partition.promotion;
+        let recent_writes = scan::RecentWrites::from_cache(partition)
+            .unwrap_or(scan::RecentWrites::Payloads(payloads, partition.committed_version));
         self.last_ticket += 1;
         let ticket = self.last_ticket;
         submit_job(host, JobLane::Bulk, move |engine| {
-            let mut page = scan::scan_keys(engine, promotion.replica, &scan, payloads, committed_version)?;
+            let mut page = scan::scan_keys(engine, promotion.replica, &scan, recent_writes)?;
             page.keys
                 .retain(|(name, _)| scan.pattern.as_ref().is_none_or(|pattern| match_glob(pattern, name)));
             Ok(Completion::KeysScanned(promotion, ticket, page))

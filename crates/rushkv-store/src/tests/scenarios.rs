@@ -4,7 +4,7 @@ use rushkv_types::storage::{Engine, StorageError, WriteBatch};
 use rushkv_types::{PartitionId, Version};
 
 use super::harness::{Harness, PARTITION, REPLICA, dump_replica, with_request};
-use crate::{Call, MemoryEngine, Outcome, StoreEvent, StoreSettings, Ticket, apply_payloads};
+use crate::{Call, KeyScan, MemoryEngine, Outcome, StoreEvent, StoreSettings, Ticket, apply_payloads};
 
 fn open_harness(memory_bytes: usize) -> Harness {
     let mut harness = Harness::new(StoreSettings { memory_bytes, ..StoreSettings::default() }, 1);
@@ -49,6 +49,26 @@ fn reads_ignore_pending_writes_and_dependent_replies_wait() {
     assert_eq!(harness.submit_command("SETNX a 2"), (":0\r\n".into(), Version(1)));
     assert_eq!(harness.submit_command("DEL c"), (":0\r\n".into(), Version(0)));
     assert_eq!(count_misses(&harness), 0, "a partition that started empty needs no load");
+}
+
+#[test]
+fn key_scan_does_not_read_a_log_that_is_longer_than_the_cache() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("MSET stored 1 deleted 1");
+    restart_cold(&mut harness);
+    harness.run_command("DEL deleted");
+    (0..10).for_each(|index| append_message(&mut harness, index));
+    for expected_keys in [&["inbox", "stored"][..], &["inbox"]] {
+        let wall_time = harness.wall_time;
+        let scan = KeyScan { partition: PARTITION, cursor: 0, key_count: 10, pattern: None, wall_time };
+        harness.store.start_key_scan(&mut harness.host, scan, Box::new(|_| panic!("the log was read")));
+        let events = harness.run_turn();
+        let [StoreEvent::KeysScanned(_, page)] = &events[..] else { panic!("unexpected events {events:?}") };
+        let mut keys: Vec<_> = page.keys.iter().map(|(name, _)| str::from_utf8(name).unwrap()).collect();
+        keys.sort_unstable();
+        assert_eq!(keys, expected_keys);
+        harness.run_command("DEL stored");
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ use super::tracker::{KeyHash, hash_key, may_have_expired, read_wall_time};
 /// The cause of a key that fails its verification.
 pub const DIFFERENT_KEY: &str = "missing, or with another value or expiry time";
 const VERIFIED_KEYS_PER_ROUND: usize = 1 << 17;
-/// Each thread decodes its whole snapshot, which takes about a fifth of the time of sending it.
+/// Each thread decodes its whole snapshot, which costs far less than sending it.
 const MIN_THREAD_COUNT: usize = 4;
 const KEYS_PER_PROGRESS_UPDATE: usize = 64;
 
