@@ -213,7 +213,7 @@ pub(super) fn overwrite_bytes(target: &mut StepBytes, bytes: &[u8]) {
     if bytes.len() > target.inline_size() {
         *target = StepBytes::from_vec(bytes.to_vec());
     } else {
-        *target = StepBytes::from_const([0; _]);
+        *target = StepBytes::from_buf([0; _]);
         target[..bytes.len()].copy_from_slice(bytes);
         target.truncate(bytes.len());
     }
