@@ -8,6 +8,7 @@ mod backends;
 mod blocking;
 mod budget;
 mod connection;
+mod key_counts;
 mod keyspace;
 mod local;
 mod metrics;

@@ -274,7 +274,7 @@ impl MergePlan {
         match first_error {
             None => Ok(replies),
             Some(error) if may_have_written && self.request.groups.len() > 1 => {
-                Err(format!("UNCERTAIN the keys of some slots may have been written: {error}").into())
+                Err(build_partial_write_error(error))
             }
             Some(error) => Err(error),
         }
@@ -294,6 +294,11 @@ impl MergePlan {
         }
         Ok(())
     }
+}
+
+/// Returns the error of a request of which one part has failed with `error`, while others may have taken effect.
+pub fn build_partial_write_error(error: CommandError) -> CommandError {
+    format!("UNCERTAIN the keys of some slots may have been written: {error}").into()
 }
 
 fn write_merged_reply<'a>(

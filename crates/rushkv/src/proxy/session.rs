@@ -13,6 +13,7 @@ use rushkv_types::{Version, WallTime};
 
 use super::backends::Backends;
 use super::blocking::BlockedCommand;
+use super::key_counts::{execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
@@ -123,7 +124,9 @@ impl Session {
         if command.spec.is_executable() {
             // A script without keys belongs to no partition, so it cannot be part of a batch.
             let is_keyless_script = command.get_script_command().is_some() && command.get_keys().is_empty();
-            return (is_keyless_script || command.get_blocking_condition().is_some())
+            return (is_keyless_script
+                || is_long_count(command)
+                || command.get_blocking_condition().is_some())
                 && !self.is_queueing
                 && self.is_authenticated();
         }
@@ -242,6 +245,10 @@ impl Session {
             (_, Some(client)) if command.get_blocking_condition().is_some() => {
                 let blocked = BlockedCommand { client: &client, protocol: self.protocol, is_input_closed };
                 self.reply = blocked.execute_command(command, frame).await?;
+            }
+            (_, Some(client)) if is_long_count(command) => {
+                let count = execute_long_count(&client, command).await?;
+                self.create_writer().write_integer(count);
             }
             (_, Some(client)) if command.spec.is_executable() => {
                 let expanded_frame = expand_script(command);

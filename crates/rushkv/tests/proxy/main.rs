@@ -17,6 +17,24 @@ use self::common::{BINARY, ClusterSettings, PlainClient, TestCluster};
 use self::support::{Proxy, find_free_port};
 
 #[test]
+fn commands_with_very_many_keys_are_counted_in_pipeline_order() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    client.assert_replies(&[("SET 0 1", "OK"), ("SET 999999 1", "OK"), ("SET other 1", "OK")]);
+    // One command per key would exceed the size limit of a request.
+    let keys: Vec<_> = (0..1_000_000).chain([0]).map(|index| index.to_string()).collect();
+    let mut pipeline = b"SET 5 1\r\n".to_vec();
+    for (name, key_count) in [("EXISTS", 5_000), ("DEL", keys.len())] {
+        let arguments = std::iter::once(name).chain(keys[..key_count].iter().map(String::as_str));
+        rushkv_resp::encode_request(&mut pipeline, &arguments.map(str::as_bytes).collect::<Vec<_>>());
+    }
+    pipeline.extend_from_slice(b"MGET 0 5 999999 other\r\n");
+    client.stream.write_all(&pipeline).unwrap();
+    assert_eq!([(); 4].map(|()| client.read_reply().unwrap()), ["OK", "2", "3", "[nil nil nil 1]"]);
+}
+
+#[test]
 fn commands_behave_as_on_a_standalone_server() {
     let cluster = TestCluster::start(3);
     let proxy = Proxy::start(&cluster, &[]);
