@@ -16,6 +16,7 @@ use crate::handlers::blocking::BlockingMode;
 use crate::mutation::MutationBuffer;
 use crate::once::{Admission, SessionSlot};
 use crate::overlay::{EmptyView, Overlay};
+use crate::owned_request::SharedBuffer;
 use crate::scripting::ScriptAccess;
 use crate::view::{Key, Miss, View};
 
@@ -69,6 +70,8 @@ pub struct RequestOptions<'a> {
     pub blocking_mode: BlockingMode,
     /// Without it, a script is refused.
     pub scripts: Option<ScriptAccess<'a>>,
+    /// The buffer that holds all arguments, if a job can share it instead of copying them.
+    pub buffer: Option<&'a SharedBuffer>,
 }
 
 /// A request whose keys are all in one slot.

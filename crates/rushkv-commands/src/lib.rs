@@ -46,7 +46,7 @@ pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };
 pub use once::{ONCE_RETENTION_MS, build_session_name};
-pub use owned_request::OwnedRequest;
+pub use owned_request::{OwnedRequest, SharedBuffer};
 pub use random_key::{RANDOM_KEY_PAGE_SIZE, RandomKeySearch};
 pub use scan::ScanOptions;
 pub use scripting::{

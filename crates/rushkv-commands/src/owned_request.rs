@@ -1,5 +1,8 @@
 //! A copy of a request that can be sent to another thread.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use rushkv_resp::Protocol;
 use rushkv_resp::native::{Batch, Envelope};
 use rushkv_types::Version;
@@ -7,14 +10,27 @@ use rushkv_types::Version;
 use crate::command::Command;
 use crate::execute::{Request, RequestBody, RequestOptions, Watch};
 use crate::handlers::blocking::BlockingMode;
-use crate::mutation::{read_bytes, write_bytes};
 use crate::scripting::{ScriptAccess, ScriptEngine};
 use crate::spec::CommandSpec;
 
+/// Received bytes that several threads can refer to.
+#[derive(Clone, Debug)]
+pub struct SharedBuffer(pub Arc<Vec<u8>>);
+
+impl SharedBuffer {
+    /// Returns the range of the buffer that `part` borrows, if it borrows from it.
+    #[inline]
+    pub fn find_range(&self, part: &[u8]) -> Option<Range<usize>> {
+        let start = part.as_ptr().addr().checked_sub(self.0.as_ptr().addr())?;
+        Some(start..start + part.len()).filter(|range| range.end <= self.0.len())
+    }
+}
+
 /// A [`Request`] that owns its arguments.
 pub struct OwnedRequest {
-    /// The arguments of all commands, each preceded by its length.
-    argument_bytes: Vec<u8>,
+    buffer: SharedBuffer,
+    /// The arguments of all commands, in `buffer`.
+    argument_ranges: Vec<Range<u32>>,
     /// Each command and its number of arguments.
     commands: Vec<(&'static CommandSpec, usize)>,
     /// The key, key version and partition version of each watch, or `None` unless the request is a transaction.
@@ -28,20 +44,30 @@ pub struct OwnedRequest {
 }
 
 impl OwnedRequest {
-    /// Copies `request`.
+    /// Copies `request`, except for arguments that are in [`RequestOptions::buffer`].
     pub fn new(request: &Request<'_>) -> Self {
         let (commands, watches, batch) = match &request.body {
             RequestBody::Command(command) => (std::slice::from_ref(command), None, None),
             RequestBody::Transaction { commands, watches } => (*commands, Some(*watches), None),
             RequestBody::Batch(commands, batch) => (*commands, None, Some(*batch)),
         };
-        let mut argument_bytes = Vec::new();
+        let mut argument_ranges =
+            Vec::with_capacity(commands.iter().map(|command| command.arguments.len()).sum());
+        let mut copied_bytes = Vec::new();
         for argument in commands.iter().flat_map(|command| command.arguments) {
-            write_bytes(&mut argument_bytes, argument);
+            let range = match request.options.buffer {
+                Some(buffer) => buffer.find_range(argument).expect("options.buffer holds all arguments"),
+                None => {
+                    copied_bytes.extend_from_slice(argument);
+                    copied_bytes.len() - argument.len()..copied_bytes.len()
+                }
+            };
+            argument_ranges.push(range.start as u32..range.end as u32);
         }
         let copy_watch = |watch: &Watch<'_>| (watch.key.to_vec(), watch.key_version, watch.partition_version);
         Self {
-            argument_bytes,
+            buffer: request.options.buffer.cloned().unwrap_or_else(|| SharedBuffer(copied_bytes.into())),
+            argument_ranges,
             commands: commands.iter().map(|command| (command.spec, command.arguments.len())).collect(),
             watches: watches.map(|watches| watches.iter().map(copy_watch).collect()),
             batch,
@@ -62,8 +88,8 @@ impl OwnedRequest {
 
     /// Calls `visit` with a request that equals the original one.
     pub fn visit_request<T>(&self, visit: impl FnOnce(&Request<'_>) -> T) -> T {
-        let mut input = self.argument_bytes.as_slice();
-        let arguments: Vec<_> = std::iter::from_fn(|| read_bytes(&mut input)).collect();
+        let get_argument = |range: &Range<u32>| &self.buffer.0[range.start as usize..range.end as usize];
+        let arguments: Vec<_> = self.argument_ranges.iter().map(get_argument).collect();
         let mut arguments = arguments.as_slice();
         let build_command = |&(spec, argument_count)| Command {
             spec,
@@ -80,7 +106,7 @@ impl OwnedRequest {
         };
         let scripts =
             self.scripts.as_ref().map(|(engine, key_prefixes)| ScriptAccess { engine, key_prefixes });
-        let options = RequestOptions { blocking_mode: self.blocking_mode, scripts };
+        let options = RequestOptions { blocking_mode: self.blocking_mode, scripts, buffer: None };
         visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options })
     }
 }

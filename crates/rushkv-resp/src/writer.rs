@@ -78,6 +78,8 @@ impl<'a> ReplyWriter<'a> {
     pub fn write_bulk(&mut self, bytes: impl AsRef<[u8]>) {
         let bytes = bytes.as_ref();
         self.write_length(b'$', bytes.len());
+        // Otherwise the line end could reallocate the buffer, and copy a large value again.
+        self.buffer.reserve(bytes.len() + 2);
         self.write_raw(bytes);
         self.write_raw(b"\r\n");
     }

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use mio::Registry;
 use rushkv_types::driver::{ConnectionId, Event};
 use rushkv_types::{Duration, Instant};
+use socket2::SockRef;
 
 use crate::listener::{CLIENT_LIMIT_REPLY, Listener, Source};
 use crate::metrics::Counters;
@@ -16,6 +17,9 @@ use crate::stream::{ReadBuffers, Stream};
 use crate::system::read_clock;
 
 const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
+/// The limit of the bytes that the kernel holds for a client and cannot send yet. Without it, a client that does not read
+/// makes the event loop fill megabytes of socket buffer.
+const MAX_UNSENT_SOCKET_BYTES: u32 = 256 << 10;
 /// Closing a socket with unread input resets it, which can destroy the last reply. A connection that the
 /// node has closed therefore discards input until the client closes too, for at most this long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -124,6 +128,7 @@ impl Clients {
         self.next_id += 1;
         let register_stream = || {
             let tls = self.security.accept_tls()?;
+            SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
             Stream::register(socket, tls, KEEPALIVE_TIME, &self.registry, Source::Client(id).into())
         };
         let stream = register_stream()

@@ -49,6 +49,8 @@ pub(crate) struct Clients {
     unflushed: Vec<ConnectionId>,
     /// The connections with executable input, in round-robin order.
     scheduled: VecDeque<ConnectionId>,
+    /// The same for [`Connection::has_short_input`]. These connections get the first half of each turn.
+    short_scheduled: VecDeque<ConnectionId>,
     /// The native connections that receive route changes.
     pub subscribers: BTreeSet<ConnectionId>,
     /// The unauthenticated connections, ordered by the time at which they connected.
@@ -82,6 +84,7 @@ impl Clients {
             dirty: Vec::new(),
             unflushed: Vec::new(),
             scheduled: VecDeque::new(),
+            short_scheduled: VecDeque::new(),
             subscribers: BTreeSet::new(),
             unauthenticated: BTreeSet::new(),
             admission_queue: VecDeque::new(),
@@ -201,22 +204,32 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.has_backlog && !connection.is_scheduled && connection.can_execute(self.limits) {
             connection.is_scheduled = true;
-            self.scheduled.push_back(id);
+            let queue =
+                if connection.has_short_input { &mut self.short_scheduled } else { &mut self.scheduled };
+            queue.push_back(id);
         }
     }
 
     /// Removes the next connection from the round-robin queue.
     pub(crate) fn pop_scheduled(&mut self) -> Option<ConnectionId> {
-        let id = self.scheduled.pop_front()?;
+        let id = self.scheduled.pop_front().or_else(|| self.short_scheduled.pop_front());
+        id.inspect(|&id| self.mark_unscheduled(id))
+    }
+
+    /// Removes the next connection that has short input from its queue.
+    pub(crate) fn pop_short_scheduled(&mut self) -> Option<ConnectionId> {
+        self.short_scheduled.pop_front().inspect(|&id| self.mark_unscheduled(id))
+    }
+
+    fn mark_unscheduled(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.is_scheduled = false;
         }
-        Some(id)
     }
 
     #[inline]
     pub(crate) fn has_scheduled(&self) -> bool {
-        !self.scheduled.is_empty()
+        !self.scheduled.is_empty() || !self.short_scheduled.is_empty()
     }
 
     /// Writes the output of every modified connection, and applies the limits. Calls `wake_output_waiters`
@@ -255,7 +268,13 @@ impl Clients {
     /// Returns whether less than half of the total memory is in use.
     #[inline]
     pub(crate) fn has_spare_memory(&self) -> bool {
-        self.memory_bytes < self.max_memory_bytes / 2
+        self.has_spare_memory_after(0)
+    }
+
+    /// The same, with `uncharged_bytes` of replies that no flush has counted yet.
+    #[inline]
+    pub(crate) fn has_spare_memory_after(&self, uncharged_bytes: usize) -> bool {
+        self.memory_bytes + uncharged_bytes < self.max_memory_bytes / 2
     }
 
     /// Resumes the connections that wait with a large request, while there is spare memory. If transfers

@@ -1,6 +1,6 @@
 //! The state of one client connection, and its limits.
 
-use rushkv_resp::limits::{MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
 use rushkv_resp::{Protocol, RequestParser};
 use rushkv_types::Instant;
 
@@ -82,6 +82,8 @@ pub(crate) struct Connection {
     pub input_offset: usize,
     /// Whether `input` may hold complete requests, as opposed to a part of one.
     pub has_backlog: bool,
+    /// Whether the backlog is small, and has not had its first round.
+    pub has_short_input: bool,
     pub admission: Admission,
     pub output: ReplyQueue,
     pub protocol: Protocol,
@@ -135,6 +137,16 @@ impl Connection {
             && reservation_count < limits.waiting_requests
             && self.parked_count < factor * limits.waiting_requests
             && self.parked_bytes < factor * MAX_PARKED_BYTES
+    }
+
+    /// Adds received bytes to `input`.
+    #[inline]
+    pub(crate) fn append_input(&mut self, bytes: &[u8]) {
+        // A request that outgrows the largest value is copied once, instead of at every doubling.
+        if self.input.len() >= MAX_VALUE_BYTES && self.input.len() + bytes.len() > self.input.capacity() {
+            self.input.reserve(MAX_REQUEST_BYTES - MAX_VALUE_BYTES);
+        }
+        self.input.extend_from_slice(bytes);
     }
 
     /// Returns whether a native call that has to be held should be refused instead.

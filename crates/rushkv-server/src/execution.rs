@@ -147,7 +147,11 @@ impl Server {
             ticket: None,
             has_passed_long_queue: false,
         };
-        let request = Request { header, watches, frames, commands };
+        // A request that fills most of a large input buffer takes it over.
+        let buffer = (self.shared_input.as_ref())
+            .filter(|buffer| frames.len() * 2 >= buffer.0.len() && buffer.find_range(frames).is_some())
+            .cloned();
+        let request = Request { header, watches, frames, commands, buffer: buffer.as_ref() };
         let predecessors = self.waiting.get_predecessors(origin, partition);
         let wait = match predecessors.is_any_parked {
             true => Some(Wait::Predecessor),
@@ -299,8 +303,10 @@ impl Server {
                 header.origin.connection,
                 body,
             );
-            let request =
-                rushkv_commands::Request { options: RequestOptions { blocking_mode, scripts }, ..request };
+            let request = rushkv_commands::Request {
+                options: RequestOptions { blocking_mode, scripts, buffer: original.buffer },
+                ..request
+            };
             match self.store.execute_request(call, &request, reply) {
                 Outcome::Read => break None,
                 Outcome::WaitForCommit(version) => break Some(version),
@@ -327,7 +333,9 @@ impl Server {
         if reply.is_empty() {
             return Some(Wait::Keys);
         }
-        if reply.len() >= LARGE_TRANSFER_BYTES && !self.clients.has_spare_memory() {
+        let uncharged_bytes = self.turn.reply_bytes;
+        self.turn.reply_bytes += reply.len();
+        if reply.len() >= LARGE_TRANSFER_BYTES && !self.clients.has_spare_memory_after(uncharged_bytes) {
             host.count_event("server_large_reply_deferred");
             return Some(Wait::Memory);
         }

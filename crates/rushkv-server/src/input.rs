@@ -4,8 +4,9 @@
 //! left when a limit is reached, is copied into the connection.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
 
-use rushkv_commands::{Command, resolve_command};
+use rushkv_commands::{Command, SharedBuffer, resolve_command};
 use rushkv_resp::native::{self, ClientFrame};
 use rushkv_resp::{ParsedRequest, Protocol, split_arguments};
 use rushkv_types::driver::{ConnectionId, Host};
@@ -20,6 +21,12 @@ use crate::server::Phase;
 
 /// The number of requests that one connection executes while other connections wait for their share.
 const REQUESTS_PER_ROUND: usize = 128;
+/// The same limit for the size of the replies of its reads.
+const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
+/// The size up to which the input of a connection without a backlog precedes the backlogs of others.
+const SHORT_INPUT_BYTES: usize = 1 << 10;
+/// A parked request keeps an input buffer of this size instead of a copy. A smaller one would be mostly spare capacity.
+const MIN_SHARED_INPUT_BYTES: usize = 2 << 20;
 
 /// Why the execution of a connection's input ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +73,11 @@ impl Server {
             let Some(connection) = self.clients.modify_connection(id) else { return };
             connection.input.extend_from_slice(&bytes[consumed_bytes..]);
             connection.has_backlog = stop == Stop::Blocked;
+            connection.has_short_input = false;
         } else {
-            connection.input.extend_from_slice(bytes);
+            connection.append_input(bytes);
+            connection.has_short_input =
+                !connection.has_backlog && connection.input.len() <= SHORT_INPUT_BYTES;
             connection.has_backlog = true;
             if is_first_in_line {
                 self.execute_buffered_input(host, id);
@@ -79,6 +89,14 @@ impl Server {
     /// Gives each woken request and each connection with a backlog its share, until the turn's budget ends.
     pub(crate) fn run_scheduled_connections(&mut self, host: &mut dyn Host) {
         self.resume_woken_share(host);
+        let start = self.turn;
+        while self.has_turn_budget()
+            && self.has_half_budget(start)
+            && let Some(id) = self.clients.pop_short_scheduled()
+        {
+            self.execute_buffered_input(host, id);
+            self.clients.schedule_connection(id);
+        }
         while self.has_turn_budget()
             && let Some(id) = self.clients.pop_scheduled()
         {
@@ -92,22 +110,28 @@ impl Server {
 
     fn execute_buffered_input(&mut self, host: &mut dyn Host, id: ConnectionId) {
         let Some(connection) = self.clients.modify_connection(id) else { return };
-        let (mut input, start) = (std::mem::take(&mut connection.input), connection.input_offset);
+        let (input, start) = (Arc::new(std::mem::take(&mut connection.input)), connection.input_offset);
+        connection.has_short_input = false;
+        self.shared_input = (input.len() >= MIN_SHARED_INPUT_BYTES).then(|| SharedBuffer(input.clone()));
         let (consumed_bytes, stop) = self.execute_input(host, id, &input[start..]);
+        self.shared_input = None;
         let Some(connection) = self.clients.modify_connection(id) else { return };
         connection.has_backlog = stop == Stop::Blocked;
         connection.held_input_arrived_at.take_if(|_| stop == Stop::NeedsInput);
         connection.input_offset += consumed_bytes;
         // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.
-        if connection.input_offset * 2 >= input.len() {
-            input = input[std::mem::take(&mut connection.input_offset)..].to_vec();
-        }
-        connection.input = input;
+        connection.input = match connection.input_offset * 2 >= input.len() {
+            true => input[std::mem::take(&mut connection.input_offset)..].to_vec(),
+            false => Arc::unwrap_or_clone(input),
+        };
     }
 
     /// Executes requests from the start of `input`, and returns the number of bytes consumed.
     fn execute_input(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
-        let max_request_count = if self.clients.has_scheduled() { REQUESTS_PER_ROUND } else { usize::MAX };
+        let (max_request_count, max_reply_bytes) = match self.clients.has_scheduled() {
+            true => (REQUESTS_PER_ROUND, self.turn.reply_bytes + REPLY_BYTES_PER_ROUND),
+            false => (usize::MAX, usize::MAX),
+        };
         let (mut offset, mut request_count, mut prefetched_offset) = (0, 0, 0);
         let is_native = self.clients.get_connection(id).is_some_and(|connection| connection.is_native);
         while offset < input.len() {
@@ -115,7 +139,9 @@ impl Server {
                 prefetched_offset = offset + self.prefetch_requests(&input[offset..], is_native);
             }
             let (start, limits) = (self.now, self.clients.limits);
-            let has_budget = request_count < max_request_count && self.has_turn_budget();
+            let has_budget = request_count < max_request_count
+                && self.turn.reply_bytes < max_reply_bytes
+                && self.has_turn_budget();
             let connection = self.clients.modify_connection(id);
             let Some(connection) =
                 connection.filter(|connection| has_budget && connection.can_execute(limits))

@@ -1,6 +1,8 @@
 //! A request for one partition, in its borrowed and its parked form.
 
-use rushkv_commands::{Command, CommandError, resolve_command};
+use std::ops::Range;
+
+use rushkv_commands::{Command, CommandError, SharedBuffer, resolve_command};
 use rushkv_resp::native::{Batch, Envelope, Tag};
 use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
 use rushkv_store::Ticket;
@@ -93,6 +95,8 @@ pub(crate) struct Request<'a> {
     pub frames: &'a [u8],
     /// The commands in `frames`.
     pub commands: &'a [Command<'a>],
+    /// The buffer that holds `frames`, if they are too large to be copied.
+    pub buffer: Option<&'a SharedBuffer>,
 }
 
 impl Request<'_> {
@@ -114,13 +118,17 @@ pub(crate) struct ParkedRequest {
     /// The position among the blocked requests, once the request has blocked.
     pub blocking_order: Option<u64>,
     watch_bytes: usize,
-    /// The watches, followed by the frames.
+    /// The watches, followed by the frames unless those are shared.
     bytes: Vec<u8>,
+    shared_frames: Option<Box<(SharedBuffer, Range<usize>)>>,
 }
 
 impl ParkedRequest {
     pub(crate) fn new(request: &Request<'_>) -> Self {
-        let bytes = [request.watches, request.frames].concat();
+        let shared_frames = request
+            .buffer
+            .and_then(|buffer| Some(Box::new((buffer.clone(), buffer.find_range(request.frames)?))));
+        let bytes = [request.watches, if shared_frames.is_some() { &[] } else { request.frames }].concat();
         Self {
             header: request.header,
             held_since: request.header.received_at,
@@ -130,18 +138,30 @@ impl ParkedRequest {
             blocking_order: None,
             watch_bytes: request.watches.len(),
             bytes,
+            shared_frames,
         }
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes.len()
+        size_of::<Self>() + self.bytes.len() + self.shared_frames.as_ref().map_or(0, |shared| shared.1.len())
     }
 
     /// Calls `visit` with the borrowed form of the request.
     pub(crate) fn visit_request<T>(&self, visit: impl FnOnce(&Request<'_>) -> T) -> T {
         let (watches, frames) = self.bytes.split_at(self.watch_bytes);
-        visit_commands(frames, |commands| visit(&Request { header: self.header, watches, frames, commands }))
-            .expect("a parked request has been validated")
+        let (buffer, frames) = match self.shared_frames.as_deref() {
+            Some((buffer, range)) => (Some(buffer), &buffer.0[range.clone()]),
+            None => (None, frames),
+        };
+        let visit = |commands: &[Command<'_>]| {
+            visit(&Request { header: self.header, watches, frames, commands, buffer })
+        };
+        // One command needs no framing, which would be a further pass over all its arguments.
+        if self.header.operation == Operation::Command {
+            let arguments = split_arguments(frames);
+            return visit(&[resolve_command(&arguments).expect("a parked request has been validated")]);
+        }
+        visit_commands(frames, visit).expect("a parked request has been validated")
     }
 }
 

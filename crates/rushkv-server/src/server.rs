@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_commands::ScriptEngine;
+use rushkv_commands::{ScriptEngine, SharedBuffer};
 use rushkv_replication::{EntryRange, Notification, Replicator};
 use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
 use rushkv_types::driver::{Event, Host, JobOutput, Node};
@@ -28,6 +28,8 @@ use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_ha
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// The size of the replies of reads after which a turn yields. Writing them costs more than executing the reads.
+const REPLY_BYTES_PER_TURN: usize = 1 << 20;
 pub(crate) const NO_MAP_REASON: &str =
     "the cluster is not initialized, or this server has not reached a manager";
 
@@ -50,7 +52,8 @@ pub(crate) struct TurnUsage {
     started_at: Option<Instant>,
     request_count: usize,
     duration: Duration,
-    /// The part of both that woken requests have used.
+    pub reply_bytes: usize,
+    /// The part of `request_count` and `duration` that woken requests have used.
     woken_count: usize,
     woken_duration: Duration,
 }
@@ -81,6 +84,8 @@ pub struct Server {
     pub(crate) counters: ServerCounters,
     /// The reply of the request that is executing.
     pub(crate) reply_buffer: Vec<u8>,
+    /// The input that is executing, if it is large.
+    pub(crate) shared_input: Option<SharedBuffer>,
     /// The latest clock reading.
     pub(crate) now: Instant,
     pub(crate) arrival_clock: ArrivalClock,
@@ -88,7 +93,7 @@ pub struct Server {
     pub(crate) input_arrived_at: Instant,
     pub(crate) started_at: Option<Instant>,
     pub(crate) phase: Phase,
-    turn: TurnUsage,
+    pub(crate) turn: TurnUsage,
     turn_share: TurnShare,
     next_sweep: Instant,
 }
@@ -122,6 +127,7 @@ impl Server {
             scripts: ScriptEngine::default(),
             counters: ServerCounters::default(),
             reply_buffer: Vec::new(),
+            shared_input: None,
             now: Instant::ZERO,
             arrival_clock: ArrivalClock::default(),
             input_arrived_at: Instant::ZERO,
@@ -197,13 +203,24 @@ impl Server {
     /// Returns whether this turn may execute another request.
     #[inline]
     pub(crate) fn has_turn_budget(&self) -> bool {
-        self.is_within_budget(self.turn.request_count, self.turn.duration)
+        self.is_within_budget(self.turn.request_count, self.turn.duration, self.turn.reply_bytes)
+    }
+
+    /// Returns whether the work since the usage was `start` has taken less than half of the turn's budget.
+    #[inline]
+    pub(crate) fn has_half_budget(&self, start: TurnUsage) -> bool {
+        self.is_within_budget(
+            (self.turn.request_count - start.request_count) * 2,
+            (self.turn.duration - start.duration) * 2,
+            (self.turn.reply_bytes - start.reply_bytes) * 2,
+        )
     }
 
     #[inline]
-    fn is_within_budget(&self, request_count: usize, duration: Duration) -> bool {
+    fn is_within_budget(&self, request_count: usize, duration: Duration, reply_bytes: usize) -> bool {
         let (settings, factor) = (&self.settings, self.turn_share.get_factor());
         request_count < settings.max_requests_per_turn * factor as usize
+            && reply_bytes < REPLY_BYTES_PER_TURN * factor as usize
             && duration.as_nanos() <= settings.max_turn_duration.as_nanos() * u128::from(factor)
     }
 
@@ -212,7 +229,7 @@ impl Server {
     #[inline]
     pub(crate) fn resume_woken_share(&mut self, host: &mut dyn Host) {
         while self.waiting.has_woken()
-            && self.is_within_budget(self.turn.woken_count * 2, self.turn.woken_duration * 2)
+            && self.is_within_budget(self.turn.woken_count * 2, self.turn.woken_duration * 2, 0)
         {
             let start = self.now;
             self.resume_woken_request(host);

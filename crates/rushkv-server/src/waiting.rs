@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hashbrown::hash_map::Entry;
+use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, PartitionId, Version};
@@ -359,11 +360,17 @@ impl Server {
     }
 
     /// Retries a request whose data has been loaded. It ignores the turn budget, because the data is
-    /// pinned only until the end of the turn.
+    /// pinned only until the end of the turn. Only a short read yields, after replies of the size of the largest value.
     pub(crate) fn resume_loaded_request(&mut self, host: &mut dyn Host, ticket: Ticket) {
-        if let Some(request) = self.waiting.loading.remove(&ticket) {
-            self.resume_request(host, request, None);
+        let Some(mut request) = self.waiting.loading.remove(&ticket) else { return };
+        if self.turn.reply_bytes >= MAX_VALUE_BYTES
+            && !request.is_write
+            && !request.header.has_passed_long_queue
+        {
+            request.header.ticket = None;
+            return self.waiting.runnable.push_back(request);
         }
+        self.resume_request(host, request, None);
     }
 
     /// Answers the request that started the key scan `ticket`, or repeats it if the lease has lapsed or the page
@@ -531,7 +538,7 @@ mod tests {
             ticket: None,
             has_passed_long_queue: false,
         };
-        let request = Request { header, watches: &[], frames: &[], commands: &[] };
+        let request = Request { header, watches: &[], frames: &[], commands: &[], buffer: None };
         ParkedRequest::new(&request)
     }
 

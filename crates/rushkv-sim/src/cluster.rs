@@ -249,6 +249,9 @@ impl Cluster {
         settings.store.whole_load_elements = tuning.page_elements;
         settings.store.page_elements = tuning.page_elements;
         settings.store.max_inline_work = 16 * tuning.page_elements as u64;
+        if tuning.page_elements <= 2 {
+            settings.store.max_inline_bytes = (16 << 10) * tuning.page_elements;
+        }
         settings.store.fragment_count = 2 + tuning.page_elements % 5;
         // Half of the seeds keep the default window, in which all fragments of a write are uncommitted at once.
         if tuning.chunk_bytes.is_multiple_of(2) {

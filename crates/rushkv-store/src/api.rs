@@ -45,6 +45,9 @@ pub struct StoreSettings {
     /// The number of elements that a request may visit on the event loop. A lookup counts as four, and a mutation
     /// as 16. A request or a commit that needs more runs in a job, and delays only its own partition.
     pub max_inline_work: u64,
+    /// A request also runs in a job if the arguments of its write or its mutations exceed this size, or if it reads on
+    /// after values of this size.
+    pub max_inline_bytes: usize,
     /// The number of log entries into which the write of a request that ran in a job is divided. At least 2.
     pub fragment_count: usize,
     /// The initial limit of the uncommitted fragments of a write. Other partitions queue behind them.
@@ -71,6 +74,7 @@ impl Default for StoreSettings {
             sweep_interval: Duration::from_millis(100),
             sweep_headers: 512,
             max_inline_work: 16_384,
+            max_inline_bytes: 2 << 20,
             fragment_count: 192,
             fragment_window_bytes: 1 << 20,
         }

@@ -8,6 +8,7 @@ use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, 
 use rushkv_resp::limits::LimitError;
 use rushkv_types::Version;
 
+use crate::StoreSettings;
 use crate::cache::Cache;
 use crate::chunk::Point;
 use crate::elements::{KeyRange, ScanEnd, build_successor};
@@ -25,6 +26,8 @@ const WORK_UNITS_PER_LOOKUP: u64 = 4;
 pub(crate) struct ViewLimits {
     /// See [`crate::StoreSettings::max_inline_work`].
     work_units: u64,
+    /// See [`crate::StoreSettings::max_inline_bytes`].
+    value_bytes: usize,
     /// The number of elements that a load reads from the first missing one on.
     page_elements: usize,
     /// The same for scattered elements.
@@ -37,9 +40,10 @@ pub(crate) struct ViewLimits {
 
 impl ViewLimits {
     #[inline]
-    pub fn for_event_loop(page_elements: usize, work_units: u64) -> Self {
+    pub fn for_event_loop(page_elements: usize, settings: &StoreSettings) -> Self {
         Self {
-            work_units,
+            work_units: settings.max_inline_work,
+            value_bytes: settings.max_inline_bytes,
             page_elements,
             scattered_page_elements: 1,
             loads_whole_scans: false,
@@ -51,6 +55,7 @@ impl ViewLimits {
     pub fn for_job(page_elements: usize) -> Self {
         Self {
             work_units: u64::MAX,
+            value_bytes: usize::MAX,
             page_elements,
             scattered_page_elements: 16,
             loads_whole_scans: true,
@@ -66,6 +71,8 @@ pub(crate) struct CacheView<'a> {
     limits: ViewLimits,
     /// At 0, every call misses.
     remaining_work: Cell<u64>,
+    /// The size of the values that have been returned.
+    value_bytes: Cell<usize>,
     /// Set once the request has loaded too much.
     pub load_error: Option<&'a LimitError>,
     /// See [`View::get_cancellation`].
@@ -89,6 +96,7 @@ impl<'a> CacheView<'a> {
             sees_pending,
             limits,
             remaining_work,
+            value_bytes: Cell::new(0),
             load_error: None,
             cancellation: None,
             last_object,
@@ -111,6 +119,22 @@ impl<'a> CacheView<'a> {
     #[inline]
     pub fn is_exhausted(&self) -> bool {
         self.remaining_work.get() == 0
+    }
+
+    #[inline]
+    fn count_value(&self, value: &[u8]) {
+        self.value_bytes.set(self.value_bytes.get().saturating_add(value.len()));
+    }
+
+    /// Charges `work_units`, or all remaining work if the earlier values have exceeded their limit.
+    #[inline]
+    fn charge_read(&self, work_units: u64) -> Result<(), Miss> {
+        self.charge_work(if self.has_spare_bytes() { work_units } else { u64::MAX })
+    }
+
+    #[inline]
+    fn has_spare_bytes(&self) -> bool {
+        self.value_bytes.get() <= self.limits.value_bytes
     }
 
     #[inline]
@@ -142,25 +166,29 @@ impl<'a> CacheView<'a> {
 
 impl View for CacheView<'_> {
     fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss> {
-        self.charge_work(WORK_UNITS_PER_LOOKUP)?;
+        self.charge_read(WORK_UNITS_PER_LOOKUP)?;
         let header = match self.find_object(key) {
             Some(object) if self.sees_pending => object.get_pending_header(),
             Some(object) => object.get_header(),
             None if self.cache.is_complete(key.keyspace) => Ok(None),
             None => Err(Miss),
         };
-        header.map_err(|Miss| self.record_miss(key, None))
+        let header = header.map_err(|Miss| self.record_miss(key, None))?;
+        Ok(header.inspect(|header| self.count_value(header.value)))
     }
 
     fn get_element(&self, key: Key<'_>, element: &[u8]) -> Result<Option<&[u8]>, Miss> {
-        self.charge_work(WORK_UNITS_PER_LOOKUP)?;
+        self.charge_read(WORK_UNITS_PER_LOOKUP)?;
         let point = match self.find_object(key) {
             Some(object) if self.sees_pending => object.get_pending_element(element),
             Some(object) => object.get_element(element),
             None => Point::from_gap(self.cache.is_complete(key.keyspace)),
         };
         match point {
-            Point::Present(value) => Ok(Some(value)),
+            Point::Present(value) => {
+                self.count_value(value);
+                Ok(Some(value))
+            }
             Point::Absent => Ok(None),
             Point::Unknown => {
                 let is_scattered = self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS;
@@ -186,14 +214,15 @@ impl View for CacheView<'_> {
         let (mut visit_count, max_visit_count) = (0, scan.limit.min(self.remaining_work.get()));
         let count_visit = |element, value| {
             visit_count += 1;
-            visit(element, value) && (visit_count as u64) < max_visit_count
+            self.count_value(value);
+            visit(element, value) && (visit_count as u64) < max_visit_count && self.has_spare_bytes()
         };
         let end = match self.find_object(key) {
             Some(object) if self.sees_pending => object.scan_pending_elements(range, count_visit),
             Some(object) => object.scan_elements(range, count_visit),
             None => range.scan_uniformly(self.cache.is_complete(key.keyspace)),
         };
-        self.charge_work(visit_count as u64)?;
+        self.charge_read(visit_count as u64)?;
         let ScanEnd::Unknown { start, end } = end else { return Ok(()) };
         // Geometric growth keeps the total cost of the abandoned attempts linear in the length of the scan.
         let limit = match self.limits.loads_whole_scans {
@@ -213,7 +242,9 @@ impl View for CacheView<'_> {
     }
 
     fn has_spare_work(&self, mutation_count: u64) -> bool {
-        self.remaining_work.get() > self.limits.work_units / 2 + mutation_count * WORK_UNITS_PER_MUTATION
+        self.has_spare_bytes()
+            && self.remaining_work.get()
+                > self.limits.work_units / 2 + mutation_count * WORK_UNITS_PER_MUTATION
     }
 
     fn announce_collection_miss(&self) {

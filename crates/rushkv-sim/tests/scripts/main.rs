@@ -12,6 +12,7 @@ mod cluster_status;
 mod disks;
 mod fences;
 mod harness;
+mod isolation;
 mod large_writes;
 mod late_writes;
 mod leases;

@@ -117,6 +117,9 @@ impl Store {
                 }
             }
             let seed = waiter.and_then(|waiter| waiter.seed).unwrap_or(new_seed);
+            if request.is_write() && count_argument_bytes(request) > self.settings.max_inline_bytes {
+                return self.offload_request(call, request, seed);
+            }
             // A key that only a pending write's time has expired is deleted again, which makes the reply wait.
             let partition_time = partition.cache.state.time;
             let now =
@@ -128,24 +131,22 @@ impl Store {
                 next_version: call.next_version.unwrap_or(Version::NONE),
                 seed,
             };
-            let doubling_count =
-                waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
-            let page_elements = self.settings.page_elements << doubling_count;
-            let limits = ViewLimits::for_event_loop(page_elements, self.settings.max_inline_work);
-            let view = CacheView::new(&partition.cache, sees_pending, limits);
+            let view = CacheView::new(&partition.cache, sees_pending, self.compute_view_limits(waiter));
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
             if result.is_err() && view.is_exhausted() {
-                if !call.allows_long_request {
-                    return Outcome::LongRequestRefused;
-                }
-                return Outcome::Waiting(self.offload_request(call, request, seed));
+                return self.offload_request(call, request, seed);
             }
             let dependency = view.dependency.get();
             let Ok(outcome) = result else {
                 let loads = view.take_loads();
                 return Outcome::Waiting(self.wait_for_loads(call, loads, seed));
             };
+            if self.mutations.as_bytes().len() > self.settings.max_inline_bytes {
+                reply.truncate(reply_length);
+                self.mutations = MutationBuffer::default();
+                return self.offload_request(call, request, seed);
+            }
             self.reply_version = outcome.version;
             if !self.mutations.is_empty() && !sees_pending {
                 reply.truncate(reply_length);
@@ -166,6 +167,13 @@ impl Store {
             }
             return outcome;
         }
+    }
+
+    /// Returns the limits of an attempt on the event loop. `waiter` is that of the request, if it has waited before.
+    #[inline]
+    fn compute_view_limits(&self, waiter: Option<&Waiter>) -> ViewLimits {
+        let doubling_count = waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
+        ViewLimits::for_event_loop(self.settings.page_elements << doubling_count, &self.settings)
     }
 
     /// Stages the mutations of the request that has just run, if `call` permits that.
@@ -404,6 +412,12 @@ impl Store {
         }
         ticket
     }
+}
+
+#[inline]
+fn count_argument_bytes(request: &Request<'_>) -> usize {
+    let arguments = request.body.get_commands().iter().flat_map(|command| command.arguments);
+    arguments.map(|argument| argument.len()).sum()
 }
 
 #[inline]

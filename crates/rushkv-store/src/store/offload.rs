@@ -1,4 +1,4 @@
-//! Work that is too long for the event loop: a request that visits many elements, and the commit of many mutations.
+//! Work that is too long for the event loop: a request that visits many elements or writes many bytes, and the commit of many mutations.
 //!
 //! The partition closes, and a job takes ownership of its cache. Other partitions and the replication protocol
 //! continue. While the partition is closed, its requests wait, and its commits and finished loads are deferred.
@@ -136,12 +136,20 @@ impl OffloadedRequest {
 }
 
 impl Store {
-    /// Closes the partition, and makes `request` wait for its execution in a job.
+    /// Closes the partition, and makes `request` wait for its execution in a job, if `call` permits that.
     #[cold]
-    pub(super) fn offload_request(&mut self, call: Call, request: &Request<'_>, seed: u64) -> Ticket {
+    pub(super) fn offload_request(
+        &mut self,
+        call: Call,
+        request: &Request<'_>,
+        seed: u64,
+    ) -> Outcome<'static> {
+        if !call.allows_long_request {
+            return Outcome::LongRequestRefused;
+        }
         let partition = get_partition(&self.partitions, call.partition);
         if !partition.is_writable() {
-            return self.block_request(call);
+            return Outcome::Waiting(self.block_request(call));
         }
         let (pending_state, written_version) = (partition.pending_state, partition.written_version);
         let is_demoted = partition.is_demoted.clone();
@@ -168,7 +176,7 @@ impl Store {
             cancellation,
         };
         self.close_partition(call.partition, Offload::Request(Box::new(offloaded)));
-        ticket
+        Outcome::Waiting(ticket)
     }
 
     /// Ends the script of the request with `ticket`, if a job runs one. The request must not run again.

@@ -84,6 +84,7 @@ impl Simulation {
     fn new(seed: u64) -> Self {
         let mut random = Random::new(seed);
         let settings = StoreSettings {
+            max_inline_bytes: [256, 2 << 20][seed as usize % 2],
             memory_bytes: [0, 3_000, 20_000, 1 << 30][random.draw_below(4) as usize],
             chunk_entries: [2, 3, 8, 128][random.draw_below(4) as usize],
             whole_load_elements: random.draw_below(12) as usize,
