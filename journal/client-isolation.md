@@ -40,7 +40,7 @@ million arguments in each of three attempts. That is close to the timeout.
 
 The stream took 1.8 to 2.9 s, against 1.2 to 2.1 s in the release, and delays other partitions more than it did there; we did not
 trace why. One earlier run of it, at a load average of 82, had 4 failovers and 8 evictions. Its longest turn had 8 ms of CPU and 32 ms in the run queue.
-A small write in the partition of the `MSET` waits for it, 0.3 to 0.6 s.
+A small write in the partition of the `MSET` waits for it, 0.3 to 1.1 s. One more run of all cases after the fix below had no failover or eviction.
 
 ## A bug
 
