@@ -361,10 +361,16 @@ impl Consensus {
         addresses.remove(&self.settings.address);
         let has_voter_at =
             |address: &str| members.values().any(|record| record.is_voter && record.address == address);
+        // A disk from before a rebuild has no member of this group, like an empty one.
+        let is_foreign = |group: GroupId| {
+            state.group.is_none_or(|own| {
+                group != own && (group.cluster != own.cluster || group.generation >= own.generation)
+            })
+        };
         let get_answer = |address| match self.peers.find_announcement(address, now) {
             None => Answer::Silent,
             Some(peer) if peer.not_before < self.get_quarantine_end() => Answer::Silent,
-            Some(peer) if peer.group.is_some() && peer.group != state.group => Answer::Silent,
+            Some(peer) if peer.group.is_some_and(is_foreign) => Answer::Silent,
             Some(_) if !has_voter_at(address) => Answer::Learner,
             Some(peer) if peer.hello.is_damaged || !is_voter(members, peer.id) => Answer::Lost,
             // It has not received its promotion, so no commit has counted it, and it cannot campaign.

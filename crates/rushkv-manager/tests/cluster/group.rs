@@ -170,6 +170,23 @@ fn operator_rebuilds_a_group_that_lost_its_majority() {
 }
 
 #[test]
+fn disk_from_before_a_rebuild_counts_as_an_empty_one() {
+    let mut cluster = Cluster::create(6, 3, 3, 8);
+    let old_disk = cluster.managers[0].disk.clone();
+    (0..3).for_each(|index| cluster.start_manager_with_disk(index, MemoryDisk::default()));
+    cluster.run_for(3_000);
+    let reply = cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default()));
+    assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
+    wait_for_voters(&mut cluster, 3);
+    cluster.run_for(1_000);
+    let epoch = advance_epoch(&mut cluster);
+    cluster.start_manager_with_disk(0, old_disk);
+    (1..3).for_each(|index| cluster.start_manager(index));
+    wait_for_voters(&mut cluster, 3);
+    assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
+}
+
+#[test]
 fn operator_rebuilds_the_group_from_a_survivor_that_servers_do_not_list() {
     let mut cluster = Cluster::create(12, 3, 3, 8);
     cluster.managers.push(ManagerNode::default());
