@@ -55,6 +55,18 @@ Staleness spreads through commands with several keys. It is computed after each 
 - A difference during the cut-over is not repaired: an application may already be writing to the cluster.
 - The first version sampled 2,000 keys at once. With values of 1 MB, the source would have buffered 2 GB. The count now follows the recent sizes.
 
+## Restarts and failovers of the source
+
+The first tests of these cases found two defects. A restart was already detected, by `run_id`.
+
+| Case | Before | Now |
+|---|---|---|
+| `REPLICAOF NO ONE` on a replica, while the old primary keeps its role | The old primary looked idle, and the cut-over exited with 0 without the new writes | The end of the cut-over asks each replica that `ROLE` has ever listed. It fails if `master_replid2` there is the primary's id |
+| `FAILOVER` without `TO` | The real replica was not promoted within 90 s. The source chooses the first replica that has acknowledged everything, which was the import | The import acknowledges one byte less |
+
+An unreachable replica only causes a warning, because failing would discard a whole import whenever a replica is retired. One byte less delays
+a `SHUTDOWN` of the source by `shutdown-timeout` (from Valkey's documentation; not timed). Watching `master_failover_state` instead would be a race.
+
 ## Speed
 
 Measured on a shared 32-core machine with a load average of 42 to 62; `docs/migration.md` has the ranges.
@@ -71,8 +83,26 @@ Loading meets the target of 200,000 small keys per second. The whole import stra
 The worst gap is large collections: one key is one partition, so one event loop per replica does the work. A list of a million loaded in
 1.8 s and a hash in 3.2 s, but those two with a set and a sorted set took 21.7 s. That was not profiled.
 
-A live comparison reaches only 80,000 keys/s per primary: it takes five commands per key on the source, and does not overlap them with the
-reads of the cluster. That is the downtime of a cut-over, hence `--skip-final-verification`.
+The first live comparison reached only 80,000 keys/s per primary, which is the downtime of a cut-over. It took five commands per key on the
+source, did not overlap them with the reads of the cluster, and had one key per batch. Now 64 keys share a transaction and its `ROLE`, a second
+connection samples the next round meanwhile, and a round of the cut-over has 65,536 keys. Wrong guess: that any keys can share a transaction.
+A Redis Cluster answers `CROSSSLOT`, so there the groups follow the slots.
+
+For hashes, one thread had 72% of the import's CPU time, with a flat profile. Four threads now divide the slots, and each decodes the whole file.
+
+Three alternating runs, with a load average of 67 to 129, in seconds. The three changes to the comparison were measured only together.
+
+| Stage | Before | After |
+|---|---|---|
+| Cut-over of 2 million strings | 43.1, 33.4, 26.8 | 9.9, 21.3, 15.9 |
+| Its comparison | 38.4, 31.4, 25.3 | 8.1, 14.1, 8.1 |
+| Loading those strings | 4.3, 8.8, 10.7 | 2.7, 8.2, 3.1 |
+| Loading 500,000 hashes | 2.0, 4.4, 4.5 | 1.6, 5.8, 4.4 |
+| Verifying them | 1.9, 4.3, 4.0 | 1.0, 3.7, 1.1 |
+| Their whole import | 4.8, 12.1, 14.4 | 3.6, 14.1, 6.6 |
+
+Loading hashes gained nothing measurable on that machine, and their whole import still misses 200,000 keys/s. The source's `commandstats` show
+2.5 µs per compared key, which bounds the comparison near 400,000 keys/s per primary. A second snapshot would avoid that, at the cost of a fork.
 
 `DUMP` and `RESTORE` were timed with redis-py, one call at a time, through the proxy and with three durable copies. Valkey had no persistence.
 Medians of 200 and 5 calls, in ms:

@@ -59,6 +59,14 @@ that input. After 480,000 more commands and 6,000 copies it still took 32 ms, so
 checkpoint it takes 0.4 ms. Drawing from the object cache would be constant, but returns only hot keys unless the cache is complete, which
 it is not on a large server.
 
+A later profile had 75% of the time in that decoding. The cache holds every key with an unpersisted write, so its headers can replace the log,
+also if it is incomplete. Copying them costs the event loop, so a step does that only for under 512 objects, and only if the log has more entries.
+After a million items, three alternating runs with a load average of 64 to 75 gave 2.7, 7.5 and 9.4 ms before, and 0.39, 0.80 and 0.91 ms after,
+with the checkpoint's CPU time. A partition with many cached keys gains nothing. Without a log, 46% of the profile is the wake-ups of two jobs.
+
+`COPY` and `RESTORE` have flat profiles. Each element is a mutation, which is staged, committed to the cache, and written to the engine (20-30%).
+Valkey copies a few packed nodes. Closing that gap needs a stored format for bulk elements, and was not tried.
+
 ## What the differential test found
 
 | Guess | Valkey 9.1.0 | Action |
