@@ -103,7 +103,7 @@ impl SlotQueue {
             let (step_count, is_write) = (plan.step_count + 1, plan.is_write || step.is_write);
             let (max_step_count, max_reply_bytes) =
                 if is_write { WRITE_BATCH_LIMITS } else { READ_BATCH_LIMITS };
-            request_bytes += step.command_bytes;
+            request_bytes += step.commands.len();
             let is_within_limits = step_count <= max_step_count.min(self.max_step_count as usize)
                 && step_count * step_reply_bytes <= max_reply_bytes
                 && request_bytes <= MAX_BATCH_BYTES;

@@ -28,21 +28,13 @@ struct Step<Token> {
     token: Token,
     /// The commands, and later the reply.
     bytes: StepBytes,
-}
-
-/// The part of a step that a traversal of its slot's list reads. These are stored apart, and fit in the CPU's cache.
-#[derive(Clone, Copy)]
-struct Link {
     /// The distance to the next step of the same slot.
     next_distance: Option<NonZeroU32>,
-    /// The size of the commands, or `u32::MAX` if that is smaller.
-    command_bytes: u32,
     state: StepState,
 }
 
-pub(super) struct UnansweredStep {
-    pub index: StepIndex,
-    pub command_bytes: usize,
+pub(super) struct UnansweredStep<'a> {
+    pub commands: &'a [u8],
     pub is_write: bool,
     /// The next step of the same slot.
     pub next_index: Option<StepIndex>,
@@ -50,8 +42,6 @@ pub(super) struct UnansweredStep {
 
 pub(super) struct Steps<Token> {
     entries: VecDeque<Step<Token>>,
-    /// One for each of `entries`.
-    links: VecDeque<Link>,
     /// The error of each failed step.
     errors: BTreeMap<StepIndex, Box<CallError>>,
     pub oldest_index: StepIndex,
@@ -65,7 +55,6 @@ impl<Token> Steps<Token> {
     pub fn new() -> Self {
         Self {
             entries: VecDeque::new(),
-            links: VecDeque::new(),
             errors: BTreeMap::new(),
             oldest_index: 0,
             request_bytes: 0,
@@ -78,14 +67,12 @@ impl<Token> Steps<Token> {
     }
 
     pub fn get_table_bytes(&self) -> usize {
-        self.entries.capacity() * (size_of::<Step<Token>>() + size_of::<Link>())
+        self.entries.capacity() * size_of::<Step<Token>>()
     }
 
     #[inline(always)]
     fn push_step(&mut self, state: StepState, bytes: &[u8], token: Token) {
-        let command_bytes = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
-        self.links.push_back(Link { next_distance: None, command_bytes, state });
-        self.entries.push_back(Step { token, bytes: StepBytes::new() });
+        self.entries.push_back(Step { token, bytes: StepBytes::new(), next_distance: None, state });
         overwrite_bytes(&mut self.entries.back_mut().expect("a step has been added").bytes, bytes);
     }
 
@@ -102,34 +89,29 @@ impl<Token> Steps<Token> {
     }
 
     #[inline(always)]
-    fn get_link_mut(&mut self, index: StepIndex) -> &mut Link {
-        &mut self.links[(index - self.oldest_index) as usize]
-    }
-
-    #[inline(always)]
-    fn get_commands(&self, index: StepIndex) -> &[u8] {
-        &self.entries[(index - self.oldest_index) as usize].bytes
+    fn get_entry_mut(&mut self, index: StepIndex) -> &mut Step<Token> {
+        &mut self.entries[(index - self.oldest_index) as usize]
     }
 
     /// Makes the step `next_index` follow the unanswered step `index` in its slot.
     #[inline(always)]
     pub fn link_steps(&mut self, index: StepIndex, next_index: StepIndex) {
         let distance = u32::try_from(next_index - index).expect("a pipeline has fewer than 2^32 steps");
-        self.get_link_mut(index).next_distance = NonZeroU32::new(distance);
+        self.get_entry_mut(index).next_distance = NonZeroU32::new(distance);
     }
 
     #[inline(always)]
-    fn get_unanswered_step(&self, index: StepIndex) -> UnansweredStep {
-        let step = &self.links[(index - self.oldest_index) as usize];
+    fn get_unanswered_step(&self, index: StepIndex) -> UnansweredStep<'_> {
+        let step = &self.entries[(index - self.oldest_index) as usize];
         let StepState::Unanswered { is_write } = step.state else {
             panic!("step {index} is finished, but is in the list of its slot")
         };
         let next_index = step.next_distance.map(|distance| index + StepIndex::from(distance.get()));
-        UnansweredStep { index, command_bytes: step.command_bytes as usize, is_write, next_index }
+        UnansweredStep { commands: &step.bytes, is_write, next_index }
     }
 
     /// Yields the unanswered step `first_index` and the later steps of its slot.
-    pub fn iter_slot_steps(&self, first_index: StepIndex) -> impl Iterator<Item = UnansweredStep> {
+    pub fn iter_slot_steps(&self, first_index: StepIndex) -> impl Iterator<Item = UnansweredStep<'_>> {
         let mut next_index = Some(first_index);
         std::iter::from_fn(move || {
             let step = self.get_unanswered_step(next_index?);
@@ -146,12 +128,12 @@ impl<Token> Steps<Token> {
         buffer: &'a mut Vec<u8>,
     ) -> &'a [u8] {
         if step_count == 1 {
-            return self.get_commands(first_index);
+            return self.get_unanswered_step(first_index).commands;
         }
         buffer.clear();
         self.iter_slot_steps(first_index)
             .take(step_count)
-            .for_each(|step| buffer.extend_from_slice(self.get_commands(step.index)));
+            .for_each(|step| buffer.extend_from_slice(step.commands));
         buffer
     }
 
@@ -162,10 +144,10 @@ impl<Token> Steps<Token> {
         index: StepIndex,
         write_reply: impl FnOnce(&mut StepBytes),
     ) -> Option<StepIndex> {
-        let next_index = self.get_unanswered_step(index).next_index;
-        self.get_link_mut(index).state = StepState::Answered;
-        let step = &mut self.entries[(index - self.oldest_index) as usize];
-        self.request_bytes -= step.bytes.len();
+        let UnansweredStep { commands, next_index, .. } = self.get_unanswered_step(index);
+        self.request_bytes -= commands.len();
+        let step = self.get_entry_mut(index);
+        step.state = StepState::Answered;
         write_reply(&mut step.bytes);
         self.reply_bytes += step.bytes.len();
         next_index
@@ -179,16 +161,14 @@ impl<Token> Steps<Token> {
     ) -> Option<StepIndex> {
         self.errors.insert(index, Box::new(create_error(self.get_unanswered_step(index).is_write)));
         let next_index = self.answer_step(index, |bytes| *bytes = StepBytes::new());
-        self.get_link_mut(index).state = StepState::Failed;
+        self.get_entry_mut(index).state = StepState::Failed;
         next_index
     }
 
     /// Passes the oldest steps to `receive` and removes them, as far as they are finished.
     #[inline(always)]
     pub fn drain_results(&mut self, mut receive: impl FnMut(&mut Token, StepResult<'_>)) {
-        while let Some(Link { state, .. }) = self.links.front()
-            && let Some(Step { token, bytes }) = self.entries.front_mut()
-        {
+        while let Some(Step { token, bytes, state, .. }) = self.entries.front_mut() {
             let result = match state {
                 StepState::Unanswered { .. } => return,
                 StepState::Answered => {
@@ -201,7 +181,6 @@ impl<Token> Steps<Token> {
             };
             receive(token, result);
             self.entries.pop_front();
-            self.links.pop_front();
             self.oldest_index += 1;
         }
     }
