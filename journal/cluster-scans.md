@@ -41,3 +41,8 @@ The duplicates are the partitions that moved within the window, here most of a s
 A count cannot overlap, and a forwarded flush that the network duplicates would delete later writes. Both therefore fail. The error for a recent move is `UNCERTAIN`,
 because redis-rs repeats a retryable one on that server alone. The error for an outdated map is `CLUSTERDOWN`, after which redis-py reloads the map and starts again on
 all servers. A library that only repeats it on the same server still misses the unknown one. `DBSIZE` through the proxy has no such gap.
+
+## A partition that a scan has begun
+
+Swarm seed 514462 ended a scan in the middle of a partition. The server covered that partition only because it had lost it to a server
+that the client did not know, and that ceased to hold between two pages. A cursor within a partition now covers the rest of it.

@@ -290,12 +290,17 @@ impl Server {
         let slot = Some(scan.position >> CURSOR_SLOT_SHIFT).filter(|&slot| slot < SLOT_COUNT.into())?;
         let partition_count = map.get_partition_count();
         let first_partition = get_partition(slot as Slot, partition_count);
+        // The coverage can shrink between pages, but a scan finishes each partition that it has begun.
+        let first_position =
+            u64::from(get_slot_range(first_partition, partition_count).start) << CURSOR_SLOT_SHIFT;
+        let has_begun = scan.position > first_position && scan.random_key_search.is_none();
         (first_partition.0..partition_count).map(PartitionId).find(|&partition| {
             let is_empty = || {
                 self.store.get_key_count(partition) == Some(0)
                     && self.replicator.has_lease(partition, self.now)
             };
             (self.is_map_primary(partition)
+                || (has_begun && partition == first_partition)
                 || self.scan_coverage.is_covered(map, partition, scan.start_revision, revisions))
                 && !is_empty()
         })
