@@ -33,6 +33,8 @@ hold an outdated copy, and erasing it would destroy what a recovery with data lo
 | 3781, 3895 | The only verified member had a lossy link, and never admitted two restarted ones | The managers recover from two logs after 2 s |
 | 21640 | A primary accused a dead incarnation for ever, which kept its restarted store from becoming a target | Only current incarnations are accused |
 | 2981 | The link between the log replica and the only full copy was cut | None. The oracle was wrong to expect service: a relay through a third server is not built, and e7d3e26 needs an operator in the same state |
+| 512916 | A recovery appointed a restarted member that had become a log replica as a learner. The managers took it for a full copy, and refused `admin recover` | A primary corrects its own entry in either direction |
+| 513143 | Of two log replicas, only the backup could reach the full copy | They take turns as the primary every 2 s, or after 250 ms if the other one's log starts earlier |
 | `overload` | Slow backups that still committed caused 51 needless copies | A partition is blocked only if its commit version stands still |
 
 Seed numbers refer to the generator at the time. The plans that matter are in `crates/rushkv-sim/tests/regressions`.

@@ -189,6 +189,9 @@ impl ClusterState {
             }
             ChangeReason::Admission => ("admission of", &added_stores),
             ChangeReason::Retirement => ("retirement of", &removed_stores),
+            ChangeReason::SnapshotInstalled if next.log_replicas.len() > current.log_replicas.len() => {
+                ("no snapshot on primary", &old_primary)
+            }
             ChangeReason::SnapshotInstalled => ("snapshot installed on log replica", &current.log_replicas),
             ChangeReason::Failover => ("failover from silent primary", &old_primary),
             ChangeReason::RoleSwap => ("role swap from", &old_primary),

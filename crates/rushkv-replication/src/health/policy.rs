@@ -27,8 +27,6 @@ pub(crate) struct Candidate {
     pub health: Health,
     pub is_prompt: bool,
     pub is_log_replica: bool,
-    /// The primary is a log replica too, and this one's log starts earlier, so the data of more stores reaches it.
-    pub has_earlier_log: bool,
 }
 
 /// Whether a primary should keep its role.
@@ -48,6 +46,8 @@ pub(crate) struct PrimaryView<'a> {
     pub fitness: Fitness,
     /// No backup has worked for a while.
     pub is_blocked: bool,
+    /// The primary is a log replica that has found no store with the earlier data. Another one may reach such a store.
+    pub is_search_over: bool,
     pub candidates: &'a [Candidate],
 }
 
@@ -69,11 +69,12 @@ pub(crate) fn is_admissible(health: Health, best_member_health: Health, fitness:
 pub(crate) fn choose_change(view: &PrimaryView<'_>) -> Option<Change> {
     let PrimaryView { configuration, fitness, candidates, .. } = *view;
     let max_health = candidates.iter().map(|candidate| candidate.health).min()?.max(Health::Flapping);
-    let has_own_snapshot =
-        fitness != Fitness::LogReplica && configuration.log_replicas.contains(&configuration.primary.store);
+    // A recovery can appoint a log replica that the configuration does not list as one.
+    let is_listed_wrongly =
+        (fitness == Fitness::LogReplica) != configuration.log_replicas.contains(&configuration.primary.store);
     if max_health == Health::Unreachable {
         let Configuration { primary, backups, .. } = configuration.clone();
-        return has_own_snapshot.then_some(Change {
+        return is_listed_wrongly.then_some(Change {
             primary,
             backups,
             reason: ChangeReason::SnapshotInstalled,
@@ -101,7 +102,7 @@ pub(crate) fn choose_change(view: &PrimaryView<'_>) -> Option<Change> {
         kept.iter().any(|candidate| candidate.is_prompt).then_some(ChangeReason::Eviction)?
     } else if kept.len() < kept_count {
         ChangeReason::Retirement
-    } else if has_own_snapshot || kept.iter().any(has_new_snapshot) {
+    } else if is_listed_wrongly || kept.iter().any(has_new_snapshot) {
         ChangeReason::SnapshotInstalled
     } else {
         return choose_role_swap(view, is_complete && !is_own_target);
@@ -119,8 +120,8 @@ fn choose_handover(view: &PrimaryView<'_>, kept: &[&Candidate]) -> Option<Change
     let successor = backups().find(|backup| {
         !backup.is_log_replica && (backup.health.is_working() || (is_log_replica && view.is_blocked))
     });
-    let successor = successor
-        .or_else(|| backups().find(|backup| backup.has_earlier_log && backup.health.is_working()))?;
+    let successor =
+        successor.or_else(|| backups().find(|backup| view.is_search_over && backup.health.is_working()))?;
     let mut backups: Vec<_> =
         backups().map(|backup| backup.member).filter(|&other| other != successor.member).collect();
     if view.fitness == Fitness::Fit || (view.fitness == Fitness::RecentlyUnfit && backups.is_empty()) {
@@ -187,7 +188,7 @@ mod tests {
     }
 
     /// Parses one word per follower, for the stores 1, 2 and so on. Its letters are the membership, the health, `l` for
-    /// a log replica, `e` for an earlier log, `x` for a store that is no target, and `?` for one that is not prompt.
+    /// a log replica, `e` if the search is over, `x` for a store that is no target, and `?` for one that is not prompt.
     fn choose_for(fitness: Fitness, followers: &str) -> String {
         let parse_candidate = |(store, word): (u64, &str)| Candidate {
             member: create_member(store),
@@ -197,7 +198,6 @@ mod tests {
                 ["HFSU".find(&word[1..2]).unwrap()],
             is_prompt: !word.contains('?'),
             is_log_replica: word.contains('l'),
-            has_earlier_log: word.contains('e'),
         };
         let words = || (1..).zip(followers.split(' '));
         let candidates: Vec<_> = words().map(parse_candidate).collect();
@@ -209,7 +209,7 @@ mod tests {
             recovery_epoch: Epoch::NONE,
             primary: create_member(0),
             backups: backups.map(|backup| backup.member).collect(),
-            log_replicas: Vec::new(),
+            log_replicas: Vec::from_iter((fitness == Fitness::LogReplica).then_some(StoreId(0))),
             targets: targets.chain([StoreId(0)]).collect(),
             preferred_primary: None,
             committed: EntryId::default(),
@@ -218,6 +218,7 @@ mod tests {
             configuration: &configuration,
             fitness,
             is_blocked: true,
+            is_search_over: followers.contains('e'),
             candidates: &candidates,
         });
         change.map_or_else(String::new, |Change { primary, backups, reason }| {

@@ -140,6 +140,28 @@ impl Primary {
         }
     }
 
+    /// Returns whether this primary is a log replica that has long replicated to no store with the earlier data.
+    pub fn review_search(&mut self, state: &ReplicaState, context: &Context) -> bool {
+        let is_full_copy = |follower: &Progress| {
+            follower.stream == Stream::Replicating
+                && follower.get_health(context) < Health::Unreachable
+                && !follower.is_log_replica(state, context)
+        };
+        let (now, is_searching) =
+            (context.get_run_time(), state.log_start.is_some() && !self.followers.iter().any(is_full_copy));
+        self.searching_since = is_searching.then(|| self.searching_since.unwrap_or(now));
+        // The data of more stores reaches a log that starts earlier.
+        let has_earlier_log = |backup: &Progress| {
+            backup.acknowledged.log_start.is_some_and(|start| start < state.applied_version)
+        };
+        let timeouts = &context.settings.timeouts;
+        let duration = match self.iter_required().any(has_earlier_log) {
+            true => timeouts.get_replacement_delay(),
+            false => timeouts.takeover_delay * 2,
+        };
+        self.searching_since.is_some_and(|since| now - since >= duration)
+    }
+
     /// Returns the followers that do not work, if the partition needs another target.
     /// The silence of a former incarnation says nothing about its store.
     pub fn list_failed_stores(&self, context: &Context) -> Vec<StoreId> {

@@ -65,6 +65,7 @@ impl Primary {
         let best_health = self.iter_required().map(|follower| follower.get_health(context)).min();
         let best_health = best_health.expect("a primary has a backup");
         self.review_log_replicas(state, context, best_health);
+        let is_search_over = self.review_search(state, context);
         let is_eligible = |learner: &Progress, context: &Context| {
             !learner.is_required() && is_admissible(learner.get_health(context), best_health, fitness)
         };
@@ -92,6 +93,7 @@ impl Primary {
             configuration: state.get_configuration(context),
             fitness,
             is_blocked: self.is_blocked,
+            is_search_over,
             candidates: &candidates,
         });
         let has_change = change.is_some();
@@ -186,7 +188,5 @@ fn describe_candidate(follower: &Progress, state: &ReplicaState, context: &Conte
         health: peer.health,
         is_prompt: peer.health != Health::Unreachable && peer.monitor.is_prompt(context.get_run_time()),
         is_log_replica: follower.is_log_replica(state, context),
-        has_earlier_log: state.log_start.is_some()
-            && follower.acknowledged.log_start.is_some_and(|version| version < state.applied_version),
     }
 }

@@ -51,6 +51,8 @@ pub(crate) struct Primary {
     pub blocked_since: Option<RunTime>,
     /// That has lasted for the replacement delay.
     pub is_blocked: bool,
+    /// Since when this log replica has been replicating to no full copy.
+    pub searching_since: Option<RunTime>,
     /// The heartbeats ask the manager for another target.
     pub needs_target: bool,
     /// The commit point at the previous tick.
