@@ -97,3 +97,56 @@ after the preload on a new cluster it was 4.6 to 6.0 ms, so the first figure was
 client's pacing, which delays packets when reads queue; switching it off gave 4.5 to 5.3 ms, which is within the noise. With the data in
 `/dev/shm` it was 4.1 ms. What remains is mostly the order of replies: the native client's own write p99 was 3.1 to 5.7 ms in these runs, and through the
 proxy a read waits for every earlier write of its connection, on any server.
+
+## Long pipelines over many slots
+
+**Problem.** `SET` on 200,000 keys and `GET` on 1,000 keys missed the ratio of 1.5. Each read of 64 KiB was sent at once, so such a pipeline
+had one or two steps per call. A call costs the proxy a clock reading, a lock, a channel message, a heap entry and an allocation, and a
+call with a write costs three servers an exactly-once record.
+
+All figures below are from a machine with a load average of 20 to 80 and no hardware counters, with the data in `/dev/shm`. CPU times are
+from `schedstat`. They vary by up to a factor of two with the load, so only those of one series compare.
+
+**What a step must cost.** Six servers answer 200,000 `GET` in about 30 ms. A ratio of 1.5 leaves one thread 225 ns per step, with no idle time.
+With batches of 1,024 on one key, where calls are negligible, it needs about 220 ns: framing, command lookup, the slot, four copies and
+two sockets. The target is thus at the floor of this design, before any cache miss.
+
+| Change, cumulative; medians of five alternating runs at a load average of 55-81 | `GET`, 1,000 keys: ms; proxy ns | `GET`, one key: proxy ns | `SET`, 200,000 keys: ms; proxy ns; server ns |
+|---|---|---|---|
+| Direct | 43 | | 668; none; 11,900 |
+| Before | 217; 695 | 244 | 1,326; 2,540; 18,100 |
+| Read 65,536 steps ahead, and start batches only within a send window | 136; 470 | 277 | 806; 1,910; 13,900 |
+| Fill and answer steps in their table entries; split the arguments without a move; inline the lookup | 123; 356 | 219 | 794; 1,890; 13,400 |
+| Links in an array of their own (07b4761), reverted | 132; 407 | 230 | 837; 1,790; 12,200 |
+
+A longer pipeline alone would gain nothing: once it is full, each new step would still leave at once and alone. A limit on the calls in flight
+would make batches grow, but would tie the rate to the commit latency. The send window keeps the former 8,192 steps per round trip. It
+shrinks to 128 while reads fill their buffer, so that input overtakes the calls even when the proxy is the bottleneck. A client that is slower than the
+proxy causes short reads, and is never delayed.
+
+Later steps must not take the reply memory of older ones, or those could only run one by one as the oldest. A batch therefore ends where the
+expected replies of all older steps fill three quarters of the allowance.
+
+The second change removed stalls on store forwarding: `perf annotate` put many samples of `dispatch_request` on loads right after a
+`SmallVec` or a `Result` had been moved. The third was meant to hide the cache misses of the lists in a table of 6 MB, and only moved them to the copy.
+
+| Other options | Verdict |
+|---|---|
+| A read buffer of 256 KiB instead of 32 KiB towards the servers | No gain for `GET` of 100 kB: 137 against 138 ms. Dropped |
+| Batches across the slots of a partition | Not built. Up to 8 times fewer calls at 2,048 partitions, but reads would wait for writes to other slots, and the server's blocked requests are indexed by the call's slot |
+| Contiguous commands and replies per slot | Not built. It would remove most of the 140 ns between one key and 1,000, which by calculation gives a ratio of about 1.5 at best |
+| Several threads for one connection | Not built. It is the only way well below the floor, and would give up that a request never crosses threads |
+
+**Result** of three alternating runs at a load average of 19 to 29: `GET` on 1,000 keys went from 3.5-3.9 times the direct time to 2.1-2.6, which
+**still misses** the target. `SET` on 200,000 keys went from 1.6-4.1 to 1.4-1.5 (two runs each). `GET` of 100 kB is at 1.3-2.1, against 1.4-1.5 before, and **misses** it too.
+Its path has not changed, and other series had either version ahead. It costs the proxy about 60 µs per reply, mostly in the kernel and in copies, and since one batch
+of reads is in flight per slot, the server and the proxy partly alternate. `GET` on one key is at 0.6-0.7, helped by a direct time that was twice that of the idle machine; against the latter it would be 1.2-1.3.
+
+**The p99 at 200,000 ops/s** is unchanged, because such connections have short pipelines. The profile is flat: about a third is in the kernel, and no function
+has over 6%. In seven runs the p99 of writes was 2.0, 3.9, 4.1, 6.6, 19, 38 and 39 ms. The three worst followed direct runs with 6.1 to 7.6 ms,
+and in two of them the proxy got under 0.7 cores, so they are probably the machine's. The former version had 3.6, 22 and 56 ms, the last after a direct run with
+0.9 ms, which is unexplained. An idle machine is needed to settle this target.
+
+**A wrong trail.** On clusters with `--min-eviction-timeout 120`, which kept the primaries in place on the busy machine, `GET` on 1,000 keys took 1,000 to 1,300 ms
+before these changes and about 400 ms after, in stalls of up to 40 ms during which the proxy slept. With default settings the stalls were gone. Their length is that of a
+lease, but the cause was not established.
