@@ -65,3 +65,10 @@ then fails 0 of 1,000 seeds. Starting from the manager's time alone would let on
 
 The plan without a verdict passes on three later builds. On the one nearest to the failed run, the check takes 74 s, and that run had
 shared its cores several times over. We cannot prove that it is the same history.
+
+## Open: a stop of the monotonic clock
+
+The audit paused all nodes for 8 s with stopped monotonic clocks. A `SET k 1 EX 6` just afterwards was gone at an age of 2.4 to 3.4 s,
+in 12 of 12 trials. The range is an offset from the monotonic clock, so the stop looks like a jump of every wall clock, which is disputed
+for 2 s. Raising the latest time during a dispute would fix most of that period, but not the time before the first vote, and a false
+dispute would then lengthen TTLs without bound. Holding writes with relative TTLs until a vote has confirmed the step is the untried option.
