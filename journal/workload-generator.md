@@ -36,3 +36,10 @@ Measured: 193 ns per operation of `peak.json`, including the arrival time, the R
   generator knows once several of them delete.
 - A non-empty `faults` list, and `ttl_s` on a hash or sorted set, are refused. Ignoring them would measure something other
   than what the file says.
+
+## More commands in the model, reverted
+
+The commit "Model DUMP, RESTORE, RANDOMKEY, LPOS, EVALSHA and more blocking pops" passed 4,000 swarm seeds twice, and accepts Valkey's
+histories. It changes the requests of every seed, and with it the small `overload` scenario had one failover in its second overload
+(seed 1; seeds 2 to 4 passed). A saturated server exceeded its peers' timeouts of 75 to 100 ms. That weakness is probably in the failure
+detection and not in the commit, so the commit is reverted until it is fixed.

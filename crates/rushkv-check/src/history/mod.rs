@@ -22,7 +22,6 @@ mod checker;
 mod command;
 mod generator;
 mod model;
-mod payload;
 mod record;
 mod rollback;
 mod scans;
