@@ -60,10 +60,11 @@ such copies over one link of 400 Mbit/s took 65 s, which is its capacity, and no
 | D and the release | The same, default settings | 73, 156, 122 against 250, 284, 269 |
 | D, whose cores waited 475 s for the host in 190 s | The same | 247, 203, 148, 360, 462, 187, 152, 454, 5,131 (6.2 million failed), 2,446, 2,960, 1,049; stopped at its time limit |
 | Release, 59 s in 91 s | The same | 566, 483, 818, 356, 580, 463, 319, 334 |
+| D and the release, three runs each, whose cores waited 60 to 190 s for the host in 36 s | The same; all stopped at their time limit | 1,276 and 1,313 against 900 and 1,509, each with 200,000 to 480,000 failed requests. One run of each finished no trial |
 | D | Frozen backup at 600,000 ops/s | Writes 43, 44, 93, 105; reads 33, 12, 77, 8 |
 
 At 600,000 ops/s, the median partition was reconciled 12 ms after its proposal, and the slowest after 85. The rest is loads into cold caches, whose threads wait for a core. A backup
-that kept a warm cache would remove that, and was not built. Whether D collapses more easily than the release is open, because the two contended runs are not comparable.
+that kept a warm cache would remove that, and was not built. Under equal contention, D and the release both collapse.
 
 Read and write p99 at 850,000 ops/s, for 10 or 12 s. No run had a failover or an eviction.
 
