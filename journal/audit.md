@@ -15,7 +15,7 @@ same transaction. The final log is the order of the writes, and every reply give
 neither a search nor a model of the commands. The cost is a narrow command mix.
 
 Clients use raw sockets and record each attempt: cluster clients with timeouts from 50 ms to 20 s, proxy clients, and one
-reader per server that ignores `MOVED`. A second one repeatedly reads the last write that waited for over 100 ms. Servers have 128 MiB and the cluster 64 MiB of values that are read at random.
+reader per server that ignores `MOVED`. A second one repeatedly reads the last write that waited for over 40 ms. Servers have 128 MiB and the cluster 64 MiB of values that are read at random.
 
 | Episode | Faults |
 |---|---|
@@ -26,7 +26,7 @@ reader per server that ignores `MOVED`. A second one repeatedly reads the last w
 | `drain` | A server drains while another fails |
 | `swap` | Three servers in turn start to drain during `admin verify`, and get SIGTERM. Successors prepare their caches |
 | `damage-tables` | Every table of a running server is overwritten in places, while another server fails. The audit restarts it twice, as a supervisor does |
-| `idle` | The clients pause until the leases have doubled, and resume just after a server is isolated |
+| `idle` | The clients pause until the servers exchange no frames, and resume just after a server is isolated |
 | `undecided` | The managers' syncs slow down while a server drains or has a short fault. All managers then die for 12 s, which counts as outage time. It needs four servers |
 | `copy` | As `wipe-two`. Then, up to four times, any server is killed as soon as a wiped one creates a table |
 | `upgrade-one`, `upgrade-rolling`, `upgrade-killed` | One node, each node in turn, or all nodes after a SIGKILL restart into `$RUSHKV_UPGRADE`. The proxy and `admin` stay at `$RUSHKV` |
@@ -50,7 +50,7 @@ The summary of a run lists the servers' event counters, which show the paths tha
 | Expiry | A key expires within 50 ms of its deadline, and never returns, also after a `SCAN` omitted it while its TTL changed |
 | Drains; reads under write backpressure | `test_slow_disks.py`: of five concurrent drains of five servers, two succeed. Long reads do not wait for write capacity |
 | Old, empty or damaged disks; healing | After each episode: three members everywhere and all managers voting within 90 s, `admin verify` passes, no node exits or panics |
-| Scans through the proxy | Each `SCAN` during faults returns all 2,048 constant keys. Afterwards `DBSIZE` equals `KEYS`, and `FLUSHALL` survives a restart of all nodes |
+| Scans through the proxy | Each `SCAN` during faults returns all 2,432 constant keys. Afterwards `DBSIZE` equals `KEYS`, and `FLUSHALL` survives a restart of all nodes |
 | Backup and restore | A server is killed during each. The restored keys are checked as reads that lasted as long as the backup. A cluster with keys is refused |
 | Limits, errors, users | `test_limits.py`, on a server and the proxy: each size at and above its limit, `CROSSSLOT`, `CONFLICT`, `NOAUTH`, roles, key prefixes, file modes |
 
@@ -59,8 +59,8 @@ authority against TLS; a node with foreign credentials; a locked data directory;
 running server; `init` with another partition count; an altered backup file; a data directory of the previous
 format and the reverse, both of which stop the server with both version numbers and mark no damage.
 
-Not checked: missing syncs (SIGKILL keeps the page cache), clock faults, a full disk, `WATCH`, RESP3,
-`admin recover`, and the native client other than through the proxy.
+Not checked locally: missing syncs (SIGKILL keeps the page cache), wrong wall clocks, a full disk, `WATCH`, RESP3,
+and the native client other than through the proxy.
 
 ## The checker can fail
 
@@ -359,3 +359,92 @@ Neither history violates P1 to P5. A restarted copy of the data of seed 802 conv
 needed over 90 s is unknown. One suspect: a keyspace whose last expiring key is deleted during a pass keeps its cursor, so its partition
 then takes 32 steps at every visit, however small it is. Untried: reset that cursor, or keep an index of deadlines, which would make the
 sweep independent of the size of the values.
+
+## Audit of the fence rule, log replicas and the new Raft
+
+By a model that wrote none of the product. The load average was 30 to 100 on 32 cores, and data was in memory-backed files.
+
+### Additions
+
+Every write now also pushes to a list, and a third of the hash keys use a Lua script instead of `MULTI`. Three job lists are
+filled and emptied with `BLPOP` through the proxy, and each item must be popped once, in order. `machine_faults.c` changes a server's
+clocks and stalls the imports of its urgent copies, so a partition of 12 MiB keeps its log replica for as long as an episode needs.
+
+| Episode | Faults |
+|---|---|
+| `lease-end` | Eight freezes of a primary for 20 to 100 ms, mostly with blocked frames. A read goes to it as soon as a write through the proxy is acknowledged |
+| `stop-monotonic-clock`, `stop-both-clocks`, `drift-clocks` | The same read, at an isolated primary whose clocks stop or are slow |
+| `two-lost` | Two members fail, together or up to 2 s apart, for 12 s without a copy. All of it counts as outage time |
+| `log-replica` | Then the primary is killed, frozen, isolated, wiped, rolled back or damaged. Either the log replica restarts, or it must serve with the former members within 10 s |
+| `log-replica-restart` | Beside a log replica, all other nodes are killed, or the managers are erased and rebuilt |
+| `replace-managers`, `rebuild-managers` | The manual's procedures, at the same or a new address, while a server fails |
+
+| Control | Result |
+|---|---|
+| Both clocks stop, default lease | 39 of 39 reads are stale. `test_leases.py` requires this failure, and one at a drift of 50% |
+| The monotonic clock stops, at e7d3e26 | 20 of 20 reads are stale; 0 of 79 at ec26bd6 |
+| `two-lost` on three servers, so without a log replica | 60 availability violations |
+| The primary and its log replica are wiped, and the operator accepts the loss | All 3 writes are reported lost. A first attempt lost none, probably because a frozen member had them in its socket |
+
+### Runs
+
+| Seed | Commit | Episodes | Faults | Attempts | Result |
+|---|---|---|---|---|---|
+| 901 to 903 | 08545b0 | The earlier ones, and trials of the new ones | | | Passed |
+| 904 | 08545b0 | Log replicas | 21 | 32,897 | **Panic**, finding 16 |
+| 905, 906 | 08545b0 | Log replicas | | | **Failed**, finding 17. In 905 a full log replica then held writes |
+| 907 | bf80a6c | Log replicas | 148 | 159,518 | Passed |
+| 908 | bf80a6c | Managers | 164 | 362,362 | **Failed**, finding 18 |
+| 909 | a23d7c1 | `log-replica-restart` | 298 | 454,544 | **Failed**, finding 18 |
+| 910 | a23d7c1 | Lease length zero | 354 | 247,978 | Passed |
+| 912, 913 | a23d7c1 | Default; 2,048 partitions | 199 | 294,946 | Void: the audit gave a moved manager a directory of its former address |
+| 914 | c281d10 | Default | 348 | 282,530 | **Failed**: two writes waited 11 s for a full log replica |
+| 915 | c281d10 | Managers, `restart-all` | 26 | 260,460 | **Failed**, finding 19 |
+| 921 | db8faaf | Default | 459 | 439,271 | Passed |
+| 922 | db8faaf | The new ones | 247 | 370,849 | **Failed**, finding 20 |
+| 923, 924 | be0d78e | As 915; default | 1,197 | 821,176 | Passed |
+| 925 to 927 | ec26bd6 | See `docs/testing.md` | 803 | 843,652 | Passed |
+| 931 | be0d78e | Separate machines | | | Void: the start script took killed processes for running ones, and left nodes down |
+| 932 | be0d78e | Separate machines | 21 | 483,680 | **Failed**, finding 21 |
+
+No completed check found a lost write, a stale read or a torn transaction, except in the controls. Seeds 904, 913, 915 and 931 ended before
+their histories could be checked. Beside 932, `rushkv chaos --address` checked 374,655 requests and reported only the same outage. All members
+agreed afterwards, and 600 values of 1 MiB were intact. Those machines keep direct writes in a power loss, so it hardly tests the sync of a copied table.
+
+### Findings
+
+16. **A primary crashed during an urgent copy.** The error of the engine's size estimates collected in the highest interval of the bisection,
+    which lies beyond the replica's keys. The segments were then unsorted, and the result of the empty last one replaced another. By reading,
+    the receiver could also have installed a snapshot without that segment. The code is the same in e7d3e26. Four trials with values of 5
+    to 8 MiB did not reproduce it. Fixed in 8bee9f6.
+17. **`admin status` failed while the first listed server was cut off**, and blamed the managers. Fixed in 8bee9f6.
+18. **No backup was possible after `recover --managers`.** A server that restarted meanwhile got an incarnation above 2^31, so its export ids
+    exceeded a RESP integer. The first guess, a stalled checkpoint, was wrong. Fixed in c281d10.
+19. **Three restarted managers elected no leader if one had a disk from before a rebuild.** The others counted it as silent, and it waited for
+    their leader. Fixed in 49481e4.
+20. **A stop of the monotonic clock shifts expiry for 2 s.** One key was present 290 ms after its deadline. It is
+    [open](wall-clock.md), and the audit's check is unchanged, so a failover just after `stop-monotonic-clock` can fail a run.
+21. **Two members that can send but not receive evict the healthy third.** They hear each other, so the primary sees one late backup
+    and one prompt one. Its eviction wins against the other's failover, and it never learns the outcome. Two partitions waited for the whole split
+    of 12 s. With `block-receive` it reproduces in 4 of 4 trials at ec26bd6. Untried: delay an eviction, like a failover, while most peers or the manager are late.
+
+### Large values
+
+On a quiet machine of 8 cores, three servers with default settings took values of 8 MiB through the proxy, for 30 s per case, at be0d78e. There was no failover.
+
+| Load | Writes | Evictions |
+|---|---|---|
+| One writer of 100 bytes (control) | 27,392 | 0 |
+| One writer; four writers | 240; 261 | 2; 0 |
+| One writer that reads each value nine times; or seven times in one `MGET` | 149; 105 | 0; 0 |
+
+### Changed checks
+
+| Change | Reason |
+|---|---|
+| `test_limits.py` sets both eviction timeouts to 5 s | Its clients follow no redirect. With 120 ms, a reply of 64 MiB still moved the primary in 2 of 2 runs at a load average of 85 |
+| `two-lost` pauses the large writes, after seed 914 | A full log replica holds writes by design, and with 128 MiB of memory it is full at 7.5 MiB. This is a smaller workload; no test bounds that hold |
+| Admin commands omit the servers that the audit has made faulty | Finding 17. The audit therefore does not test its fix |
+
+The first version of the library stalled checkpoints too, since they use the same file names, and so stopped all writes. The second missed the
+imports, which RocksDB opens with `open` rather than `open64`.
