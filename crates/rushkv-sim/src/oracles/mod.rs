@@ -310,7 +310,7 @@ impl PartitionRecord {
     /// and serve within one turn, so its previous turn shows in which epoch it served.
     #[inline]
     fn check_reads(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
-        let InspectedReplica { cluster, machine, status, .. } = *replica;
+        let InspectedReplica { world, cluster, machine, status, .. } = *replica;
         let observation = self.observations.entry(machine).or_default();
         let epoch = std::mem::replace(&mut observation.entry_epoch, status.last_entry.epoch);
         let has_waiting_request =
@@ -324,9 +324,12 @@ impl PartitionRecord {
             return Ok(());
         };
         // The server's own record of the arrival counts only for a request that it can have received in an earlier turn.
-        let is_earlier =
-            |&(other, reading): &(Endpoint, Instant)| other == machine && status.last_read_arrival <= reading;
-        if had_waiting_request && readings.iter().any(is_earlier) {
+        // Any other arrived by the start of this turn, at which the successor may still be frozen inside its commit.
+        let arrival = match had_waiting_request {
+            true => status.last_read_arrival,
+            false => world.clocks[machine].read_monotonic(world.now),
+        };
+        if readings.iter().any(|&(other, reading)| other == machine && arrival <= reading) {
             return Ok(());
         }
         let message = format!(
