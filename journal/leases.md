@@ -37,6 +37,7 @@ The first 1,000 seeds passed. Then 7 of 8,000 `swarm` and 3 of 6,000 `outage-swa
 | Seed | Failure | Rule that changed |
 |---|---|---|
 | 2290 | With length zero, held reads were compared with the time of their retry, and starved | A request keeps its arrival time |
+| 34062 | With length zero, a round trip of 208 ms and the simulator's hold timeout of 200 ms, no read could complete | None. The product's hold timeout is fixed at 4 s, and plans with length zero now use that |
 | 222 | The fragments of a large reply asked for a lease at the current time | The same |
 | 710802 | The read oracle reported a dual primary. The successor was frozen for 231 ms inside the turn of its first commit, and the oracle dated that commit at the start of the turn | None. The oracle compares with the end of that turn, before which no effect of it is visible |
 | Not recorded | A blocked client that became ready was covered by its old arrival time | It counts from the time at which it became ready |

@@ -224,9 +224,12 @@ fn draw_hardware(random: &mut Random) -> Hardware {
 
 fn draw_tuning(random: &mut Random) -> Tuning {
     let min_failure_timeout_ms = random.draw_between(10, 60);
+    // A lease that outlasts the detection of a failure leaves safety to the fence alone.
+    let lease_period_ms = choose_value(random, &[0, 10, 40, 40, 40, 150, 150, 400]);
+    // Without a lease every read is held for a round trip, so it needs the product's hold timeout on a slow link.
+    let short_hold_timeout_ms = if lease_period_ms == 0 { 4_000 } else { 200 };
     Tuning {
-        // A lease that outlasts the detection of a failure leaves safety to the fence alone.
-        lease_period_ms: choose_value(random, &[0, 10, 40, 40, 40, 150, 150, 400]),
+        lease_period_ms,
         min_failure_timeout_ms,
         max_failure_timeout_ms: min_failure_timeout_ms.max(choose_value(random, &[50, 120, 120, 400])),
         takeover_delay_ms: choose_value(random, &[200, 1_000, 1_000]),
@@ -245,7 +248,7 @@ fn draw_tuning(random: &mut Random) -> Tuning {
         connection_output_bytes: choose_value(random, &[64, 1 << 20, 1 << 20]),
         max_waiting_requests: choose_value(random, &[2, 4_096, 4_096]),
         max_requests_per_turn: choose_value(random, &[1, 1_024, 1_024]),
-        hold_timeout_ms: choose_value(random, &[200, 4_000]),
+        hold_timeout_ms: choose_value(random, &[short_hold_timeout_ms, 4_000]),
         write_timeout_ms: choose_value(random, &[500, 10_000]),
         election_timeout_ms: choose_value(random, &[150, 200, 200, 400]),
         absence_timeout_ms: choose_value(random, &[600, 1_000]),
