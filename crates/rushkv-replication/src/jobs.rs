@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use rushkv_types::storage::{SnapshotId, StorageResult};
 use rushkv_types::{PartitionId, ReplicaId, Version};
 
-use crate::checkpoint::Checkpoint;
-use crate::snapshot::sender::Segment;
+use crate::snapshot::outgoing::Segment;
+use crate::storage::checkpoint::Checkpoint;
 
 pub(crate) enum Completion {
     /// On success, one snapshot for each of the checkpoint's digests.

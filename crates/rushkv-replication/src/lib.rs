@@ -1,12 +1,15 @@
 //! PacificA replication for all partitions of one server.
 //!
+//! Each directory imports only those below it, which `scripts/check_imports.py` enforces.
+//!
 //! | Directory | Job |
 //! |---|---|
-//! | `protocol` | The rules: commit, reconciliation, leases and fences, membership, log replicas |
-//! | `health` | Measures peers, managers and the disk, and chooses configuration changes. It cannot affect safety |
-//! | `cluster` | Registration, heartbeats and the map |
-//! | `snapshot` | Copies a replica's data |
-//! | `storage` | The shared log, the catalog and recovery. It imports no other directory |
+//! | `replicator` | The entry points, and the work that spans all replicas: registration, timers, checkpoints |
+//! | `protocol` | The rules: commit, reconciliation, leases and fences, membership, log replicas, copies |
+//! | `cluster` | The link to the managers, and the relay of the map |
+//! | `health` | Ranks peers, managers and the disk, and chooses configuration changes. It cannot affect safety |
+//! | `snapshot` | Reads, writes and hashes a replica's data |
+//! | `storage` | The shared log, the catalog, checkpoints and recovery |
 //!
 //! Every change of a configuration is a compare-and-swap at the manager. A restarted server is a different
 //! [`rushkv_types::Member`], so nothing that its previous run acknowledged or promised applies to it. It returns as a
@@ -16,20 +19,16 @@
 //! replica catalog, which lets the shared log be trimmed.
 
 mod api;
-mod checkpoint;
 mod clock;
 mod cluster;
-mod context;
 mod health;
 mod jobs;
 mod protocol;
 mod replicator;
-mod requests;
 mod settings;
 mod snapshot;
 mod start_pacing;
 mod storage;
-mod timers;
 mod wall_clock;
 
 pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};

@@ -2,5 +2,4 @@
 
 pub(crate) mod manager_link;
 pub(crate) mod map_relay;
-mod registration;
-pub(crate) mod survey;
+pub(crate) mod promise;

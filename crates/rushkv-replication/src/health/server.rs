@@ -1,30 +1,12 @@
-//! A server's view of its own health, and the classification of all its resources in each tick.
+//! A server's view of its own health.
 
+use super::backoff::Backoff;
+use super::classifier::HealthRecord;
+use super::disk::DiskMonitor;
+use super::saturation::SaturationDetector;
+use crate::clock::RunTime;
 use rushkv_types::Duration;
 use rushkv_types::storage::StorageError;
-
-use super::backoff::{Backoff, BackoffRule};
-use super::classifier::{
-    Baseline, Health, HealthRecord, classify_resource, compute_max_floor, compute_median,
-};
-use super::disk::{DiskMonitor, HARMLESS_DISK_LATENCY};
-use super::peer::SelfReport;
-use super::saturation::SaturationDetector;
-use super::window::MAX_WORKING_LATENCY;
-use crate::clock::RunTime;
-use crate::context::Context;
-
-/// Each peer that fails only briefly adds to the timeout of all peers: an eighth of it at first, and at most as much again.
-/// A peer's own peak cannot anticipate a network or a hypervisor that stalls a different machine each time.
-const NOISE_RULE: BackoffRule =
-    BackoffRule { free_count: 0, step_count: 4, decay_period: Duration::from_secs(20) };
-/// A backlog of requests on either side multiplies the timeout of a peer. The timeout still follows the measured latency,
-/// because every failover saturates its successors for a moment; see `journal/outage-measurements.md`.
-const SATURATED_TIMEOUT_FACTOR: u32 = 2;
-/// Fewer late peers than this may all have failed, however few peers there are.
-const MIN_LATE_PEER_COUNT: usize = 3;
-/// Saturation explains no longer log write than this.
-const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ServerHealth {
@@ -40,7 +22,7 @@ pub(crate) struct ServerHealth {
 
     /// The timeout of a peer that has shown no latency of its own.
     pub common_timeout: Duration,
-    noise_backoff: Backoff,
+    pub noise_backoff: Backoff,
     pub manager: HealthRecord,
     /// When a partition last needed a reconfiguration.
     pub needed_manager_at: Option<RunTime>,
@@ -55,163 +37,4 @@ pub(crate) struct ServerHealth {
     pub has_watched_peer: bool,
     /// A primary has found a late member or disk since the last classification.
     pub has_new_lag: bool,
-}
-
-fn round_up_milliseconds(latency: Duration) -> u8 {
-    u8::try_from(latency.as_millis() + 1).unwrap_or(u8::MAX)
-}
-
-impl Context {
-    pub fn is_manager_responsive(&self) -> bool {
-        self.health.manager.health.is_working()
-    }
-
-    /// Returns whether this server needs a reconfiguration and has long had no answer from a manager.
-    pub fn is_isolated(&self) -> bool {
-        let (now, delay) = (self.get_run_time(), self.settings.timeouts.takeover_delay);
-        self.health.manager.get_failure_duration(now) >= Some(delay)
-            && self.health.needed_manager_at.is_some_and(|time| now - time <= delay)
-    }
-
-    pub fn build_self_report(&self) -> SelfReport {
-        let (now, disk) = (self.get_run_time(), &self.health.disk.window);
-        SelfReport {
-            is_unfit: self.health.unfit_since.is_some(),
-            is_isolated: self.is_isolated(),
-            is_saturated: self.health.saturation.is_saturated(now),
-            is_backlogged: self.checkpoint.is_backlogged(&self.settings),
-            is_disk_full: self.checkpoint.is_disk_full(),
-            disk_latency_ms: disk.get_latest().map_or(0, round_up_milliseconds),
-            disk_peak_ms: round_up_milliseconds(disk.get_peak(now)),
-        }
-    }
-
-    /// Returns the timeout of a resource whose recent latency peaked at `peak`.
-    pub fn compute_timeout(&self, peak: Duration, is_peer_saturated: bool) -> Duration {
-        let is_saturated = is_peer_saturated || self.health.saturation.is_saturated(self.get_run_time());
-        let factor = if is_saturated { SATURATED_TIMEOUT_FACTOR } else { 1 };
-        (peak * 3 / 2).min(self.settings.timeouts.max_failure_timeout).max(self.health.common_timeout)
-            * factor
-    }
-
-    /// Returns the upper bound of the timeouts on a fast network.
-    pub fn get_max_timeout(&self) -> Duration {
-        self.settings.timeouts.max_failure_timeout
-            * self.health.saturation.get_tolerance_factor(self.get_run_time())
-    }
-
-    /// Classifies the manager, the disk and the peers. Returns whether anything changed that replicas act on.
-    pub fn update_health(&mut self) -> bool {
-        let max_floor = self.update_common_timeout();
-        self.update_manager_health();
-        self.update_fitness() | self.update_peer_health(max_floor)
-    }
-
-    /// Derives the common timeout from the links to the manager and the peers, and returns their largest normal floor.
-    fn update_common_timeout(&mut self) -> Duration {
-        let (now, timeouts) = (self.get_run_time(), &self.settings.timeouts);
-        let peers = self.peers.iter_linked().filter(|peer| peer.is_current).map(|peer| &peer.monitor.window);
-        let windows = peers.chain([&self.manager.window]).filter(|window| window.is_current(now));
-        let network_timeout = compute_median(windows.clone().map(|window| window.get_peak(now))) * 2;
-        let noise =
-            self.health.noise_backoff.compute_delay(&NOISE_RULE, timeouts.min_failure_timeout / 8, now);
-        let base_timeout = (timeouts.min_failure_timeout + noise).min(timeouts.max_failure_timeout);
-        self.health.common_timeout = base_timeout.max(network_timeout.min(MAX_WORKING_LATENCY));
-        compute_max_floor(windows.map(|window| window.get_floor()), timeouts.max_failure_timeout)
-    }
-
-    fn update_manager_health(&mut self) {
-        let (now, window) = (self.get_run_time(), &self.manager.window);
-        let baseline = Baseline {
-            timeout: self.get_max_timeout().max(self.health.common_timeout),
-            max_floor: Duration::MAX,
-        };
-        let observed = classify_resource(window, baseline, now);
-        self.health.manager.record_health(observed, self.settings.timeouts.takeover_delay, now);
-    }
-
-    /// Decides whether this server should be a member of anything, and probes its disk if that is in doubt.
-    fn update_fitness(&mut self) -> bool {
-        let now = self.get_run_time();
-        let reports = self.peers.iter_linked().filter(|peer| peer.is_current).map(|peer| peer.monitor.report);
-        let latencies_ms =
-            reports.map(|report| report.disk_latency_ms).filter(|&milliseconds| milliseconds > 0);
-        let timeout = (self.get_max_timeout() * 2).min(MAX_STALL_TIMEOUT);
-        // Without a comparison, only a disk that counts as stalled is slow.
-        let harmless_floor = if latencies_ms.clone().next().is_some() { Duration::ZERO } else { timeout };
-        let latencies = latencies_ms.map(|milliseconds| Duration::from_millis(milliseconds.into()));
-        let max_floor = compute_max_floor(latencies, harmless_floor.max(HARMLESS_DISK_LATENCY));
-        let oldest_unsynced = self.log.get_oldest_unsynced();
-        self.health.disk.window.pending_since = oldest_unsynced.map(|(_, started_at)| started_at);
-        let disk_health = classify_resource(&self.health.disk.window, Baseline { timeout, max_floor }, now);
-        if self.health.disk.needs_probe(max_floor, now)
-            && self.health.failure.is_none()
-            && oldest_unsynced.is_none()
-        {
-            self.count_event("replication_disk_probed");
-            self.checkpoint.logged_bytes += self.log.append_probe(now);
-        }
-        let is_unfit = disk_health != Health::Healthy
-            || oldest_unsynced.is_some_and(|(batch, _)| batch <= self.log.late_batch)
-            || self.health.is_stopping
-            || self.health.failure.is_some()
-            || self.log.file.is_out_of_space()
-            || self.checkpoint.is_out_of_space
-            || self.checkpoint.is_overfull(&self.settings);
-        if is_unfit == self.health.unfit_since.is_some() {
-            return false;
-        }
-        tracing::info!(is_unfit, ?disk_health, "fitness changed");
-        if disk_health == Health::Slow {
-            self.count_event("replication_disk_slow");
-        }
-        self.health.unfit_since = is_unfit.then_some(now);
-        self.peers.queue_frames_to_all();
-        true
-    }
-
-    fn update_peer_health(&mut self, max_floor: Duration) -> bool {
-        let (now, timeouts) = (self.get_run_time(), self.settings.timeouts);
-        let (mut has_changes, mut watched_count, mut late_count) = (false, 0, 0);
-        (self.health.has_backlogged_peer, self.health.has_full_peer) = (false, false);
-        for position in 0..self.peers.linked.len() {
-            let index = self.peers.linked[position];
-            let monitor = &self.peers[index].monitor;
-            let timeout = self.compute_timeout(monitor.window.get_peak(now), monitor.report.is_saturated);
-            // A peer that has not been measured may have to receive its map, and to connect.
-            let allowance = match monitor.window.get_latest() {
-                Some(_) => Duration::ZERO,
-                None if self.is_awaiting_placement(index) => Duration::MAX / 2,
-                None => timeouts.get_first_contact_timeout(),
-            };
-            let peer = &mut self.peers[index];
-            let (monitor, previous) = (&mut peer.monitor, peer.health);
-            (monitor.timeout, monitor.outage_latency) =
-                (timeout, (timeout * 4).max(timeouts.max_failure_timeout));
-            let failure_duration =
-                monitor.update_health(Baseline { timeout: timeout + allowance, max_floor }, &timeouts, now);
-            peer.health = if peer.is_current { monitor.record.health } else { Health::Unreachable };
-            if peer.health != previous {
-                tracing::debug!(address = peer.address, health = ?peer.health, ?timeout, "the health of a peer changed");
-                has_changes = true;
-            }
-            self.health.has_backlogged_peer |= peer.needs_backpressure();
-            self.health.has_full_peer |= peer.has_full_disk();
-            if peer.is_current && peer.monitor.is_watched(now) {
-                watched_count += 1;
-                late_count += usize::from(!peer.monitor.is_prompt(now));
-            }
-            // No permitted timeout would have outlasted a longer failure.
-            if failure_duration.is_some_and(|duration| duration + timeout <= timeouts.max_failure_timeout) {
-                self.count_event("replication_peer_failed_briefly");
-                self.health.noise_backoff.record_failure(&NOISE_RULE, now);
-            }
-        }
-        self.health.has_watched_peer = watched_count > 0;
-        // The loss of one zone in three makes half of the peers late.
-        if late_count >= MIN_LATE_PEER_COUNT && late_count * 4 > watched_count * 3 {
-            self.health.link_suspected_until = now + self.health.common_timeout * 2;
-        }
-        has_changes
-    }
 }

@@ -4,57 +4,22 @@
 //! exactly there, opens an engine snapshot, and hashes its replica in the background.
 
 use rushkv_types::driver::JobLane;
-use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan, SnapshotId, get_replica_range};
+use rushkv_types::storage::SnapshotId;
 use rushkv_types::{Duration, Member, PartitionId, ReplicaId, StoreId, Version};
-use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::clock::RunTime;
-use crate::context::Context;
+use super::context::Context;
+use super::follower::Follower;
+use super::messages::Message;
+use super::primary::Primary;
+use super::replica::{Replica, Role};
+use super::state::ReplicaState;
 use crate::jobs::Completion;
-use crate::protocol::follower::Follower;
-use crate::protocol::messages::Message;
-use crate::protocol::primary::Primary;
-use crate::protocol::replica::{Replica, Role};
-use crate::protocol::state::ReplicaState;
+use crate::snapshot::digest::{Comparison, DigestState, compute_digest};
 use crate::{Notification, Verification};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// The time that a primary allows for a comparison of digests.
 pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// A replica's own part in a comparison.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum DigestState {
-    #[default]
-    Idle,
-    Requested(Version),
-    Computing(Version),
-    Finished(Version, u64),
-}
-
-impl DigestState {
-    #[inline]
-    pub fn is_due(self, commit_version: Version) -> bool {
-        matches!(self, Self::Requested(version) if version <= commit_version)
-    }
-
-    /// Returns the version at which the next checkpoint must end.
-    pub fn take_due_version(&mut self, commit_version: Version) -> Option<Version> {
-        let Self::Requested(version) = *self else { return None };
-        (version <= commit_version).then(|| {
-            *self = Self::Computing(version);
-            version
-        })
-    }
-}
-
-/// The primary's record of a comparison in progress.
-pub(crate) struct Comparison {
-    version: Version,
-    digests: Vec<(StoreId, u64)>,
-    started_at: RunTime,
-    next_request_at: RunTime,
-}
 
 impl Context {
     pub fn submit_digest_job(
@@ -65,24 +30,9 @@ impl Context {
         snapshot: SnapshotId,
     ) {
         self.submit_job(JobLane::Bulk, move |storage| {
-            let range = get_replica_range(replica);
-            let scan =
-                Scan { start: &range.start, end: &range.end, is_reverse: false, snapshot: Some(snapshot) };
-            let mut hasher = Xxh3Default::new();
-            let result = storage.engine.scan_range(scan, &mut |key, value| {
-                for field in [&key[REPLICA_PREFIX_BYTES..], value] {
-                    hasher.update(&(field.len() as u32).to_le_bytes());
-                    hasher.update(field);
-                }
-                true
-            });
+            let result = compute_digest(storage.engine, replica, snapshot);
             storage.engine.close_snapshot(snapshot);
-            Completion::DigestComputed {
-                partition,
-                replica,
-                version,
-                result: result.map(|()| hasher.digest()),
-            }
+            Completion::DigestComputed { partition, replica, version, result }
         });
     }
 }

@@ -3,17 +3,17 @@
 use rushkv_types::control::ChangeReason;
 use rushkv_types::{Duration, EntryId, Epoch, Member, Version};
 
+use super::context::Context;
 use super::messages::{Acknowledgement, Message, Position};
 use super::peers::PeerIndex;
 use super::state::ReplicaState;
 use crate::Notification;
 use crate::clock::RunTime;
-use crate::context::Context;
 use crate::health::backoff::BackoffRule;
 use crate::health::classifier::Health;
 use crate::health::policy::{BackupView, Change, choose_failover_delay};
 use crate::settings::TICK_INTERVAL;
-use crate::snapshot::receiver::IncomingCopy;
+use crate::snapshot::incoming::IncomingCopy;
 
 /// Two members that cannot reach each other would otherwise exchange the role too fast for either to find a third.
 pub(crate) const FAILOVER_RULE: BackoffRule =

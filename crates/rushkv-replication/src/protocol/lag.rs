@@ -3,21 +3,10 @@
 use rushkv_types::{Duration, REPLICA_COUNT, Version};
 use smallvec::SmallVec;
 
-use super::peers::PeerIndex;
-use super::primary::Primary;
+use super::context::Context;
+use super::primary::{Lag, Primary};
 use super::state::ReplicaState;
-use crate::clock::RunTime;
-use crate::context::Context;
 use crate::health::peer::LateEntry;
-
-/// A member that has lacked `version` since all other members had it.
-#[derive(Clone, Copy)]
-pub(crate) struct Lag {
-    /// `None` stands for the local disk.
-    peer: Option<PeerIndex>,
-    version: Version,
-    since: RunTime,
-}
 
 impl Primary {
     pub fn detect_lag(&mut self, state: &ReplicaState, context: &mut Context) {

@@ -9,12 +9,12 @@
 
 use rushkv_types::{EntryId, Epoch, ReplicaId, StoreId};
 
+use super::context::Context;
 use super::follower::Follower;
 use super::messages::Message;
 use super::primary::Primary;
 use super::progress::{Progress, Stream};
 use super::state::ReplicaState;
-use crate::context::Context;
 use crate::health::classifier::Health;
 use crate::storage::catalog::LogStart;
 use crate::storage::shared_log::LogRecord;

@@ -8,10 +8,10 @@ use rushkv_types::control::{ChangeReason, Proposal};
 use rushkv_types::{Duration, Instant, StoreId};
 use smallvec::SmallVec;
 
+use super::context::Context;
 use super::primary::Primary;
 use super::progress::{CommitRole, Progress, Stream};
 use super::state::ReplicaState;
-use crate::context::Context;
 use crate::health::classifier::Health;
 use crate::health::policy::{
     Candidate, Change, Fitness, Membership, PrimaryView, choose_change, is_admissible,

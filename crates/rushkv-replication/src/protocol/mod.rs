@@ -9,6 +9,10 @@
 //! | Only the primary adds a member, and only one that has every entry that may have committed | [`membership`] |
 //! | A log replica counts for commits and leases, but applies nothing and serves nothing | [`log_replica`] |
 
+mod classification;
+pub(crate) mod context;
+mod copy_receiver;
+mod copy_sender;
 pub(crate) mod digest;
 pub(crate) mod follower;
 mod lag;

@@ -3,15 +3,15 @@
 use rushkv_types::{EntryId, Instant, Version};
 use smallvec::SmallVec;
 
-use super::digest::Comparison;
-use super::lag::Lag;
+use crate::snapshot::digest::Comparison;
+
+use super::context::Context;
 use super::messages::Message;
 use super::peers::PeerIndex;
 use super::progress::{CommitRole, Progress};
 use super::state::ReplicaState;
 use crate::Notification;
 use crate::clock::RunTime;
-use crate::context::Context;
 
 /// Bounds on the uncommitted entries of one partition.
 const MAX_UNCOMMITTED_ENTRIES: u64 = 16_384;
@@ -26,6 +26,15 @@ pub(crate) struct Successor {
     pub is_ready: bool,
     /// The empty entry whose commit shows that the disks of all members work.
     pub barrier_version: Option<Version>,
+}
+
+/// A member that has lacked `version` since all other members had it.
+#[derive(Clone, Copy)]
+pub(crate) struct Lag {
+    /// `None` stands for the local disk.
+    pub peer: Option<PeerIndex>,
+    pub version: Version,
+    pub since: RunTime,
 }
 
 #[derive(Default)]

@@ -2,13 +2,13 @@
 
 use rushkv_types::{Duration, Version};
 
+use super::context::Context;
 use super::messages::{Acknowledgement, Message, Position};
 use super::peers::PeerIndex;
 use super::state::ReplicaState;
 use crate::clock::RunTime;
-use crate::context::Context;
 use crate::health::classifier::Health;
-use crate::snapshot::sender::OutgoingCopy;
+use crate::snapshot::outgoing::OutgoingCopy;
 
 /// The unacknowledged bytes that may be in flight to a follower that is catching up.
 const CATCH_UP_WINDOW_BYTES: u64 = 2 << 20;

@@ -6,10 +6,10 @@
 
 use rushkv_types::Instant;
 
+use super::context::Context;
 use super::primary::Primary;
 use super::state::ReplicaState;
 use crate::Notification;
-use crate::context::Context;
 use crate::health::classifier::Health;
 
 impl Primary {

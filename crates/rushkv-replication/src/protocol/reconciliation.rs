@@ -10,11 +10,11 @@
 
 use rushkv_types::Version;
 
+use super::context::Context;
 use super::lease::Fence;
 use super::primary::Primary;
 use super::state::ReplicaState;
 use crate::Notification;
-use crate::context::Context;
 
 impl ReplicaState {
     /// Forgets the fences that have ended, and returns whether any remains.

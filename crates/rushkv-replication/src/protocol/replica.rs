@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use rushkv_types::PartitionId;
 
+use super::context::Context;
 use super::follower::Follower;
 use super::messages::Message;
 use super::peers::PeerIndex;
 use super::primary::Primary;
 use super::state::ReplicaState;
-use crate::context::Context;
 use crate::storage::shared_log::SyncMark;
 
 #[derive(Default)]

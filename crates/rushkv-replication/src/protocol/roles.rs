@@ -1,65 +1,16 @@
 //! Role changes: bringing each replica in line with the configuration in the map.
 
-use rushkv_types::{Configuration, EntryId, Instant, Member, PartitionId, REPLICA_COUNT, Version};
+use rushkv_types::{Configuration, Instant, Member, REPLICA_COUNT, Version};
 
-use super::digest::DigestState;
+use super::context::Context;
 use super::follower::{FAILOVER_RULE, Follower};
 use super::primary::Primary;
 use super::progress::{CommitRole, Progress};
 use super::replica::{Replica, Role};
 use super::state::ReplicaState;
-use crate::context::Context;
+use crate::Notification;
+use crate::snapshot::digest::DigestState;
 use crate::storage::shared_log::LogRecord;
-use crate::{Notification, Replicator};
-
-impl Replicator {
-    /// Creates, reconfigures or drops the replica of each of `partitions`, and relinks the peers.
-    pub(crate) fn apply_configurations(&mut self, partitions: impl Iterator<Item = PartitionId>) {
-        let context = &mut self.context;
-        let mut has_changes = false;
-        for partition in partitions {
-            let Some(configuration) = context.map.find_configuration(partition) else { continue };
-            let store = context.member.store;
-            let is_involved = configuration.contains_store(store) || configuration.targets.contains(&store);
-            let replica = match self.replicas.get_mut(partition) {
-                Some(replica) => replica,
-                None if is_involved => {
-                    let (recovery_epoch, id) = (configuration.recovery_epoch, context.allocate_replica_id());
-                    let replica = self.replicas.create_replica(partition);
-                    replica.state.install_state(context, id, EntryId::default(), recovery_epoch);
-                    replica
-                }
-                None => continue,
-            };
-            has_changes = true;
-            let configuration = context.map.partitions[partition].clone();
-            replica.apply_configuration(context, &configuration);
-            if !is_involved && is_fully_replicated(context, &configuration) {
-                tracing::debug!(partition = partition.0, "dropping the replica");
-                context.count_event("replication_replica_dropped");
-                context.checkpoint.retire_replica(replica.state.id);
-                self.replicas.remove_replica(partition);
-            }
-        }
-        if has_changes {
-            self.relink_peers();
-        }
-    }
-
-    fn relink_peers(&mut self) {
-        let mut linked = Vec::new();
-        for replica in self.replicas.iter() {
-            match &replica.role {
-                Role::Primary(primary) => {
-                    linked.extend(primary.followers.iter().map(|follower| follower.peer))
-                }
-                Role::Follower(follower) => linked.push(follower.primary),
-                Role::Detached => {}
-            }
-        }
-        self.context.peers.set_links(linked, &self.context.map);
-    }
-}
 
 /// Returns whether the partition has all the full copies that it should have.
 pub(crate) fn is_fully_replicated(context: &Context, configuration: &Configuration) -> bool {
@@ -69,7 +20,7 @@ pub(crate) fn is_fully_replicated(context: &Context, configuration: &Configurati
 }
 
 impl Replica {
-    fn apply_configuration(&mut self, context: &mut Context, configuration: &Configuration) {
+    pub fn apply_configuration(&mut self, context: &mut Context, configuration: &Configuration) {
         let member = context.member;
         let is_follower = configuration.primary.store != member.store
             && (configuration.backups.contains(&member) || configuration.targets.contains(&member.store));

@@ -2,14 +2,14 @@
 
 use rushkv_types::{Configuration, EntryId, Epoch, Instant, PartitionId, ReplicaId, Version};
 
-use super::digest::DigestState;
+use super::context::Context;
 use super::lease::Fence;
 use super::messages::{Envelope, Message};
 use super::peers::PeerIndex;
 use crate::Notification;
 use crate::cluster::manager_link::OpenProposal;
-use crate::context::Context;
 use crate::health::backoff::Backoff;
+use crate::snapshot::digest::DigestState;
 use crate::storage::catalog::LogStart;
 use crate::storage::entries::EntryLog;
 use crate::storage::shared_log::{LogRecord, SyncMark};

@@ -4,18 +4,17 @@
 //! until the successor has built its cache. A backup whose primary has gone silent prepares without a hint. None of
 //! this affects safety: after a lost message or a timeout, the change proceeds with a cold cache.
 
+use rushkv_types::Duration;
 use rushkv_types::control::ChangeReason;
-use rushkv_types::{Duration, PartitionId};
 
+use super::context::Context;
 use super::follower::Follower;
-use super::messages::Message;
 use super::peers::PeerIndex;
 use super::primary::{Primary, Successor};
 use super::state::ReplicaState;
+use crate::Notification;
 use crate::clock::RunTime;
-use crate::context::Context;
 use crate::health::policy::Change;
-use crate::{Notification, Replicator};
 
 /// How long a role swap waits for its successor.
 const SWAP_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -137,25 +136,6 @@ impl Follower {
             && self.prepared_at.is_none_or(|time| now - time >= PREPARATION_LIFETIME)
         {
             self.prepare_promotion(state, context, &[]);
-        }
-    }
-}
-
-impl Replicator {
-    /// Answers [`Notification::SuccessorChosen`]. The successor gets `hint` in [`Notification::PromotionExpected`].
-    pub fn send_succession_hint(&mut self, partition: PartitionId, hint: &[u8]) {
-        if let Some((Primary { successor: Some(successor), .. }, state)) =
-            self.replicas.find_primary(partition)
-        {
-            state.send_message(&mut self.context, successor.peer, Message::SuccessionHint(hint));
-        }
-    }
-
-    /// Answers [`Notification::PromotionExpected`] once the server has prepared.
-    pub fn confirm_preparation(&mut self, partition: PartitionId) {
-        if let Some((follower, state)) = self.replicas.find_follower(partition) {
-            tracing::debug!(partition = partition.0, "prepared");
-            state.send_message(&mut self.context, follower.primary, Message::SuccessorReady);
         }
     }
 }

@@ -5,9 +5,9 @@
 use rushkv_types::EntryId;
 use rushkv_types::storage::StorageError;
 
-use crate::context::Context;
-use crate::protocol::messages::Message;
-use crate::protocol::replica::{Replica, Role};
+use super::context::Context;
+use super::messages::Message;
+use super::replica::{Replica, Role};
 use crate::storage::entries::MAX_VERSION;
 
 impl Replica {

@@ -1,5 +1,7 @@
-//! The copy of a replica's engine data from its primary to a learner or a log replica.
+//! The state, messages and storage jobs of a copy of a replica's engine data, and of a comparison of its digests.
 
+pub(crate) mod digest;
+pub(crate) mod incoming;
+pub(crate) mod messages;
+pub(crate) mod outgoing;
 pub(crate) mod pacing;
-pub(crate) mod receiver;
-pub(crate) mod sender;

@@ -15,6 +15,16 @@ pub(crate) const RECEIVER_SLOTS: u32 = 64;
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// On a fast disk, a quarter of the log latency is less than its noise. See `journal/copy-pacing.md`.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(1);
+/// The number of chunks that may be requested but not yet received.
+pub(crate) const WINDOW_CHUNKS: u64 = 8;
+/// The same for an urgent copy. On saturated cores, a round trip includes two waits for the scheduler.
+const URGENT_WINDOW_CHUNKS: u64 = 32;
+/// Either side abandons a copy after this long without a message from the other.
+pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) fn get_window_chunks(is_urgent: bool) -> u64 {
+    if is_urgent { URGENT_WINDOW_CHUNKS } else { WINDOW_CHUNKS }
+}
 
 pub(crate) fn compute_slot_count(size_bytes: u64) -> u32 {
     if size_bytes >= LARGE_COPY_BYTES { LARGE_COPY_SLOTS } else { 1 }

@@ -1,6 +1,8 @@
-//! The durable state of a store: the shared log, the catalog and recovery.
+//! The durable state of a store: the shared log, the catalog, checkpoints and recovery.
 
 pub(crate) mod catalog;
+pub(crate) mod checkpoint;
+pub(crate) mod checkpoint_schedule;
 pub(crate) mod entries;
 pub(crate) mod quarantine;
 pub(crate) mod recovery;

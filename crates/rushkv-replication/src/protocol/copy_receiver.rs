@@ -7,70 +7,23 @@
 //! The first piece carries the catalog record through which recovery finds an unfinished copy, so the others wait
 //! for it. They are then imported in any order, and several at once if the copy is urgent.
 
-use rushkv_types::driver::JobLane;
-use rushkv_types::frame::take_value;
-use rushkv_types::storage::{
-    AppendPart, Engine, StorageError, StorageResult, WriteBatch, get_replica_prefix,
-};
-use rushkv_types::{Duration, PartitionId, ReplicaId, Version};
-use xxhash_rust::xxh3::xxh3_64;
+use rushkv_types::{Duration, ReplicaId, Version};
 
-use crate::Replicator;
-use crate::clock::RunTime;
-use crate::context::Context;
+use super::context::Context;
+use super::follower::Follower;
+use super::messages::Message;
+use super::state::ReplicaState;
 use crate::jobs::Completion;
-use crate::protocol::follower::Follower;
-use crate::protocol::messages::{Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest};
-use crate::protocol::state::ReplicaState;
+use crate::snapshot::incoming::{IncomingCopy, Piece, compute_import_rate, import_piece};
+use crate::snapshot::messages::{SnapshotChunk, SnapshotOffer, SnapshotRequest};
+use crate::snapshot::pacing::{COPY_TIMEOUT, WINDOW_CHUNKS, get_window_chunks};
 use crate::snapshot::pacing::{RECEIVER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
-use crate::snapshot::sender::{COPY_TIMEOUT, WINDOW_CHUNKS, get_window_chunks};
-use crate::storage::catalog::{ReplicaRecord, build_replica_key, encode_record};
 
 const PIECE_CHUNKS: usize = 32;
 /// Every copy may have one import in progress. An urgent copy adds more until the server has this many.
 const MAX_IMPORT_COUNT: usize = 3;
-/// A paced import occupies a thread of [`JobLane::Bulk`]. At this rate, it does so for at most 125 ms.
-const MIN_IMPORT_RATE: u64 = 64 << 20;
-/// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
-/// start a compaction.
-const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(3200);
-
-struct Piece {
-    partition: PartitionId,
-    replica: ReplicaId,
-    /// Each chunk with its checksum.
-    chunks: Vec<(Vec<u8>, u64)>,
-}
-
-/// The pieces of all incoming copies that are not durable yet.
-#[derive(Default)]
-pub(crate) struct PieceQueue {
-    /// First pieces that wait for the engine. They share one write.
-    pieces: Vec<Piece>,
-    is_writing: bool,
-    next_write_at: RunTime,
-    /// The replica of each import in progress.
-    importing_replicas: Vec<ReplicaId>,
-}
-
-pub(crate) struct IncomingCopy {
-    offer: SnapshotOffer,
-    replica: ReplicaId,
-    chunks: Vec<(Vec<u8>, u64)>,
-    next_index: u64,
-    limit_index: u64,
-    has_last_chunk: bool,
-    /// The first piece has been queued, and is not durable yet.
-    is_first_piece_pending: bool,
-    heard_at: RunTime,
-    /// When the offer or the last chunk arrived.
-    pub received_at: RunTime,
-    /// When the last chunk arrived or the last retry was sent.
-    progressed_at: RunTime,
-    retry_interval: Duration,
-}
 
 impl IncomingCopy {
     fn release_slots(&self, context: &mut Context) {
@@ -87,65 +40,11 @@ impl IncomingCopy {
 
 impl Context {
     /// Does nothing while `replica` has an import in progress, whose keys could outlast the deletion.
-    fn retire_aborted_replica(&mut self, replica: ReplicaId) {
+    pub fn retire_aborted_replica(&mut self, replica: ReplicaId) {
         if !self.pieces.importing_replicas.contains(&replica) {
             self.checkpoint.retire_replica(replica);
         }
     }
-}
-
-impl Piece {
-    fn is_intact(&self) -> bool {
-        self.chunks.iter().all(|(bytes, checksum)| xxh3_64(bytes) == *checksum)
-    }
-
-    /// Passes the records of each chunk to `append_part`.
-    fn append_chunks(&self, append_part: AppendPart<'_>) -> StorageResult<()> {
-        let (prefix, mut batch) = (get_replica_prefix(self.replica), WriteBatch::default());
-        for (bytes, _) in &self.chunks {
-            batch.clear();
-            let mut input = &bytes[..];
-            while !input.is_empty() {
-                let record: SnapshotRecord<'_> = take_value(&mut input)
-                    .map_err(|error| StorageError::Corrupt(format!("snapshot chunk: {error}")))?;
-                batch.push_operation(&[&prefix, record.key_suffix], Some(record.value));
-            }
-            append_part(&batch)?;
-        }
-        Ok(())
-    }
-}
-
-/// Writes the first pieces whose checksums match, and reports for each piece whether they did.
-fn write_first_pieces(engine: &dyn Engine, mut pieces: Vec<Piece>) -> Completion {
-    pieces.sort_by_key(|piece| piece.replica);
-    let outcomes: Vec<_> =
-        pieces.iter().map(|piece| (piece.partition, piece.replica, piece.is_intact())).collect();
-    let intact_pieces = pieces.iter().zip(&outcomes).filter(|(_, outcome)| outcome.2).map(|(piece, _)| piece);
-    let mut catalog = WriteBatch::default();
-    for piece in intact_pieces.clone() {
-        let record = encode_record(&ReplicaRecord::Staging);
-        catalog.push_operation(&[&build_replica_key(piece.replica)], Some(&record));
-    }
-    let result = engine.write_parts(&mut |append_part| {
-        append_part(&catalog)?;
-        intact_pieces.clone().try_for_each(|piece| piece.append_chunks(append_part))
-    });
-    Completion::PiecesWritten(outcomes, result)
-}
-
-/// Returns the write rate of a paced import. A burst would delay the syncs of the log, and the excess over
-/// `max_copy_rate` leaves time for the ingestion of the table.
-fn compute_import_rate(max_copy_rate: u64) -> u64 {
-    (max_copy_rate.saturating_mul(13) / 10).max(MIN_IMPORT_RATE)
-}
-
-/// Writes a later piece if its checksums match, and returns whether they did.
-fn import_piece(engine: &dyn Engine, piece: &Piece, max_rate: Option<u64>) -> StorageResult<bool> {
-    if !piece.is_intact() {
-        return Ok(false);
-    }
-    engine.import_parts(&mut |append_part| piece.append_chunks(append_part), max_rate).map(|()| true)
 }
 
 impl Follower {
@@ -316,11 +215,11 @@ impl Follower {
         is_copying
     }
 
-    fn is_receiving(&self, replica: ReplicaId) -> bool {
+    pub fn is_receiving(&self, replica: ReplicaId) -> bool {
         self.copy.as_ref().is_some_and(|copy| copy.replica == replica)
     }
 
-    fn handle_piece_written(
+    pub fn handle_piece_written(
         &mut self,
         state: &mut ReplicaState,
         context: &mut Context,
@@ -353,65 +252,5 @@ impl Follower {
         state.install_state(context, replica, last_entry, state.get_configuration(context).recovery_epoch);
         self.matched_version = Some(last_entry.version);
         self.send_acknowledgement(state, context);
-    }
-}
-
-impl Replicator {
-    pub(crate) fn submit_pieces(&mut self) {
-        let (queue, now) = (&mut self.context.pieces, self.context.clock.run_time);
-        if !queue.is_writing && !queue.pieces.is_empty() && now >= queue.next_write_at {
-            (queue.is_writing, queue.next_write_at) = (true, now + SMALL_WRITE_INTERVAL);
-            let pieces = std::mem::take(&mut queue.pieces);
-            self.context
-                .submit_job(JobLane::EngineWrite, |storage| write_first_pieces(storage.engine, pieces));
-        }
-    }
-
-    pub(crate) fn handle_piece_imported(
-        &mut self,
-        partition: PartitionId,
-        id: ReplicaId,
-        result: StorageResult<bool>,
-    ) {
-        let context = &mut self.context;
-        let imports = &mut context.pieces.importing_replicas;
-        imports.swap_remove(imports.iter().position(|replica| *replica == id).expect("the import is listed"));
-        match self.replicas.find_follower(partition).filter(|(follower, _)| follower.is_receiving(id)) {
-            Some((follower, state)) => follower.handle_piece_written(state, context, id, result == Ok(true)),
-            None => {
-                context.count_event("replication_import_outlasted_copy");
-                context.retire_aborted_replica(id);
-            }
-        }
-        if let Some(error) = result.err().filter(|error| *error != StorageError::NoSpace) {
-            context.fail_store(error);
-        }
-    }
-
-    pub(crate) fn handle_pieces_written(
-        &mut self,
-        pieces: Vec<(PartitionId, ReplicaId, bool)>,
-        result: StorageResult<()>,
-    ) {
-        self.context.pieces.is_writing = false;
-        for (partition, id, is_intact) in pieces {
-            if let Some((follower, state)) = self.replicas.find_follower(partition) {
-                follower.handle_piece_written(state, &mut self.context, id, is_intact && result.is_ok());
-            }
-        }
-        if let Some(error) = result.err().filter(|error| *error != StorageError::NoSpace) {
-            self.context.fail_store(error);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn low_copy_rate_does_not_make_an_import_occupy_its_thread_for_long() {
-        let piece_bytes = 8 << 20;
-        assert!(piece_bytes * 1000 / compute_import_rate(1 << 20) <= 125);
     }
 }

@@ -10,87 +10,28 @@
 use std::collections::VecDeque;
 
 use rushkv_types::driver::JobLane;
-use rushkv_types::frame::append_value;
-use rushkv_types::storage::{
-    Engine, REPLICA_PREFIX_BYTES, Scan, SnapshotId, StorageResult, get_replica_prefix, get_replica_range,
-};
-use rushkv_types::{Duration, EntryId, ReplicaId, Version};
-use xxhash_rust::xxh3::xxh3_64;
+use rushkv_types::storage::{Scan, SnapshotId, StorageResult, get_replica_range};
+use rushkv_types::{Duration, EntryId};
 
-use crate::clock::RunTime;
-use crate::context::Context;
+use super::context::Context;
+use super::messages::{Envelope, Message};
+use super::primary::Primary;
+use super::progress::{Progress, Stream};
+use super::state::ReplicaState;
 use crate::health::classifier::Health;
 use crate::jobs::Completion;
-use crate::protocol::messages::{
-    Envelope, Message, SnapshotChunk, SnapshotOffer, SnapshotRecord, SnapshotRequest,
-};
-use crate::protocol::primary::Primary;
-use crate::protocol::progress::{Progress, Stream};
-use crate::protocol::state::ReplicaState;
+use crate::snapshot::messages::{SnapshotChunk, SnapshotOffer, SnapshotRequest};
+use crate::snapshot::outgoing::{Chunk, OutgoingCopy, Segment, list_segments, read_segment};
+use crate::snapshot::pacing::{COPY_TIMEOUT, WINDOW_CHUNKS, get_window_chunks};
 use crate::snapshot::pacing::{SENDER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
 
-/// The number of chunks that may be requested but not yet received.
-pub(crate) const WINDOW_CHUNKS: u64 = 8;
-/// The same for an urgent copy. On saturated cores, a round trip includes two waits for the scheduler.
-const URGENT_WINDOW_CHUNKS: u64 = 32;
 /// The reads in progress of one urgent copy. A paced copy has one.
 const URGENT_READ_COUNT: usize = 3;
 /// The stored size of a segment, in chunks. An urgent read has twice as many, because the engine compresses.
 const SEGMENT_CHUNKS: usize = 16;
 /// A larger snapshot has larger segments, because each boundary costs a size estimate of about 100 µs.
 const MAX_SEGMENT_COUNT: u64 = 1024;
-/// Either side abandons a copy after this long without a message from the other.
-pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 const OFFER_INTERVAL: Duration = Duration::from_millis(50);
-
-pub(crate) fn get_window_chunks(is_urgent: bool) -> u64 {
-    if is_urgent { URGENT_WINDOW_CHUNKS } else { WINDOW_CHUNKS }
-}
-
-struct Chunk {
-    bytes: Vec<u8>,
-    checksum: u64,
-    is_last: bool,
-}
-
-/// A key range of a snapshot.
-pub(crate) struct Segment {
-    /// The chunks that have been read, and wait for those of earlier segments.
-    chunks: Vec<Chunk>,
-    /// Where the next read starts. It is `None` during a read, and equals `end` after the last one.
-    next_key: Option<Vec<u8>>,
-    end: Vec<u8>,
-}
-
-impl Segment {
-    fn is_finished(&self) -> bool {
-        self.next_key.as_ref() == Some(&self.end)
-    }
-}
-
-pub(crate) struct OutgoingCopy {
-    attempt: u64,
-    slot_count: u32,
-    /// The open snapshot, the last entry that it holds, and its size.
-    snapshot: Option<(SnapshotId, EntryId, u64)>,
-    /// The segments that follow `chunks`.
-    segments: VecDeque<Segment>,
-    /// The chunks from `first_index` on that have been read and not yet confirmed.
-    chunks: VecDeque<Chunk>,
-    first_index: u64,
-    next_index: u64,
-    limit_index: u64,
-    heard_at: RunTime,
-    next_offer_at: RunTime,
-    pub sent_bytes: u64,
-}
-
-impl OutgoingCopy {
-    /// Returns the last version in the snapshot, once it is open.
-    pub fn get_snapshot_version(&self) -> Option<Version> {
-        self.snapshot.map(|(_, entry, _)| entry.version)
-    }
-}
 
 impl Context {
     pub fn close_snapshot(&mut self, snapshot: SnapshotId) {
@@ -99,72 +40,6 @@ impl Context {
             Completion::Released
         });
     }
-}
-
-/// Divides a replica of `size_bytes` into segments of at most about `segment_bytes`. An object is never divided.
-fn list_segments(
-    engine: &dyn Engine,
-    replica: ReplicaId,
-    size_bytes: u64,
-    segment_bytes: u64,
-) -> VecDeque<Segment> {
-    let build_key = |position: u64| [&get_replica_prefix(replica)[..], &position.to_be_bytes()].concat();
-    let build_segment = |start, end| Segment { chunks: Vec::new(), next_key: Some(start), end };
-    let (mut segments, mut remainder, mut gathered_bytes) = (VecDeque::new(), get_replica_range(replica), 0);
-    // Bisects the eight bytes after the replica prefix. Each element has two inclusive bounds and a size.
-    // The error of the estimates collects in the highest interval, which must still lie within the replica's range.
-    let mut stack = vec![(0, (0xff << 56) - 1, size_bytes)];
-    while let Some((first, last, byte_count)) = stack.pop() {
-        if byte_count > segment_bytes && first < last {
-            let middle = u64::midpoint(first, last);
-            let lower_bytes = engine.estimate_size(&build_key(first), &build_key(middle + 1)).min(byte_count);
-            stack.extend([(middle + 1, last, byte_count - lower_bytes), (first, middle, lower_bytes)]);
-        } else if byte_count > 0 {
-            if gathered_bytes > 0 && gathered_bytes + byte_count > segment_bytes {
-                let start = std::mem::replace(&mut remainder.start, build_key(first));
-                segments.push_back(build_segment(start, build_key(first)));
-                gathered_bytes = 0;
-            }
-            gathered_bytes += byte_count;
-        }
-    }
-    segments.push_back(build_segment(remainder.start, remainder.end));
-    assert!(
-        segments.iter().is_sorted_by(|lower, upper| lower.end < upper.end),
-        "the segments of replica {replica:?} overlap"
-    );
-    segments
-}
-
-/// Reads at most `chunk_count` chunks of `scan`, and returns them as the new state of its segment.
-fn read_segment(
-    engine: &dyn Engine,
-    replica: ReplicaId,
-    scan: Scan<'_>,
-    chunk_bytes: usize,
-    chunk_count: usize,
-) -> StorageResult<Segment> {
-    let build_chunk = |bytes: Vec<u8>, is_last| Chunk { checksum: xxh3_64(&bytes), bytes, is_last };
-    let (mut chunks, mut bytes, mut next_key) = (Vec::new(), Vec::new(), None);
-    engine.scan_range(scan, &mut |key, value| {
-        if bytes.len() >= chunk_bytes {
-            chunks.push(build_chunk(std::mem::take(&mut bytes), false));
-            if chunks.len() == chunk_count {
-                next_key = Some(key.to_vec());
-                return false;
-            }
-        }
-        if bytes.is_empty() {
-            bytes.reserve(chunk_bytes + chunk_bytes / 8);
-        }
-        append_value(&mut bytes, &SnapshotRecord { key_suffix: &key[REPLICA_PREFIX_BYTES..], value });
-        true
-    })?;
-    let is_last = next_key.is_none() && scan.end == get_replica_range(replica).end;
-    if is_last || !bytes.is_empty() {
-        chunks.push(build_chunk(bytes, is_last));
-    }
-    Ok(Segment { chunks, next_key: next_key.or_else(|| Some(scan.end.to_vec())), end: scan.end.to_vec() })
 }
 
 impl ReplicaState {

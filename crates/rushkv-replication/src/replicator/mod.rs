@@ -1,17 +1,25 @@
 //! The entry points through which a server drives replication.
 
-use rushkv_log::{Log, LogCompletion};
-use rushkv_types::driver::{Host, JobOutput};
+mod checkpoints;
+mod completions;
+mod configurations;
+mod map_relay;
+mod registration;
+mod requests;
+mod survey;
+mod timers;
+
+use rushkv_log::Log;
+use rushkv_types::driver::Host;
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
 use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId};
 
 use crate::clock::RunTime;
 use crate::cluster::map_relay::MapRelay;
-use crate::cluster::survey::Promise;
-use crate::context::Context;
+use crate::cluster::promise::Promise;
 use crate::health::classifier::Health;
-use crate::jobs::Completion;
+use crate::protocol::context::Context;
 use crate::protocol::messages::{Envelope, FrameHeader};
 use crate::protocol::peers::Sender;
 use crate::protocol::replica::{Replica, Replicas, Role};
@@ -241,86 +249,6 @@ impl Replicator {
         self.read_clock(host);
         if self.context.peers.mark_reset(address) {
             self.request_immediate_tick(false);
-        }
-    }
-
-    /// Processes the output of a job, or returns it if the replicator did not submit that job.
-    pub fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) -> Option<JobOutput> {
-        match output.downcast::<LogCompletion>() {
-            Ok(completion) => self.handle_log_completion(host, completion),
-            Err(output) => match output.downcast::<Completion>() {
-                Ok(completion) => self.handle_completion(host, *completion),
-                Err(output) => return Some(output),
-            },
-        }
-        None
-    }
-
-    fn handle_log_completion(&mut self, host: &mut dyn Host, completion: Box<LogCompletion>) {
-        self.read_clock(host);
-        let context = &mut self.context;
-        if let Err(error) = context.log.file.handle_completion(host, completion) {
-            context.fail_store(error);
-            return self.request_immediate_tick(false);
-        }
-        let now = context.get_run_time();
-        while let Some(latency) = context.log.pop_synced_latency(now) {
-            // The long turns of a saturated server delay its completions, whatever the disk does.
-            context
-                .health
-                .disk
-                .record_latency(latency / context.health.saturation.get_tolerance_factor(now), now);
-            if latency <= context.settings.timeouts.max_failure_timeout {
-                context.copies.record_log_latency(latency);
-            }
-        }
-        while let Some(mark) = context.log.pop_synced_mark() {
-            if let Some(replica) = self.replicas.get_mut(mark.partition) {
-                replica.handle_sync(context, mark);
-            }
-        }
-    }
-
-    fn handle_completion(&mut self, host: &mut dyn Host, completion: Completion) {
-        self.read_clock(host);
-        let context = &mut self.context;
-        context.pending_job_count -= 1;
-        match completion {
-            Completion::Checkpoint(checkpoint, result) => self.handle_checkpoint_result(checkpoint, result),
-            Completion::PieceImported { partition, replica, result } => {
-                self.handle_piece_imported(partition, replica, result)
-            }
-            Completion::PiecesWritten(pieces, result) => self.handle_pieces_written(pieces, result),
-            Completion::SnapshotOpened { partition, attempt, snapshot, size_bytes, segments } => {
-                if !self.replicas.find_primary(partition).is_some_and(|(primary, state)| {
-                    primary.handle_snapshot_opened(state, context, attempt, snapshot, size_bytes, segments)
-                }) {
-                    context.close_snapshot(snapshot);
-                }
-            }
-            Completion::SegmentRead { partition, attempt, result } => {
-                if let Some((primary, state)) = self.replicas.find_primary(partition) {
-                    primary.handle_segment_read(state, context, attempt, result);
-                }
-            }
-            Completion::DigestComputed { result: Err(error), .. } => context.fail_store(error),
-            Completion::DigestComputed { partition, replica: id, version, result: Ok(digest) } => {
-                if let Some(replica) =
-                    self.replicas.get_mut(partition).filter(|replica| replica.state.id == id)
-                {
-                    replica.handle_local_digest(context, version, digest);
-                }
-            }
-            Completion::SizesEstimated(sizes) => {
-                for (partition, size_bytes) in sizes {
-                    if let Some(replica) = self.replicas.get_mut(partition) {
-                        replica.state.size_bytes = size_bytes;
-                    }
-                }
-            }
-            Completion::DamageMarked => context.health.is_marking_damage = false,
-            Completion::PromiseStored(revision, result) => self.handle_promise_stored(revision, result),
-            Completion::Released => {}
         }
     }
 

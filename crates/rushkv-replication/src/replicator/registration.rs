@@ -13,7 +13,7 @@ use rushkv_types::{ClusterId, EntryId, MapDelta, PartitionId, StoreState, Versio
 
 use crate::clock::RunTime;
 use crate::cluster::manager_link::compute_rate;
-use crate::context::Context;
+use crate::protocol::context::Context;
 
 use crate::protocol::lease::{MAX_LEASE, add_max_drift};
 use crate::protocol::replica::{Replica, Role};

@@ -7,34 +7,13 @@
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::{FrameLane, Host, JobLane};
 use rushkv_types::frame::{FrameKind, encode_frame};
-use rushkv_types::storage::{Disk, StorageResult};
+use rushkv_types::storage::StorageResult;
 use rushkv_types::survey::{ReplicaSummary, SurveyReport, SurveyRequest};
 
-use crate::Replicator;
+use super::Replicator;
+use crate::cluster::promise::MARKER_PREFIX;
 use crate::jobs::Completion;
 use crate::storage::catalog::UNKNOWN_INCARNATION;
-
-/// Precedes the promised revision in a file name.
-const MARKER_PREFIX: &str = "min-revision-";
-
-/// The latest promise of this store.
-#[derive(Default)]
-pub(crate) struct Promise {
-    /// The server ignores maps with a lower revision.
-    pub min_revision: u64,
-    /// The survey that has received the promise from this process.
-    survey_id: Option<u64>,
-    stored_revision: u64,
-}
-
-impl Promise {
-    pub fn read_from(disk: &dyn Disk) -> StorageResult<Self> {
-        let files = disk.list_files()?;
-        let revisions = files.iter().filter_map(|(name, _)| name.strip_prefix(MARKER_PREFIX)?.parse().ok());
-        let min_revision = revisions.max().unwrap_or(0);
-        Ok(Self { min_revision, survey_id: None, stored_revision: min_revision })
-    }
-}
 
 impl Replicator {
     pub(crate) fn handle_survey(&mut self, host: &mut dyn Host, manager: &str, request: SurveyRequest) {

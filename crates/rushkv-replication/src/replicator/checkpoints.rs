@@ -1,226 +1,33 @@
-//! Checkpoints: one atomic engine write that applies the committed entries of all replicas, updates the
-//! catalog and deletes retired replicas, after which the shared log is trimmed.
+//! Captures and submits checkpoints, and trims the logs after them.
 
-use rushkv_log::{BatchNumber, LogPosition};
+use rushkv_log::LogPosition;
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{
-    ApplyPayloads, DiskSpace, Engine, SnapshotId, SpaceLevel, StorageError, StorageResult, WriteBatch,
-    get_replica_range, is_continued_payload,
+    SnapshotId, StorageError, StorageResult, get_replica_range, is_continued_payload,
 };
-use rushkv_types::{ClusterId, Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
-use serde_bytes::ByteBuf;
+use rushkv_types::{Duration, Version};
 
 use crate::clock::RunTime;
-use crate::context::Context;
 use crate::jobs::Completion;
+use crate::protocol::context::Context;
 use crate::protocol::progress::Stream;
 use crate::protocol::replica::Replica;
 use crate::protocol::roles::is_fully_replicated;
 use crate::protocol::state::ReplicaState;
-use crate::storage::catalog::{
-    LogStart, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, build_replica_key, encode_record,
-};
-use crate::{EntryRange, Notification, ReplicationSettings, Replicator};
+use crate::storage::catalog::{StoreRecord, UNKNOWN_INCARNATION};
+use crate::storage::checkpoint::{Checkpoint, ReplicaUpdate};
+use crate::storage::checkpoint_schedule::Stage;
+use crate::{Notification, Replicator};
 
-/// Writes wait while the unapplied entries have this many times [`ReplicationSettings::checkpoint_bytes`].
-const MAX_UNAPPLIED_CHECKPOINTS: u64 = 3;
 /// A longer checkpoint has met a fault, and predicts nothing about the next.
 const MAX_EXPECTED_DURATION: Duration = Duration::from_secs(10);
-/// Memory is released in steps. The local primaries would use up a small one before the other members learn of it.
-const RELEASE_INTERVAL: Duration = Duration::from_millis(300);
 const NO_SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// How long the space of a retired replica may stay in use, so that many retirements share one write.
-const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
-/// The least time between two checkpoints for digests. Each checkpoint adds a table to the engine, and writes
-/// wait for compaction when there are many.
-const DIGEST_DELAY: Duration = Duration::from_millis(200);
 /// A new primary replays its unapplied entries before it serves. A replica with more than this many starts a
 /// checkpoint once the previous one is `REPLAY_DELAY` old.
 const MAX_REPLAY_ENTRIES: u64 = 2048;
 const REPLAY_DELAY: Duration = Duration::from_secs(8);
 /// An estimate of one replica's size takes about 100 µs, so this spacing limits them to 1% of a core.
 const ESTIMATION_INTERVAL_PER_REPLICA: Duration = Duration::from_millis(10);
-
-struct ReplicaUpdate {
-    partition: PartitionId,
-    replica: ReplicaId,
-    recovery_epoch: Epoch,
-    applied: EntryId,
-    log_start: Option<LogStart>,
-    committed_entries: EntryRange,
-    tail: EntryRange,
-    needs_digest: bool,
-}
-
-pub(crate) struct Checkpoint {
-    store_record: StoreRecord,
-    /// Sorted by replica id.
-    updates: Vec<ReplicaUpdate>,
-    retired: Vec<ReplicaId>,
-}
-
-#[derive(Default)]
-enum Stage {
-    #[default]
-    Idle,
-    /// Waiting for a log batch to be synced and for a time.
-    Waiting(Box<Checkpoint>, BatchNumber, RunTime),
-    Writing,
-}
-
-#[derive(Default)]
-pub(crate) struct CheckpointState {
-    pub cluster: Option<ClusterId>,
-    pub stored_cluster: Option<ClusterId>,
-    /// See [`StoreRecord::first_intact_incarnation`].
-    pub first_intact_incarnation: u64,
-    /// The stored record still marks the current incarnation as damaged, so it must not become a member.
-    pub has_unbounded_damage: bool,
-    /// The bytes logged since the last checkpoint was captured.
-    pub logged_bytes: u64,
-    /// The bytes that the checkpoint in progress covers.
-    captured_bytes: u64,
-    /// The part of the memory for entries that may not be used yet. See [`Self::release_memory`].
-    withheld_bytes: u64,
-    /// The duration of the previous checkpoint, or half of the previous value if that is more.
-    expected_duration: Duration,
-    pub has_changes: bool,
-    pub is_requested: bool,
-    pub has_due_digest: bool,
-    pub is_out_of_space: bool,
-    pub disk_space: DiskSpace,
-    /// A stored position before which the log has not been trimmed yet.
-    stored_position: Option<LogPosition>,
-    retired: Vec<ReplicaId>,
-    captured_at: RunTime,
-    /// The random percentage by which the limits of age and size are lowered for the next checkpoint. Without it,
-    /// servers under equal load would occupy the cores and the disk of their host at the same moment.
-    jitter_percent: u32,
-    /// When the sizes of the replicas are estimated next, if a checkpoint has changed them.
-    estimation_time: RunTime,
-    has_changed_sizes: bool,
-    stage: Stage,
-}
-
-impl CheckpointState {
-    pub fn retire_replica(&mut self, replica: ReplicaId) {
-        self.retired.push(replica);
-    }
-
-    #[inline]
-    pub fn get_unapplied_bytes(&self) -> u64 {
-        self.logged_bytes + self.captured_bytes
-    }
-
-    /// Returns whether the engine is so far behind that the partitions of this server must hold new writes.
-    #[inline]
-    pub fn is_backlogged(&self, settings: &ReplicationSettings) -> bool {
-        self.get_unapplied_bytes() + self.withheld_bytes
-            >= settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS
-    }
-
-    /// Releases the memory that the checkpoint in progress leaves for new entries in step with its expected progress.
-    /// Writers that outrun the engine are thus slowed evenly, instead of being stopped until it ends.
-    fn release_memory(&mut self, now: RunTime, settings: &ReplicationSettings) {
-        let free_bytes =
-            (settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS).saturating_sub(self.captured_bytes);
-        let step_count = (now - self.captured_at).as_millis() / RELEASE_INTERVAL.as_millis();
-        let elapsed = RELEASE_INTERVAL.saturating_mul(step_count as u32);
-        self.withheld_bytes = match self.stage {
-            Stage::Idle => 0,
-            _ => compute_withheld_bytes(free_bytes / 8 * 7, elapsed, self.expected_duration),
-        };
-    }
-
-    /// Returns whether the engine is so far behind that the server must stop accepting entries.
-    #[inline]
-    pub fn is_overfull(&self, settings: &ReplicationSettings) -> bool {
-        self.get_unapplied_bytes() > settings.checkpoint_bytes * 4 + (64 << 20)
-    }
-
-    #[inline]
-    pub fn is_disk_full(&self) -> bool {
-        self.disk_space.level == SpaceLevel::Full
-    }
-
-    fn has_reached_age(&self, now: RunTime, limit: Duration) -> bool {
-        now - self.captured_at >= limit * (100 - self.jitter_percent) / 100
-    }
-
-    fn is_due(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
-        let age = now - self.captured_at;
-        self.is_requested
-            || (self.has_due_digest && age >= DIGEST_DELAY)
-            || self.logged_bytes >= settings.checkpoint_bytes * u64::from(100 - self.jitter_percent) / 100
-            || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
-            || ((self.has_changes || self.logged_bytes > 0)
-                && self.has_reached_age(now, settings.checkpoint_interval))
-    }
-}
-
-/// Returns the part of `byte_count` that is still withheld after `elapsed`. It falls linearly to a third at
-/// `expected_duration`, and then ever more slowly, so that writes continue however long the checkpoint takes.
-fn compute_withheld_bytes(byte_count: u64, elapsed: Duration, expected_duration: Duration) -> u64 {
-    let (elapsed, expected) = (elapsed.as_micros(), expected_duration.as_micros());
-    let (numerator, denominator) = match elapsed < expected {
-        true => (3 * expected - 2 * elapsed, 3 * expected),
-        false => (expected, 3 * (2 * elapsed - expected)),
-    };
-    (u128::from(byte_count) * numerator).checked_div(denominator).unwrap_or(0) as u64
-}
-
-impl Checkpoint {
-    /// Writes the checkpoint, and opens a snapshot for each digest that it serves.
-    pub fn write_to(
-        &self,
-        engine: &dyn Engine,
-        apply_payloads: ApplyPayloads,
-    ) -> StorageResult<Vec<SnapshotId>> {
-        engine.write_parts(&mut |append_part| {
-            let (mut batch, mut payloads) = (WriteBatch::default(), Vec::new());
-            self.append_catalog(&mut batch);
-            append_part(&batch)?;
-            for update in &self.updates {
-                batch.clear();
-                payloads.clear();
-                payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
-                apply_payloads(engine, update.replica, &payloads, &mut batch)?;
-                append_part(&batch)?;
-            }
-            Ok(())
-        })?;
-        Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
-    }
-
-    fn append_catalog(&self, batch: &mut WriteBatch) {
-        let mut records: Vec<(ReplicaId, Option<Vec<u8>>)> = Vec::new();
-        for &replica in &self.retired {
-            batch.delete_range(get_replica_range(replica));
-            records.push((replica, None));
-        }
-        for update in &self.updates {
-            let tail =
-                update.tail.iter_entries().map(|(entry, payload)| (entry.epoch, ByteBuf::from(payload)));
-            let (&ReplicaUpdate { partition, applied, recovery_epoch, .. }, tail) = (update, tail.collect());
-            let record = match update.log_start {
-                None => ReplicaRecord::Installed { partition, applied, recovery_epoch, tail },
-                Some(start) => ReplicaRecord::Log {
-                    partition,
-                    stored: start.stored_entry,
-                    base: applied,
-                    recovery_epoch,
-                    tail,
-                },
-            };
-            records.push((update.replica, Some(encode_record(&record))));
-        }
-        records.sort();
-        for (replica, value) in records {
-            batch.push_operation(&[&build_replica_key(replica)], value.as_deref());
-        }
-        batch.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)));
-    }
-}
 
 impl ReplicaState {
     fn capture_update(&mut self) -> Option<ReplicaUpdate> {

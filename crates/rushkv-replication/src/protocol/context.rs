@@ -6,15 +6,15 @@ use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Storage, StorageError};
 use rushkv_types::{ClusterMap, Instant, Member, PartitionId, Random, ReplicaId};
 
-use crate::checkpoint::CheckpointState;
+use super::peers::{PeerIndex, Peers};
 use crate::clock::{Clock, RunTime};
 use crate::cluster::manager_link::ManagerLink;
 use crate::health::server::ServerHealth;
 use crate::jobs::Completion;
-use crate::protocol::peers::{PeerIndex, Peers};
+use crate::snapshot::incoming::PieceQueue;
 use crate::snapshot::pacing::CopyScheduler;
-use crate::snapshot::receiver::PieceQueue;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
+use crate::storage::checkpoint_schedule::CheckpointState;
 use crate::storage::shared_log::SharedLog;
 use crate::{Notification, ReplicationSettings, mark_damage};
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId};
 
-use crate::context::Context;
+use crate::protocol::context::Context;
 use crate::protocol::peers::Peer;
 use crate::protocol::replica::Replica;
 use crate::settings::{IDLE_TICK_INTERVAL, TICK_INTERVAL};

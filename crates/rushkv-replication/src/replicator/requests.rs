@@ -5,6 +5,8 @@ use rushkv_types::{
     prefetch_value,
 };
 
+use crate::protocol::messages::Message;
+use crate::protocol::primary::Primary;
 use crate::protocol::replica::{Replica, Role};
 use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
 
@@ -243,5 +245,22 @@ impl Replicator {
                 replica.state.log.get_last().version,
             )
         })
+    }
+
+    /// Answers [`Notification::SuccessorChosen`]. The successor gets `hint` in [`Notification::PromotionExpected`].
+    pub fn send_succession_hint(&mut self, partition: PartitionId, hint: &[u8]) {
+        if let Some((Primary { successor: Some(successor), .. }, state)) =
+            self.replicas.find_primary(partition)
+        {
+            state.send_message(&mut self.context, successor.peer, Message::SuccessionHint(hint));
+        }
+    }
+
+    /// Answers [`Notification::PromotionExpected`] once the server has prepared.
+    pub fn confirm_preparation(&mut self, partition: PartitionId) {
+        if let Some((follower, state)) = self.replicas.find_follower(partition) {
+            tracing::debug!(partition = partition.0, "prepared");
+            state.send_message(&mut self.context, follower.primary, Message::SuccessorReady);
+        }
     }
 }

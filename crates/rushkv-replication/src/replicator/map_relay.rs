@@ -1,0 +1,64 @@
+//! Asks peers for their maps, and answers their requests.
+
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::frame::{FrameError, FrameKind, encode_frame, take_value};
+use rushkv_types::{Duration, Member};
+
+use super::Replicator;
+use crate::cluster::map_relay::{RelayFrame, RelayMessage};
+use crate::protocol::messages::FrameHeader;
+
+const REQUEST_INTERVAL: Duration = Duration::from_millis(25);
+
+impl Replicator {
+    /// Asks the sender of `header` for its map, if that is later and no request is outstanding.
+    pub(crate) fn fetch_map(&mut self, host: &mut dyn Host, header: &FrameHeader) {
+        let (now, map) = (self.context.get_run_time(), &self.context.map);
+        if header.map_revision > map.revision
+            && now >= self.map_relay.next_request_at
+            && map.stores.contains_key(&header.sender.store)
+        {
+            self.map_relay.next_request_at = now + REQUEST_INTERVAL;
+            self.send_relay_message(
+                host,
+                header.sender,
+                RelayMessage::Request { base_revision: map.revision },
+            );
+        }
+    }
+
+    pub(crate) fn handle_relay_frame(
+        &mut self,
+        host: &mut dyn Host,
+        mut body: &[u8],
+    ) -> Result<(), FrameError> {
+        let RelayFrame { sender, receiver, message } = take_value(&mut body)?;
+        let map = &self.context.map;
+        match message {
+            _ if receiver != self.context.member || !map.stores.contains_key(&sender.store) => {}
+            RelayMessage::Request { base_revision } if base_revision < map.revision => {
+                self.send_relay_message(
+                    host,
+                    sender,
+                    RelayMessage::Delta(self.map_relay.build_delta(map, base_revision)),
+                );
+            }
+            RelayMessage::Delta(delta) if !map.is_delta_valid(&delta) => {
+                return Err(FrameError::InvalidValue);
+            }
+            RelayMessage::Delta(delta) if delta.revision > map.revision => {
+                self.context.count_event("replication_map_relayed");
+                self.handle_map_delta(host, delta);
+            }
+            RelayMessage::Request { .. } | RelayMessage::Delta(_) => {}
+        }
+        Ok(())
+    }
+
+    fn send_relay_message(&self, host: &mut dyn Host, receiver: Member, message: RelayMessage) {
+        let frame =
+            encode_frame(FrameKind::MapRelay, &RelayFrame { sender: self.context.member, receiver, message });
+        let address = &self.context.map.stores[&receiver.store].info.peer_address;
+        host.send_frame(address, FrameLane::Control, &frame);
+    }
+}

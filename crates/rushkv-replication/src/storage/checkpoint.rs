@@ -1,0 +1,83 @@
+//! A checkpoint: one atomic engine write that applies the committed entries of all replicas, updates the catalog and
+//! deletes retired replicas.
+
+use crate::EntryRange;
+use crate::storage::catalog::{
+    LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
+};
+use rushkv_types::storage::{
+    ApplyPayloads, Engine, SnapshotId, StorageResult, WriteBatch, get_replica_range,
+};
+use rushkv_types::{EntryId, Epoch, PartitionId, ReplicaId};
+use serde_bytes::ByteBuf;
+
+pub(crate) struct ReplicaUpdate {
+    pub partition: PartitionId,
+    pub replica: ReplicaId,
+    pub recovery_epoch: Epoch,
+    pub applied: EntryId,
+    pub log_start: Option<LogStart>,
+    pub committed_entries: EntryRange,
+    pub tail: EntryRange,
+    pub needs_digest: bool,
+}
+
+pub(crate) struct Checkpoint {
+    pub store_record: StoreRecord,
+    /// Sorted by replica id.
+    pub updates: Vec<ReplicaUpdate>,
+    pub retired: Vec<ReplicaId>,
+}
+
+impl Checkpoint {
+    /// Writes the checkpoint, and opens a snapshot for each digest that it serves.
+    pub fn write_to(
+        &self,
+        engine: &dyn Engine,
+        apply_payloads: ApplyPayloads,
+    ) -> StorageResult<Vec<SnapshotId>> {
+        engine.write_parts(&mut |append_part| {
+            let (mut batch, mut payloads) = (WriteBatch::default(), Vec::new());
+            self.append_catalog(&mut batch);
+            append_part(&batch)?;
+            for update in &self.updates {
+                batch.clear();
+                payloads.clear();
+                payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
+                apply_payloads(engine, update.replica, &payloads, &mut batch)?;
+                append_part(&batch)?;
+            }
+            Ok(())
+        })?;
+        Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
+    }
+
+    fn append_catalog(&self, batch: &mut WriteBatch) {
+        let mut records: Vec<(ReplicaId, Option<Vec<u8>>)> = Vec::new();
+        for &replica in &self.retired {
+            batch.delete_range(get_replica_range(replica));
+            records.push((replica, None));
+        }
+        for update in &self.updates {
+            let tail =
+                update.tail.iter_entries().map(|(entry, payload)| (entry.epoch, ByteBuf::from(payload)));
+            let (&ReplicaUpdate { partition, applied, recovery_epoch, .. }, tail) = (update, tail.collect());
+            let record = match update.log_start {
+                None => ReplicaRecord::Installed { partition, applied, recovery_epoch, tail },
+                Some(start) => ReplicaRecord::Log {
+                    partition,
+                    stored: start.stored_entry,
+                    base: applied,
+                    recovery_epoch,
+                    tail,
+                },
+            };
+            records.push((update.replica, Some(encode_record(&record))));
+        }
+        records.sort();
+        for (replica, value) in records {
+            batch.push_operation(&[&build_replica_key(replica)], value.as_deref());
+        }
+        batch.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)));
+    }
+}

@@ -1,0 +1,128 @@
+//! When a checkpoint is due, and how far the engine may fall behind the log.
+
+use super::checkpoint::Checkpoint;
+use crate::ReplicationSettings;
+use crate::clock::RunTime;
+use rushkv_log::{BatchNumber, LogPosition};
+use rushkv_types::storage::{DiskSpace, SpaceLevel};
+use rushkv_types::{ClusterId, Duration, ReplicaId};
+
+/// Writes wait while the unapplied entries have this many times [`ReplicationSettings::checkpoint_bytes`].
+const MAX_UNAPPLIED_CHECKPOINTS: u64 = 3;
+/// Memory is released in steps. The local primaries would use up a small one before the other members learn of it.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(300);
+/// How long the space of a retired replica may stay in use, so that many retirements share one write.
+const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
+/// The least time between two checkpoints for digests. Each checkpoint adds a table to the engine, and writes
+/// wait for compaction when there are many.
+const DIGEST_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) enum Stage {
+    #[default]
+    Idle,
+    /// Waiting for a log batch to be synced and for a time.
+    Waiting(Box<Checkpoint>, BatchNumber, RunTime),
+    Writing,
+}
+
+#[derive(Default)]
+pub(crate) struct CheckpointState {
+    pub cluster: Option<ClusterId>,
+    pub stored_cluster: Option<ClusterId>,
+    /// See [`StoreRecord::first_intact_incarnation`].
+    pub first_intact_incarnation: u64,
+    /// The stored record still marks the current incarnation as damaged, so it must not become a member.
+    pub has_unbounded_damage: bool,
+    /// The bytes logged since the last checkpoint was captured.
+    pub logged_bytes: u64,
+    /// The bytes that the checkpoint in progress covers.
+    pub captured_bytes: u64,
+    /// The part of the memory for entries that may not be used yet. See [`Self::release_memory`].
+    pub withheld_bytes: u64,
+    /// The duration of the previous checkpoint, or half of the previous value if that is more.
+    pub expected_duration: Duration,
+    pub has_changes: bool,
+    pub is_requested: bool,
+    pub has_due_digest: bool,
+    pub is_out_of_space: bool,
+    pub disk_space: DiskSpace,
+    /// A stored position before which the log has not been trimmed yet.
+    pub stored_position: Option<LogPosition>,
+    pub retired: Vec<ReplicaId>,
+    pub captured_at: RunTime,
+    /// The random percentage by which the limits of age and size are lowered for the next checkpoint. Without it,
+    /// servers under equal load would occupy the cores and the disk of their host at the same moment.
+    pub jitter_percent: u32,
+    /// When the sizes of the replicas are estimated next, if a checkpoint has changed them.
+    pub estimation_time: RunTime,
+    pub has_changed_sizes: bool,
+    pub stage: Stage,
+}
+
+impl CheckpointState {
+    pub fn retire_replica(&mut self, replica: ReplicaId) {
+        self.retired.push(replica);
+    }
+
+    #[inline]
+    pub fn get_unapplied_bytes(&self) -> u64 {
+        self.logged_bytes + self.captured_bytes
+    }
+
+    /// Returns whether the engine is so far behind that the partitions of this server must hold new writes.
+    #[inline]
+    pub fn is_backlogged(&self, settings: &ReplicationSettings) -> bool {
+        self.get_unapplied_bytes() + self.withheld_bytes
+            >= settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS
+    }
+
+    /// Releases the memory that the checkpoint in progress leaves for new entries in step with its expected progress.
+    /// Writers that outrun the engine are thus slowed evenly, instead of being stopped until it ends.
+    pub fn release_memory(&mut self, now: RunTime, settings: &ReplicationSettings) {
+        let free_bytes =
+            (settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS).saturating_sub(self.captured_bytes);
+        let step_count = (now - self.captured_at).as_millis() / RELEASE_INTERVAL.as_millis();
+        let elapsed = RELEASE_INTERVAL.saturating_mul(step_count as u32);
+        self.withheld_bytes = match self.stage {
+            Stage::Idle => 0,
+            _ => compute_withheld_bytes(free_bytes / 8 * 7, elapsed, self.expected_duration),
+        };
+    }
+
+    /// Returns whether the engine is so far behind that the server must stop accepting entries.
+    #[inline]
+    pub fn is_overfull(&self, settings: &ReplicationSettings) -> bool {
+        self.get_unapplied_bytes() > settings.checkpoint_bytes * 4 + (64 << 20)
+    }
+
+    #[inline]
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_space.level == SpaceLevel::Full
+    }
+
+    pub fn has_reached_age(&self, now: RunTime, limit: Duration) -> bool {
+        now - self.captured_at >= limit * (100 - self.jitter_percent) / 100
+    }
+
+    pub fn is_due(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
+        let age = now - self.captured_at;
+        self.is_requested
+            || (self.has_due_digest && age >= DIGEST_DELAY)
+            || self.logged_bytes >= settings.checkpoint_bytes * u64::from(100 - self.jitter_percent) / 100
+            || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
+            || ((self.has_changes || self.logged_bytes > 0)
+                && self.has_reached_age(now, settings.checkpoint_interval))
+    }
+}
+
+/// Returns the part of `byte_count` that is still withheld after `elapsed`. It falls linearly to a third at
+/// `expected_duration`, and then ever more slowly, so that writes continue however long the checkpoint takes.
+fn compute_withheld_bytes(byte_count: u64, elapsed: Duration, expected_duration: Duration) -> u64 {
+    let (elapsed, expected) = (elapsed.as_micros(), expected_duration.as_micros());
+    let (numerator, denominator) = match elapsed < expected {
+        true => (3 * expected - 2 * elapsed, 3 * expected),
+        false => (expected, 3 * (2 * elapsed - expected)),
+    };
+    (u128::from(byte_count) * numerator).checked_div(denominator).unwrap_or(0) as u64
+}
