@@ -13,10 +13,13 @@
 //! | client | `Call` | tag, flags, optional [`Envelope`], watched keys of a transaction or a [`Batch`], RESP commands |
 //! | client | `Subscribe` | empty; the server pushes every route now, and changed routes afterwards |
 //! | client | `Ping` | empty |
+//! | client | `SubscribeMembers` | empty; like `Subscribe`, and the server also pushes `Members` |
 //! | server | `Reply` | tag, version of the write or 0, one RESP reply |
 //! | server | `Redirect` | tag, partition, route epoch, address of the primary |
 //! | server | `Routes` | partition count, addresses, then (partition, route epoch, address index) entries |
 //! | server | `Pong` | wall time |
+//! | server | `Members` | (address, zone) pairs, then (partition, epoch, member count, indexes of the pairs) entries |
+//! | server | `Decline` | tag, [`DeclineReason`] |
 //!
 //! A server may execute and answer the calls of one connection in any order, but a [`Batch`] can require its
 //! predecessor. A *route epoch* is the `primary_epoch` of a configuration, so it orders all claims about a primary.
@@ -24,7 +27,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use rushkv_types::{ClusterMap, Epoch, PartitionId, SLOT_COUNT, Version, WallTime};
+use rushkv_types::{ClusterMap, Epoch, Member, PartitionId, SLOT_COUNT, Version, WallTime};
 
 /// The command that switches a connection to frames. Its only argument is [`PROTOCOL_VERSION`].
 pub const HANDSHAKE_COMMAND: &str = "RKV.NATIVE";
@@ -39,16 +42,21 @@ const LENGTH_BYTES: usize = 4;
 const KIND_CALL: u8 = 1;
 const KIND_SUBSCRIBE: u8 = 2;
 const KIND_PING: u8 = 3;
+const KIND_SUBSCRIBE_MEMBERS: u8 = 4;
 const KIND_REPLY: u8 = 129;
 const KIND_REDIRECT: u8 = 130;
 const KIND_ROUTES: u8 = 131;
 const KIND_PONG: u8 = 132;
+const KIND_MEMBERS: u8 = 133;
+const KIND_DECLINE: u8 = 134;
 const FLAG_ENVELOPE: u8 = 1;
 const FLAG_TRANSACTION: u8 = 2;
 const FLAG_RESP3: u8 = 4;
 const FLAG_WATCH_VERSION: u8 = 8;
 const FLAG_BATCH: u8 = 16;
 const FLAG_PREDECESSOR: u8 = 32;
+const FLAG_SPREAD: u8 = 64;
+const FLAG_HEDGE: u8 = 128;
 
 /// Pairs a reply with its call. The server treats it as opaque.
 pub type Tag = u64;
@@ -92,6 +100,31 @@ pub struct Predecessor {
     pub step_count: u32,
 }
 
+/// Which members may answer a read. A primary ignores it, and so does a call that writes or has an envelope.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReadMode {
+    /// Only the primary. Any other server replies with `Redirect`.
+    #[default]
+    Primary,
+    /// Also a backup. Any other server replies with `Decline`.
+    Spread,
+    /// Like [`Self::Spread`], for a read that is late at the primary. The backup takes the primary to be possibly silent.
+    Hedge,
+}
+
+/// Why a server that is not the primary does not answer a spread read or a hedge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeclineReason {
+    /// The primary is silent, and a write that may have committed touches a key of the read.
+    TouchedKey = 1,
+    /// The server is no backup with a full copy of the partition.
+    NotBackup = 2,
+    /// The backup has no capacity for the read, or has obtained no confirmation in time.
+    Overloaded = 3,
+    /// Only the primary can answer this read, for example because it must log the deletion of an expired key.
+    NeedsPrimary = 4,
+}
+
 /// One command, one transaction or one batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Call<'a> {
@@ -109,6 +142,8 @@ pub struct Call<'a> {
     pub watch_version: Option<Version>,
     /// Present if `commands` are a batch.
     pub batch: Option<Batch>,
+    /// Which members may answer.
+    pub read_mode: ReadMode,
     /// RESP arrays, with `MULTI` and `EXEC` only in a batch. The frame parser does not validate them.
     pub commands: &'a [u8],
 }
@@ -171,15 +206,60 @@ impl<'a> Route<'a> {
     }
 }
 
+/// The client address and the zone of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Endpoint<'a> {
+    /// The client address.
+    pub address: &'a str,
+    /// The zone, which may be empty.
+    pub zone: &'a str,
+}
+
+/// The members of one partition that answer reads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Members<'a> {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The epoch of the configuration, which orders all claims about members. It is at least the route epoch.
+    pub epoch: Epoch,
+    /// The primary.
+    pub primary: Endpoint<'a>,
+    /// The backups that have a full copy and have not restarted, in succession order.
+    pub backups: Vec<Endpoint<'a>>,
+}
+
+impl<'a> Members<'a> {
+    /// Returns the members of `partition`, or `None` if `map` has no configuration for it.
+    pub fn from_map(map: &'a ClusterMap, partition: PartitionId) -> Option<Self> {
+        let configuration = map.find_configuration(partition)?;
+        let find_endpoint = |member: Member| {
+            let info = &map.stores.get(&member.store)?.info;
+            Some(Endpoint { address: &info.client_address, zone: &info.zone })
+        };
+        let backups = (configuration.iter_full_members())
+            .filter(|&member| member != configuration.primary && map.is_current(member))
+            .filter_map(find_endpoint)
+            .collect();
+        Some(Self {
+            partition,
+            epoch: configuration.epoch,
+            primary: find_endpoint(configuration.primary)?,
+            backups,
+        })
+    }
+}
+
 /// A frame from a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientFrame<'a> {
-    /// Answered by exactly one `Reply` or `Redirect`.
+    /// Answered by exactly one `Reply`, `Redirect` or `Decline`.
     Call(Call<'a>),
     /// Answered by `Routes` as soon as the server has a map, and again whenever a primary changes.
     Subscribe,
     /// Answered by `Pong` at once, whatever the state of earlier calls.
     Ping,
+    /// Like `Subscribe`. The server also sends `Members` for all partitions, and again for each one that changes.
+    SubscribeMembers,
 }
 
 /// A frame from a server.
@@ -210,6 +290,15 @@ pub enum ServerFrame<'a> {
     },
     /// The answer to `Ping`.
     Pong(WallTime),
+    /// The members of all partitions, or of the changed ones. It follows the `Routes` frame of the same change.
+    Members(Vec<Members<'a>>),
+    /// The server does not answer this spread read or hedge. The primary does.
+    Decline {
+        /// The call's tag.
+        tag: Tag,
+        /// The cause.
+        reason: DeclineReason,
+    },
 }
 
 /// A violation of the frame format. The connection cannot continue after it.
@@ -250,6 +339,7 @@ pub fn parse_client_frame(input: &[u8]) -> Result<Option<(ClientFrame<'_>, usize
         KIND_CALL => ClientFrame::Call(parse_call(reader)?),
         KIND_SUBSCRIBE => ClientFrame::Subscribe,
         KIND_PING => ClientFrame::Ping,
+        KIND_SUBSCRIBE_MEMBERS => ClientFrame::SubscribeMembers,
         kind => return Err(FrameError::UnknownKind(kind)),
     };
     Ok(Some((frame, size)))
@@ -259,10 +349,13 @@ pub fn parse_client_frame(input: &[u8]) -> Result<Option<(ClientFrame<'_>, usize
 fn parse_call(mut reader: Reader<'_>) -> Result<Call<'_>, FrameError> {
     let tag = reader.read_u64()?;
     let flags = reader.read_u8()?;
-    if flags >= 2 * FLAG_PREDECESSOR {
-        return Err(FrameError::Malformed("unknown call flag"));
-    }
-    let mut call = Call { tag, is_resp3: flags & FLAG_RESP3 != 0, ..Call::default() };
+    let read_mode = match flags & (FLAG_SPREAD | FLAG_HEDGE) {
+        0 => ReadMode::Primary,
+        FLAG_SPREAD => ReadMode::Spread,
+        FLAG_HEDGE => ReadMode::Hedge,
+        _ => return Err(FrameError::Malformed("a call is both a spread read and a hedge")),
+    };
+    let mut call = Call { tag, read_mode, is_resp3: flags & FLAG_RESP3 != 0, ..Call::default() };
     if flags & FLAG_ENVELOPE != 0 {
         call.envelope = Some(Envelope {
             client_id: reader.read_u64()?,
@@ -310,6 +403,17 @@ pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize
         }
         KIND_ROUTES => parse_routes(reader)?,
         KIND_PONG => ServerFrame::Pong(reader.read_u64()?),
+        KIND_MEMBERS => parse_members(reader)?,
+        KIND_DECLINE => ServerFrame::Decline {
+            tag: reader.read_u64()?,
+            reason: match reader.read_u8()? {
+                1 => DeclineReason::TouchedKey,
+                2 => DeclineReason::NotBackup,
+                3 => DeclineReason::Overloaded,
+                // A later version may add reasons.
+                _ => DeclineReason::NeedsPrimary,
+            },
+        },
         kind => return Err(FrameError::UnknownKind(kind)),
     };
     Ok(Some((frame, size)))
@@ -333,6 +437,24 @@ fn parse_routes(mut reader: Reader<'_>) -> Result<ServerFrame<'_>, FrameError> {
         }
     }
     Ok(ServerFrame::Routes { partition_count, routes })
+}
+
+fn parse_members(mut reader: Reader<'_>) -> Result<ServerFrame<'_>, FrameError> {
+    let endpoints = (0..reader.read_u32()?)
+        .map(|_| Ok(Endpoint { address: reader.read_text()?, zone: reader.read_text()? }))
+        .collect::<Result<Vec<_>, _>>()?;
+    let read_endpoint = |reader: &mut Reader<'_>| {
+        let endpoint = endpoints.get(reader.read_u32()? as usize).copied();
+        endpoint.ok_or(FrameError::Malformed("address index is out of range"))
+    };
+    let mut partitions = Vec::new();
+    while !reader.0.is_empty() {
+        let (partition, epoch) = (PartitionId(reader.read_u32()?), Epoch(reader.read_u64()?));
+        let (member_count, primary) = (reader.read_u8()?, read_endpoint(&mut reader)?);
+        let backups = (1..member_count).map(|_| read_endpoint(&mut reader)).collect::<Result<_, _>>()?;
+        partitions.push(Members { partition, epoch, primary, backups });
+    }
+    Ok(ServerFrame::Members(partitions))
 }
 
 /// Returns the partition time in the reply `-EXPIRED deadline D has passed at time T`.
@@ -374,7 +496,9 @@ pub fn write_call(output: &mut Vec<u8>, call: &Call<'_>) {
             | (u8::from(call.is_resp3) * FLAG_RESP3)
             | (u8::from(call.watch_version.is_some()) * FLAG_WATCH_VERSION)
             | (u8::from(call.batch.is_some()) * FLAG_BATCH)
-            | (u8::from(predecessor.is_some()) * FLAG_PREDECESSOR),
+            | (u8::from(predecessor.is_some()) * FLAG_PREDECESSOR)
+            | (u8::from(call.read_mode == ReadMode::Spread) * FLAG_SPREAD)
+            | (u8::from(call.read_mode == ReadMode::Hedge) * FLAG_HEDGE),
     );
     if let Some(envelope) = &call.envelope {
         output.extend_from_slice(&envelope.client_id.to_le_bytes());
@@ -403,6 +527,12 @@ pub fn write_call(output: &mut Vec<u8>, call: &Call<'_>) {
 /// Appends a `Subscribe` frame.
 pub fn write_subscribe(output: &mut Vec<u8>) {
     let start = begin_frame(output, KIND_SUBSCRIBE);
+    finish_frame(output, start);
+}
+
+/// Appends a `SubscribeMembers` frame.
+pub fn write_subscribe_members(output: &mut Vec<u8>) {
+    let start = begin_frame(output, KIND_SUBSCRIBE_MEMBERS);
     finish_frame(output, start);
 }
 
@@ -488,6 +618,39 @@ pub fn write_map_routes(
 ) {
     let routes = partitions.into_iter().filter_map(|partition| Route::from_map(map, partition));
     write_routes(output, map.get_partition_count(), routes);
+}
+
+/// Appends a `Members` frame.
+pub fn write_members<'a>(output: &mut Vec<u8>, partitions: impl IntoIterator<Item = Members<'a>>) {
+    let mut endpoint_indexes = BTreeMap::new();
+    let (mut endpoints, mut entries) = (Vec::new(), Vec::new());
+    for Members { partition, epoch, primary, backups } in partitions {
+        entries.extend_from_slice(&partition.to_le_bytes());
+        entries.extend_from_slice(&epoch.to_le_bytes());
+        entries.push(u8::try_from(1 + backups.len()).expect("member count exceeds u8"));
+        for endpoint in std::iter::once(primary).chain(backups) {
+            let next_index = endpoint_indexes.len() as u32;
+            let index = *endpoint_indexes.entry(endpoint).or_insert_with(|| {
+                write_bytes(&mut endpoints, endpoint.address.as_bytes());
+                write_bytes(&mut endpoints, endpoint.zone.as_bytes());
+                next_index
+            });
+            entries.extend_from_slice(&index.to_le_bytes());
+        }
+    }
+    let start = begin_frame(output, KIND_MEMBERS);
+    output.extend_from_slice(&(endpoint_indexes.len() as u32).to_le_bytes());
+    output.extend_from_slice(&endpoints);
+    output.extend_from_slice(&entries);
+    finish_frame(output, start);
+}
+
+/// Appends a `Decline` frame.
+pub fn write_decline(output: &mut Vec<u8>, tag: Tag, reason: DeclineReason) {
+    let start = begin_frame(output, KIND_DECLINE);
+    output.extend_from_slice(&tag.to_le_bytes());
+    output.push(reason as u8);
+    finish_frame(output, start);
 }
 
 #[inline]

@@ -9,6 +9,14 @@ const ROUTES: [Route<'static>; 3] = [
     Route { partition: PartitionId(7), epoch: Epoch(1), address: "a:1" },
 ];
 
+fn create_members() -> Vec<Members<'static>> {
+    let (first, second) = (Endpoint { address: "a:1", zone: "east" }, Endpoint { address: "b:2", zone: "" });
+    vec![
+        Members { partition: PartitionId(3), epoch: Epoch(4), primary: first, backups: vec![second] },
+        Members { partition: PartitionId(5), epoch: Epoch(9), primary: second, backups: Vec::new() },
+    ]
+}
+
 fn encode_transaction() -> Vec<u8> {
     let (mut watches, mut frame) = (Vec::new(), Vec::new());
     Watches::append_watch(&mut watches, b"key", Version(17));
@@ -24,6 +32,7 @@ fn encode_transaction() -> Vec<u8> {
             max_reply_bytes: 6,
             predecessor: Some(Predecessor { session_slot: 7, sequence: 8, step_count: 9 }),
         }),
+        read_mode: ReadMode::Hedge,
         commands: b"*1\r\n$4\r\nPING\r\n",
     };
     write_call(&mut frame, &call);
@@ -45,12 +54,16 @@ fn server_frames_round_trip() {
     write_redirect(&mut stream, 3, ROUTES[1]);
     write_routes(&mut stream, 8, ROUTES);
     write_pong(&mut stream, 99);
+    write_members(&mut stream, create_members());
+    write_decline(&mut stream, 4, DeclineReason::TouchedKey);
     let mut rest = &stream[..];
     for expected in [
         ServerFrame::Reply { tag: 1, version: Version(2), reply: b"+OK\r\n" },
         ServerFrame::Redirect { tag: 3, route: ROUTES[1] },
         ServerFrame::Routes { partition_count: 8, routes: ROUTES.to_vec() },
         ServerFrame::Pong(99),
+        ServerFrame::Members(create_members()),
+        ServerFrame::Decline { tag: 4, reason: DeclineReason::TouchedKey },
     ] {
         let (frame, size) = parse_server_frame(rest).unwrap().unwrap();
         assert_eq!(frame, expected);
@@ -72,9 +85,10 @@ fn invalid_frames_are_refused() {
 
 #[test]
 fn corrupted_frames_stay_within_the_input() {
-    let (mut random, mut routes) = (Random::new(1), Vec::new());
+    let (mut random, mut routes, mut members) = (Random::new(1), Vec::new(), Vec::new());
+    write_members(&mut members, create_members());
     write_routes(&mut routes, 8, ROUTES);
-    for mut frame in [encode_transaction(), routes].into_iter().cycle().take(100_000) {
+    for mut frame in [encode_transaction(), routes, members].into_iter().cycle().take(100_000) {
         for _ in 0..random.draw_between(1, 3) {
             let index = random.draw_below(frame.len() as u64) as usize;
             frame[index] = random.draw_u64() as u8;

@@ -89,6 +89,11 @@ pub(crate) struct Connection {
     pub protocol: Protocol,
     /// Whether the connection carries frames of the native protocol.
     pub is_native: bool,
+    /// Whether the connection has subscribed to the members of all partitions.
+    pub receives_members: bool,
+    /// Whether the client has sent READONLY, so that a backup may answer its reads.
+    #[allow(dead_code, reason = "reads at backups will use it")]
+    pub is_read_only: bool,
     pub identity: Identity,
     pub barrier: Barrier,
     pub transaction: Option<Box<Transaction>>,

@@ -279,10 +279,13 @@ impl Server {
                     self.send_error(host, origin, error);
                 }
             }
-            ClientFrame::Subscribe => {
+            ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
                 self.clients.subscribers.insert(caller.id);
+                let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
+                connection.receives_members = frame == ClientFrame::SubscribeMembers;
                 if let Ok(partition_count) = self.get_partition_count() {
                     self.send_routes(caller.id, PartitionId::iter_all(partition_count));
+                    self.publish_members([caller.id], PartitionId::iter_all(partition_count));
                     self.now = host.read_clock();
                 }
             }

@@ -151,6 +151,26 @@ impl Server {
         }
     }
 
+    /// Sends the members of `partitions` to those of `connections` that have subscribed to members.
+    pub(crate) fn publish_members(
+        &mut self,
+        connections: impl IntoIterator<Item = ConnectionId>,
+        partitions: impl Iterator<Item = PartitionId> + Clone,
+    ) {
+        let (map, mut frame) = (self.replicator.get_map(), Vec::new());
+        for id in connections {
+            let connection =
+                self.clients.modify_connection(id).filter(|connection| connection.receives_members);
+            let Some(connection) = connection else { continue };
+            if frame.is_empty() {
+                let members =
+                    partitions.clone().filter_map(|partition| native::Members::from_map(map, partition));
+                native::write_members(&mut frame, members);
+            }
+            connection.output.get_unordered_buffer().extend_from_slice(&frame);
+        }
+    }
+
     /// Updates the topology replies from the map, and pushes the changed routes to the subscribers.
     pub(crate) fn publish_routes(&mut self) {
         let changed_partitions = self.topology.update_routes(self.replicator.get_map());

@@ -301,8 +301,11 @@ impl Server {
             Notification::RouteChanged(partition) => self.waiting.wake_partition(partition),
             Notification::MapChanged { partitions, .. } => {
                 self.monitor.reconfigurations.record_map(&self.replicator, &partitions, self.now);
-                partitions.into_iter().for_each(|partition| self.waiting.wake_partition(partition));
+                partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
                 self.publish_routes();
+                if !partitions.is_empty() {
+                    self.publish_members(self.clients.subscribers.clone(), partitions.iter().copied());
+                }
             }
             Notification::AdminReply { request_id, body } => {
                 self.finish_admin_request(host, request_id, body)

@@ -345,6 +345,7 @@ impl<Token> ClientCore<Token> {
         link.pacer.record_call(tag, call.is_write);
         let (watches, commands) = call.request.split_at(call.watch_bytes as usize);
         let frame = Call {
+            read_mode: native::ReadMode::Primary,
             tag,
             envelope: call.envelope,
             is_resp3: call.is_resp3,

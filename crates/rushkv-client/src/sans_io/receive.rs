@@ -123,6 +123,7 @@ impl<Token> ClientCore<Token> {
                 ServerFrame::Routes { partition_count, routes } => {
                     self.handle_routes(partition_count, &routes)?
                 }
+                ServerFrame::Members(_) | ServerFrame::Decline { .. } => {}
                 ServerFrame::Pong(wall_time) => {
                     self.links[server as usize].window.record_pong();
                     self.clock.record_sample(now, server, wall_time);

@@ -229,7 +229,7 @@ impl Cluster {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
                 ClientFrame::Ping => native::write_pong(&mut output, wall_time),
-                ClientFrame::Subscribe => {
+                ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
                     connection.is_subscribed = true;
                     output.extend(encode_routes(&self.servers[server_index]));
                 }
