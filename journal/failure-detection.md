@@ -20,9 +20,33 @@ once, and the regression plans and scripts then showed which cases still mattere
 | A blocked primary relied on a learner that it had never probed (the same seed) | A blocked primary watches all its followers |
 | With an absence timeout near zero, a recovery with data loss ignored a running server (`timeout-swarm` 173) | That decision needs 1 s of silence, whatever the policy. It was the only timeout that affected data |
 
+**Members that receive nothing.** The audit cut the inbound links of a primary and one backup, which still heard each other. They
+evicted the third member, never learned of it, and the partition was down for the whole split (12 s, 4 of 4). The swarm could not see it: it
+isolated single machines, and it judges recoverability by the current configuration, which the eviction had already ruined.
+
+| Option | Verdict |
+|---|---|
+| The 0.5 s penalty of a poor successor for evictions too | It needs three late peers or a manager that is 120 ms late, and the eviction comes after 24 ms. It also only delays the race |
+| The manager accepts only proposals that echo one of its recent timestamps | Heartbeats are 200 ms apart, so the echo can predate the split |
+| Ask for a heartbeat as soon as a peer is not prompt, to hide the round trip | On noisy machines every server would send 40 heartbeats per second |
+| **A removal waits for the answer to one more heartbeat, which is sent at once** | One round trip to the manager, without a sync. For a failover, the fence hides it |
+
+The same rule covers a pair of backups that would replace a healthy primary, which the audit had not tried. The forced heartbeat exposed a
+second flaw: a primary reported when it stopped being *blocked*, which is before it serves, so status said "not serving" for a second more.
+It now reports when its availability differs from the reported one.
+
+**A log replica and a lossy primary alternated** (seed 100068429, 10 of 300 latency seeds). The log replica took over, and a healthy store
+with the data was level within milliseconds. But an admission waits for the fence, and a handover to the former primary does not, so each
+answer of that primary won the race. A log replica now waits for a working learner unless its backup is healthy, and every handover picks the
+healthiest backup: 0 of 300.
+
 **Idle pairs.** Pairwise beacons grow with the number of peers, so an idle pair now exchanges nothing. The manager already gets a
 heartbeat from every server, and names the silent ones in its replies. The failover of an idle primary takes 150 to 550 ms, or
 starts as soon as a client tries a backup.
 
 **Size.** The goal was a crate no larger than before. It had 7,562 lines, and had 8,575 after the change. Log replicas, their
 stored form and the clock checks add more than the withdrawal protocol and the detectors had.
+
+**Import cycles.** They came from files that held both a data type and the methods of the type that owns it. The state and the storage jobs of copies,
+digests and checkpoints now lie below `protocol/`, and all methods of `Replicator` above it. `scripts/check_imports.py` checks files and directories.
+Methods of `Primary` in different files still call each other, which needs no import.

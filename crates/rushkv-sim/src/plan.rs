@@ -360,6 +360,8 @@ pub enum OutageKind {
     StallDisk,
     /// Frames to or from all other machines are lost.
     Isolate(LinkDirection),
+    /// The same, but the target's machines still reach each other.
+    IsolateGroup(LinkDirection),
     /// Writes that allocate space are refused.
     FillDisk,
     /// Each job takes this many more milliseconds.

@@ -629,7 +629,9 @@ impl FaultGenerator<'_> {
         if self.random.draw_chance(1, 5) {
             let target =
                 Target::Union(vec![Target::Primary(self.partition), Target::Backup(self.partition, 0)]);
-            outages.push(Outage { target, kind: OutageKind::Separate });
+            let kinds =
+                [OutageKind::Separate, OutageKind::Separate, OutageKind::IsolateGroup(self.draw_direction())];
+            outages.push(Outage { target, kind: choose_value(&mut self.random, &kinds) });
         }
         outages
     }

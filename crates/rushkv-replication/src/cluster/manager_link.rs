@@ -26,7 +26,8 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct OpenProposal {
     pub proposal: Proposal,
     pub opened_at: RunTime,
-    sent_at: RunTime,
+    /// `None` until a manager has answered after `opened_at`.
+    sent_at: Option<RunTime>,
 }
 
 struct AdminRequest {
@@ -53,6 +54,9 @@ pub(crate) struct ManagerLink {
     /// When a manager first answered that the store runs at another address.
     refused_since: Option<RunTime>,
     needs_contact: bool,
+    /// A proposal waits for the next answer.
+    needs_answer: bool,
+    answered_at: RunTime,
     needs_report: bool,
     reported_at: RunTime,
     /// `reported_at` on the monotonic clock. Requests also arrive while the run clock stands still.
@@ -81,10 +85,12 @@ impl ManagerLink {
             .clamp(RETRY_INTERVAL, MAX_RETRY_INTERVAL)
     }
 
-    pub fn record_answer(&mut self, leader: Address, round_trip: Duration, now: RunTime) {
-        self.leader = Some(leader);
+    /// Returns whether a proposal has waited for this answer.
+    pub fn record_answer(&mut self, leader: Address, round_trip: Duration, now: RunTime) -> bool {
+        (self.leader, self.answered_at) = (Some(leader), now);
         self.window.record_sample(round_trip, now);
         self.window.pending_since = None;
+        std::mem::take(&mut self.needs_answer)
     }
 
     /// Records that the store runs at another address, and returns whether that has lasted [`REFUSAL_TIMEOUT`].
@@ -114,6 +120,7 @@ impl ManagerLink {
         let interval = match self.window.pending_since {
             _ if !self.needs_contact => settings.heartbeat_interval,
             Some(since) => self.compute_retry_interval(now - since),
+            None if self.needs_answer => Duration::ZERO,
             None => self.compute_retry_interval(Duration::ZERO),
         };
         if self.heartbeat_sent_at.is_some_and(|sent_at| now - sent_at < interval)
@@ -134,19 +141,34 @@ impl ManagerLink {
         clock.now - std::mem::replace(&mut self.sampled_at, clock.now)
     }
 
-    pub fn open_proposal(&mut self, proposal: Proposal, now: RunTime) -> OpenProposal {
-        self.proposals.push(proposal.clone());
-        OpenProposal { proposal, opened_at: now, sent_at: now }
+    /// Sends `proposal` now or, if it `needs_answer`, once a manager has answered a heartbeat.
+    pub fn open_proposal(&mut self, proposal: Proposal, needs_answer: bool, now: RunTime) -> OpenProposal {
+        let mut open = OpenProposal { proposal, opened_at: now, sent_at: None };
+        match needs_answer {
+            true => self.repeat_proposal(&mut open, now),
+            false => self.queue_proposal(&mut open, now),
+        }
+        open
     }
 
-    pub fn retransmit_proposal(&mut self, open: &mut OpenProposal, now: RunTime) {
-        if now - open.sent_at >= self.compute_retry_interval(now - open.opened_at) {
-            // The heartbeats show whether a manager answers at all.
-            self.needs_contact = true;
-            open.sent_at = now;
-            self.proposals.push(open.proposal.clone());
-            self.has_retransmission = true;
+    pub fn repeat_proposal(&mut self, open: &mut OpenProposal, now: RunTime) {
+        match open.sent_at {
+            None if self.answered_at < open.opened_at => {
+                (self.needs_contact, self.needs_answer) = (true, true)
+            }
+            None => self.queue_proposal(open, now),
+            Some(sent_at) if now - sent_at >= self.compute_retry_interval(now - open.opened_at) => {
+                // The heartbeats show whether a manager answers at all.
+                (self.needs_contact, self.has_retransmission) = (true, true);
+                self.queue_proposal(open, now);
+            }
+            Some(_) => {}
         }
+    }
+
+    fn queue_proposal(&mut self, open: &mut OpenProposal, now: RunTime) {
+        open.sent_at = Some(now);
+        self.proposals.push(open.proposal.clone());
     }
 
     pub fn add_admin_request(&mut self, request_id: u64, body: String, now: RunTime) {

@@ -48,6 +48,8 @@ pub(crate) struct PrimaryView<'a> {
     pub is_blocked: bool,
     /// The primary is a log replica that has found no store with the earlier data. Another one may reach such a store.
     pub is_search_over: bool,
+    /// The primary is a log replica, and is about to admit a working learner that has the data.
+    pub awaits_successor: bool,
     pub candidates: &'a [Candidate],
 }
 
@@ -117,9 +119,14 @@ pub(crate) fn choose_change(view: &PrimaryView<'_>) -> Option<Change> {
 fn choose_handover(view: &PrimaryView<'_>, kept: &[&Candidate]) -> Option<Change> {
     let backups = || kept.iter().filter(|candidate| candidate.membership == Membership::Backup);
     let is_log_replica = view.fitness == Fitness::LogReplica;
-    let successor = backups().find(|backup| {
+    let successors = backups().filter(|backup| {
         !backup.is_log_replica && (backup.health.is_working() || (is_log_replica && view.is_blocked))
     });
+    let successor = successors.min_by_key(|backup| backup.health);
+    // Its backup is then the primary that it has just replaced.
+    if view.awaits_successor && successor.is_none_or(|backup| backup.health != Health::Healthy) {
+        return None;
+    }
     let successor =
         successor.or_else(|| backups().find(|backup| view.is_search_over && backup.health.is_working()))?;
     let mut backups: Vec<_> =
@@ -188,7 +195,8 @@ mod tests {
     }
 
     /// Parses one word per follower, for the stores 1, 2 and so on. Its letters are the membership, the health, `l` for
-    /// a log replica, `e` if the search is over, `x` for a store that is no target, and `?` for one that is not prompt.
+    /// a log replica, `e` if the search is over, `a` if a successor is awaited,
+    /// `x` for a store that is no target, and `?` for one that is not prompt.
     fn choose_for(fitness: Fitness, followers: &str) -> String {
         let parse_candidate = |(store, word): (u64, &str)| Candidate {
             member: create_member(store),
@@ -219,6 +227,7 @@ mod tests {
             fitness,
             is_blocked: true,
             is_search_over: followers.contains('e'),
+            awaits_successor: followers.contains('a'),
             candidates: &candidates,
         });
         change.map_or_else(String::new, |Change { primary, backups, reason }| {
@@ -247,6 +256,8 @@ mod tests {
             (Fitness::Unfit, "BHl", ""),
             (Fitness::LogReplica, "BU LH", "Admission [0, 2]"),
             (Fitness::LogReplica, "BS", "Handover [1, 0]"),
+            (Fitness::LogReplica, "BFa", ""),
+            (Fitness::LogReplica, "BF BH", "Handover [2, 1, 0]"),
             (Fitness::LogReplica, "BHl", ""),
             (Fitness::LogReplica, "BHle", "Handover [1, 0]"),
             (Fitness::LogReplica, "BHle BH", "Handover [2, 1, 0]"),

@@ -5,7 +5,7 @@
 //!
 //! It applies nothing, serves nothing and supplies no snapshot. If its primary fails, it takes over with an ordinary
 //! fence, replicates its log to any store whose own log reaches it, admits that store and hands over to it. Without
-//! such a store, it hands over to a log replica whose log starts earlier.
+//! such a store, the log replicas take turns as the primary, and one whose log starts earlier is preferred.
 
 use rushkv_types::{EntryId, Epoch, ReplicaId, StoreId};
 
@@ -134,8 +134,8 @@ impl Primary {
             context.manager.request_report();
             context.manager.request_contact();
         }
-        self.needs_target = needs_target;
-        if std::mem::replace(&mut self.is_blocked, is_blocked) != is_blocked {
+        (self.needs_target, self.is_blocked) = (needs_target, is_blocked);
+        if self.is_available(context) != self.is_reported_available {
             context.manager.request_report();
         }
     }
@@ -170,9 +170,6 @@ impl Primary {
             .iter()
             .filter(|follower| self.needs_target && !follower.get_health(context).is_working());
         let members = failed.map(|follower| context.peers[follower.peer].member);
-        members
-            .filter(|&member| context.map.get_current_member(member.store) == Some(member))
-            .map(|member| member.store)
-            .collect()
+        members.filter(|&member| context.map.is_current(member)).map(|member| member.store).collect()
     }
 }

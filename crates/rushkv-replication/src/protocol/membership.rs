@@ -36,7 +36,7 @@ impl ReplicaState {
             && (open.proposal.primary, &open.proposal.backups, &open.proposal.log_replicas)
                 == (primary, &backups, &log_replicas)
         {
-            context.manager.retransmit_proposal(open, now);
+            context.manager.repeat_proposal(open, now);
             return false;
         }
         let (partition, base_epoch) = (self.partition.0, self.epoch.0);
@@ -51,9 +51,13 @@ impl ReplicaState {
             ChangeReason::SnapshotInstalled => "replication_full_membership_proposed",
         });
         let committed = self.log.get_id(self.commit_version).expect("the commit point is in the log");
+        // A server that receives nothing finds all others silent. It would remove the members that work, and never learn of it.
+        let has_removal =
+            self.get_configuration(context).backups.iter().any(|backup| !backups.contains(backup));
+        let needs_answer = primary == context.member && has_removal;
         let (partition, base_epoch) = (self.partition, self.epoch);
         let proposal = Proposal { partition, base_epoch, primary, backups, log_replicas, committed, reason };
-        self.proposal = Some(Box::new(context.manager.open_proposal(proposal, now)));
+        self.proposal = Some(Box::new(context.manager.open_proposal(proposal, needs_answer, now)));
         true
     }
 }
@@ -89,11 +93,18 @@ impl Primary {
             candidates.map(|follower| describe_candidate(follower, state, context)).collect();
         let joiners: SmallVec<[_; 4]> =
             self.followers.iter().map(|learner| is_current(learner, context)).collect();
+        let is_future_successor = |learner: &Progress| {
+            is_eligible(learner, context)
+                && learner.get_health(context).is_working()
+                && !learner.needs_snapshot()
+        };
         let change = choose_change(&PrimaryView {
             configuration: state.get_configuration(context),
             fitness,
             is_blocked: self.is_blocked,
             is_search_over,
+            awaits_successor: fitness == Fitness::LogReplica
+                && self.followers.iter().any(is_future_successor),
             candidates: &candidates,
         });
         let has_change = change.is_some();

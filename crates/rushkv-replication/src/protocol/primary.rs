@@ -71,6 +71,7 @@ pub(crate) struct Primary {
     pub has_digest_mismatch: bool,
     /// The replica's `read_count` at the previous report.
     pub reported_read_count: u64,
+    pub is_reported_available: bool,
     pub write_count: u64,
 }
 

@@ -60,8 +60,11 @@ impl Replicator {
                     self.context.peers.find_link(store).inspect(|&peer| self.context.watch_peer(peer));
                 }
                 let Context { manager, clock, .. } = &mut self.context;
-                manager.record_answer(message.sender, clock.now - sent_at, clock.run_time);
+
                 manager.wall_sample = Some(WallSample::new(wall_time, clock.now - sent_at, clock.now));
+                if manager.record_answer(message.sender, clock.now - sent_at, clock.run_time) {
+                    self.request_immediate_tick(false);
+                }
             }
             ManagerReply::StoreInUse { store, address } if store == own_store && !self.is_registered() => {
                 if self.context.manager.record_refusal(self.context.clock.run_time) {
@@ -202,13 +205,15 @@ impl Replicator {
             let copies = primary.followers.iter().filter_map(|follower| {
                 Some((context.peers[follower.peer].member.store, follower.copy.as_ref()?.sent_bytes))
             });
+            let copies = copies.collect();
+            primary.is_reported_available = primary.is_available(context);
             primaries.push(PrimaryReport {
                 partition: replica.partition,
                 epoch: replica.epoch,
                 committed: replica.log.get_id(replica.commit_version).unwrap_or_default(),
-                is_serving: primary.is_available(context),
+                is_serving: primary.is_reported_available,
                 failed_stores: primary.list_failed_stores(context),
-                copies: copies.collect(),
+                copies,
                 read_rate: compute_rate(
                     interval,
                     replica.read_count

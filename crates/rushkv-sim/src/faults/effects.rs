@@ -316,6 +316,10 @@ impl Injector {
                 LinkEffect::Drop,
                 Time::MAX,
             ),
+            OutageKind::IsolateGroup(direction) => {
+                let others = (0..self.machines.len()).filter(|other| !targets.contains(other)).collect();
+                add_link_rule(world, (vec![machine], others), direction, LinkEffect::Drop, Time::MAX);
+            }
             OutageKind::Isolate(direction) => {
                 let sides = (vec![machine], (0..self.machines.len()).collect());
                 add_link_rule(world, sides, direction, LinkEffect::Drop, Time::MAX);

@@ -7,7 +7,7 @@ use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::frame::{FrameKind, split_frame};
 
-use crate::harness::{MANAGERS, Script, run_script};
+use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
 
 fn list_machines(script: &Script) -> Vec<Endpoint> {
     (0..script.simulation.world.machines.len()).collect()
@@ -154,4 +154,26 @@ fn slow_manager_leader_yields_once_to_a_manager_that_reaches_the_servers() {
         let successor = find_manager_leader(script);
         script.assert_throughout(5_000, |script| find_manager_leader(script) == successor);
     });
+}
+
+#[test]
+fn two_members_that_hear_only_each_other_do_not_remove_the_third() {
+    for healthy_index in 0..3 {
+        run_adjusted_script(
+            |plan| plan.topology.server_count = 4,
+            |script| {
+                let mut pair = script.list_members();
+                let healthy = pair.remove(healthy_index);
+                let mut others = list_machines(script);
+                others.retain(|machine| !pair.contains(machine));
+                script.run_load(100);
+                script.impair_link(&others, &pair, LinkEffect::Drop, 12_000);
+                script.set_load_enabled(true);
+                script.run_for(100);
+                let write = script.submit_command("SET {s}:a 1");
+                script.wait_until(|script| script.is_finished(write));
+                assert_eq!((script.wait_for_reply(write).as_str(), script.get_primary()), ("OK", healthy));
+            },
+        );
+    }
 }
