@@ -11,48 +11,46 @@ import shutil
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from clusters import (
     REPOSITORY,
-    Cluster,
     add_cluster_arguments,
     add_tuning_argument,
-    fetch_metrics,
     format_latency,
     list_tuning_options,
     read_memory_bytes,
     read_thread_seconds,
     run_bench,
-    run_rushkv,
+    start_rushkv,
 )
+from dev_cluster import DevCluster, Node, fetch_metrics
 
 SERVER_COUNT = 3
 CACHED_WORKLOAD = ["--workload", REPOSITORY / "workloads/cached-reads.json"]
 
 
-def count_engine_reads(servers: list[dict[str, Any]]) -> int:
+def count_engine_reads(servers: list[Node]) -> int:
     """Returns the number of read system calls that the load threads of `servers` have made."""
-    tasks = [task for server in servers for task in Path(f"/proc/{server['pid']}/task").iterdir()]
+    tasks = [task for server in servers for task in Path(f"/proc/{server.pid}/task").iterdir()]
     counters = [
         (task / "io").read_text().split() for task in tasks if (task / "comm").read_text() == "read\n"
     ]
     return sum(int(fields[fields.index("syscr:") + 1]) for fields in counters)
 
 
-def read_peak_mebibytes(cluster: Cluster) -> int:
-    return max(read_memory_bytes(server, "VmHWM") for server in cluster.list_servers()) >> 20
+def read_peak_mebibytes(cluster: DevCluster) -> int:
+    return max(read_memory_bytes(server, "VmHWM") for server in cluster.servers) >> 20
 
 
 def preload_data(arguments: argparse.Namespace, options: list[object], directory: Path) -> None:
-    with run_rushkv(arguments, options, directory) as cluster:
+    with start_rushkv(arguments, options, directory) as cluster:
         for workload in [["--workload", arguments.workload], CACHED_WORKLOAD]:
             run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
         print(f"preload: peak resident {read_peak_mebibytes(cluster)} MiB", flush=True)
 
 
-def measure_reads(arguments: argparse.Namespace, cluster: Cluster) -> None:
-    servers = cluster.list_servers()
+def measure_reads(arguments: argparse.Namespace, cluster: DevCluster) -> None:
+    servers = cluster.servers
     rate = arguments.rate * min(SERVER_COUNT, arguments.partitions)
     cold, cached = ["--workload", arguments.workload, "--preloaded"], [*CACHED_WORKLOAD, "--preloaded"]
     run_bench(arguments, cluster, [*cold, "--rate", rate // 2, "--duration", 4, "--seed", 0])
@@ -89,14 +87,8 @@ def main() -> None:
         "--template", type=Path, help="a directory that keeps the preloaded data for later runs"
     )
     arguments = parser.parse_args()
-    options: list[object] = [
-        "--servers",
-        SERVER_COUNT,
-        "--partitions",
-        arguments.partitions,
-        "--memory",
-        arguments.memory,
-    ]
+    options: list[object] = ["--servers", SERVER_COUNT, "--partitions", arguments.partitions]
+    options += ["--memory", arguments.memory]
     options += [] if arguments.page_cache else ["--server-option", "direct-io"]
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = Path(temporary_directory, "cluster")
@@ -108,7 +100,7 @@ def main() -> None:
         if template != directory:
             shutil.copytree(template, directory)
             os.sync()
-        with run_rushkv(arguments, [*options, *list_tuning_options(arguments)], directory) as cluster:
+        with start_rushkv(arguments, [*options, *list_tuning_options(arguments)], directory) as cluster:
             measure_reads(arguments, cluster)
 
 

@@ -1,20 +1,18 @@
 """Injects faults into a cluster under load, and reads what the native client saw from `bench --trace`."""
 
 import argparse
-import os
 import shutil
 import signal
-import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field, replace
+from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from clusters import Cluster, fetch_status, run_process, wait_until
+from clusters import wait_until
+from dev_cluster import DevCluster, Node, run_process
 
-Node = dict[str, Any]
 Status = dict[str, Any]
 
 # A request that takes longer counts as delayed.
@@ -64,58 +62,29 @@ def list_stalls(samples: Sequence[Sample]) -> list[tuple[float, float]]:
     return stalls
 
 
-def is_running(pid: int) -> bool:
-    """Returns whether any thread remains. The last one releases the lock of the data directory."""
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-        return "State:\tZ" not in status or "Threads:\t1\n" not in status
-    except OSError:
-        return False
-
-
 def is_replicated(status: Status) -> bool:
     return all(len(partition["backups"]) >= 2 for partition in status["partitions"])
 
 
 @dataclass
 class Harness:
-    """A cluster with fault files. `stack` ends the processes that the harness starts."""
+    """A cluster with fault files."""
 
     arguments: argparse.Namespace
-    cluster: Cluster
-    stack: ExitStack
-    unavailable_names: set[str] = field(default_factory=set)
+    cluster: DevCluster
     victim_count: int = 0
-    shared_cpus: str = field(init=False)
-
-    def __post_init__(self) -> None:
-        # With `--pin-loops`, these are the cores that no event loop of a server has reserved.
-        self.shared_cpus = ",".join(map(str, os.sched_getaffinity(self.list_nodes("manager")[0]["pid"])))
-
-    def list_nodes(self, role: str) -> list[Node]:
-        return [node for node in self.cluster.nodes if node["role"] == role]
-
-    def find_node(self, address: str) -> Node:
-        return next(node for node in self.cluster.nodes if node["address"] == address)
 
     def select_victim(self) -> Node:
         """Returns each server in turn, so that the trials do not look like one flapping server."""
         self.victim_count += 1
-        servers = self.list_nodes("server")
-        return servers[self.victim_count % len(servers)]
-
-    def get_reachable_cluster(self) -> Cluster:
-        servers = (node for node in self.list_nodes("server") if node["name"] not in self.unavailable_names)
-        return replace(self.cluster, address=next(servers)["address"])
+        return self.cluster.servers[self.victim_count % len(self.cluster.servers)]
 
     def fetch_status(self) -> Status:
-        return fetch_status(self.arguments, self.get_reachable_cluster())
+        status: Status = self.cluster.fetch_status()
+        return status
 
-    def run_admin(self, *command: object) -> None:
-        prefix = [self.arguments.binary, "admin", "--address", self.get_reachable_cluster().address]
-        process = subprocess.run([*prefix, *map(str, command)], capture_output=True, text=True, check=False)
-        if process.returncode != 0:
-            raise RuntimeError(f"admin {command} failed: {process.stdout[-500:]}{process.stderr[-500:]}")
+    def run_admin(self, *arguments: object) -> None:
+        self.cluster.run_admin(*arguments)
 
     def wait_for_status(self, condition: Callable[[Status], bool], description: str) -> float:
         """Returns the seconds until `condition` held."""
@@ -142,40 +111,28 @@ class Harness:
 
     @contextmanager
     def freeze_node(self, node: Node) -> Iterator[None]:
-        self.unavailable_names.add(node["name"])
-        os.kill(node["pid"], signal.SIGSTOP)
-        try:
+        node.is_faulty = True
+        with node.keep_frozen():
             yield
-        finally:
-            os.kill(node["pid"], signal.SIGCONT)
-            self.unavailable_names.remove(node["name"])
+        node.is_faulty = False
 
     @contextmanager
-    def inject_fault(self, node: Node, line: str) -> Iterator[None]:
-        """Keeps `line` in the node's fault file."""
-        Path(node["fault_file"]).write_text(line)
-        yield
-        Path(node["fault_file"]).write_text("")
-
-    @contextmanager
-    def stop_nodes(self, nodes: Sequence[Node], signal_number: int = signal.SIGKILL) -> Iterator[None]:
-        """Stops the nodes, and starts them again at the end of the block."""
+    def stop_nodes(self, nodes: Sequence[Node], number: signal.Signals = signal.SIGKILL) -> Iterator[None]:
+        """Stops the nodes at the same time, and starts them again at the end of the block."""
         for node in nodes:
-            self.unavailable_names.add(node["name"])
-            os.kill(node["pid"], signal_number)
-        wait_until(lambda: not any(is_running(node["pid"]) for node in nodes), "exit of the stopped nodes")
+            node.is_faulty = True
+            node.send_signal(number)
+        for node in nodes:
+            node.wait_for_exit()
         yield
         for node in nodes:
-            command = ["taskset", "-c", self.shared_cpus, *node["command"]]
-            with Path(node["log_file"]).open("ab") as log:
-                process = self.stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
-            self.stack.callback(process.kill)
-            node["pid"] = process.pid
-        if any(node["role"] == "manager" for node in nodes):
+            node.start_process()
+        if any(node.role == "manager" for node in nodes):
             time.sleep(2)
         self.wait_for_status(is_replicated, "readmission of the restarted nodes")
         self.wait_until_healthy()
-        self.unavailable_names -= {node["name"] for node in nodes}
+        for node in nodes:
+            node.is_faulty = False
 
     @contextmanager
     def generate_load(self) -> Iterator[None]:

@@ -7,8 +7,6 @@ Each server gets its own tmpfs, so run it as root, in a private mount namespace:
 import argparse
 import os
 import shutil
-import signal
-import socket
 import subprocess
 import tempfile
 import time
@@ -16,27 +14,15 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
-from clusters import Cluster, add_cluster_arguments, fetch_status, run_process, run_rushkv, wait_until
+from clusters import add_cluster_arguments, start_rushkv, wait_until
+from dev_cluster import DevCluster
+from raw_client import Connection, encode_pipeline
 
 VALUE_BYTES = 20_000
 
 
-class Client:
-    """Sends one command at a time, and follows redirects."""
-
-    def __init__(self, address: str) -> None:
-        self.address = address
-
-    def execute_command(self, *arguments: bytes) -> str:
-        request = b"*%d\r\n" % len(arguments) + b"".join(b"$%d\r\n%s\r\n" % (len(a), a) for a in arguments)
-        while True:
-            host, port = self.address.rsplit(":", 1)
-            with socket.create_connection((host, int(port))) as connection:
-                connection.sendall(request)
-                reply = connection.makefile("rb").readline().decode().strip()
-            if not reply.startswith("-MOVED"):
-                return reply
-            self.address = reply.rsplit(" ", 1)[1]
+def execute_command(connection: Connection, *arguments: object) -> str:
+    return connection.send_to_primary(encode_pipeline([arguments])).decode().strip()
 
 
 def fill_disk(directory: Path) -> None:
@@ -46,37 +32,34 @@ def fill_disk(directory: Path) -> None:
             file.write(bytes(4096))
 
 
-def measure_full_disk(arguments: argparse.Namespace, cluster: Cluster, stack: ExitStack) -> None:
-    client, key_count, server = Client(cluster.address), 0, cluster.list_servers()[1]
-    directory = Path(server["data_dir"])
-    while (reply := client.execute_command(b"SET", b"%d" % key_count, os.urandom(VALUE_BYTES))) == "+OK":
+def measure_full_disk(cluster: DevCluster) -> None:
+    client, key_count, server = Connection(cluster.address), 0, cluster.servers[1]
+    while (reply := execute_command(client, b"SET", b"%d" % key_count, os.urandom(VALUE_BYTES))) == "+OK":
         key_count += 1
     print(f"after {key_count * VALUE_BYTES >> 20} MiB: {reply}")
     time.sleep(2)
-    status = fetch_status(arguments, cluster)
+    status = cluster.fetch_status()
     print(f"healthy: {status['healthy']}; warnings: {status['warnings']}")
 
-    os.kill(server["pid"], signal.SIGKILL)
-    time.sleep(1)
-    fill_disk(directory)
+    with server.keep_stopped():
+        time.sleep(1)
+        fill_disk(server.directory)
     start_time = time.monotonic()
-    process = stack.enter_context(run_process(server["command"], arguments.server_cpus))
-    wait_until(lambda: process.poll() is not None or fetch_status(arguments, cluster)["healthy"], "restart")
-    print(
-        f"restart with no free byte: exit code {process.poll()} after {time.monotonic() - start_time:.1f} s"
-    )
+    wait_until(lambda: server.has_exited() or cluster.fetch_status()["healthy"], "restart")
+    exit_code = server.process and server.process.poll()
+    print(f"restart with no free byte: exit code {exit_code} after {time.monotonic() - start_time:.1f} s")
 
-    client = Client(cluster.address)
-    deleted_count = sum(client.execute_command(b"DEL", b"%d" % index) == ":1" for index in range(key_count))
+    client = Connection(cluster.address)
+    deleted_count = sum(execute_command(client, b"DEL", b"%d" % index) == ":1" for index in range(key_count))
     print(f"deleted {deleted_count} of {key_count} keys")
     start_time = time.monotonic()
-    for node in cluster.list_servers():
-        tables = Path(node["data_dir"], "engine")
+    for node in cluster.servers:
+        tables = node.directory / "engine"
         while sum(path.stat().st_size for path in tables.glob("*.sst")) > key_count * VALUE_BYTES / 10:
             time.sleep(0.5)
     print(f"nine tenths of the tables are gone after {time.monotonic() - start_time:.0f} s")
-    wait_until(lambda: client.execute_command(b"SET", b"key", b"value") == "+OK", "accepted write")
-    used_mib = shutil.disk_usage(cluster.list_servers()[0]["data_dir"]).used >> 20
+    wait_until(lambda: execute_command(client, b"SET", b"key", b"value") == "+OK", "accepted write")
+    used_mib = shutil.disk_usage(cluster.servers[0].directory).used >> 20
     print(f"writes work after {time.monotonic() - start_time:.0f} s, with {used_mib} MiB in use")
 
 
@@ -94,9 +77,7 @@ def main() -> None:
             )
             stack.callback(partial(subprocess.run, ["umount", "--lazy", str(path)], check=True))
         options = ["--servers", 3, "--partitions", 16]
-        measure_full_disk(
-            arguments, stack.enter_context(run_rushkv(arguments, options, Path(directory))), stack
-        )
+        measure_full_disk(stack.enter_context(start_rushkv(arguments, options, Path(directory))))
 
 
 if __name__ == "__main__":

@@ -2,8 +2,6 @@
 """Measures the CPU time and memory of idle servers with 20 replicas each, and the time of a restart."""
 
 import argparse
-import os
-import signal
 import socket
 import time
 
@@ -13,7 +11,6 @@ from clusters import (
     read_memory_bytes,
     read_thread_seconds,
     run_bench,
-    run_process,
     start_rushkv,
 )
 
@@ -46,7 +43,7 @@ def main() -> None:
     with start_rushkv(
         arguments, ["--servers", arguments.servers, "--partitions", arguments.servers * 20 // 3]
     ) as cluster:
-        servers = cluster.list_servers()
+        servers = cluster.servers
         time.sleep(2)
         old_seconds = sum(read_thread_seconds(servers).values())
         time.sleep(arguments.duration)
@@ -55,12 +52,12 @@ def main() -> None:
         )
         resident_bytes = max(read_memory_bytes(server, "VmRSS") for server in servers)
         run_bench(arguments, cluster, ["--workload", arguments.workload, "--preload", "--duration", 0])
-        os.kill(servers[1]["pid"], signal.SIGKILL)
+        servers[1].stop_process()
         time.sleep(0.5)
         start = time.monotonic()
-        with run_process(servers[1]["command"], arguments.server_cpus):
-            wait_for_redirect(servers[1]["address"], 30)
-            restart_s = time.monotonic() - start
+        servers[1].start_process()
+        wait_for_redirect(servers[1].address, 30)
+        restart_s = time.monotonic() - start
     print(f"idle: {core_share:.2%} of a core, {resident_bytes / 1e6:.0f} MB resident")
     print(f"restart after the preload: first redirect after {restart_s * 1e3:.0f} ms")
 

@@ -12,37 +12,23 @@ import time
 from collections.abc import Callable
 from multiprocessing.connection import Connection as Pipe
 
-from clusters import Cluster, add_cluster_arguments, fetch_status, start_rushkv
-from large_collections import Command, Connection, encode_pipeline
-from large_write_queue import start_proxy
-from proxy_latency import PROXY_PORT_OFFSET
+from clusters import add_cluster_arguments, start_rushkv
+from dev_cluster import DevCluster
+from raw_client import Command, Connection, connect_to_primary, encode_pipeline
 
 PARTITION_COUNT = 12
 # These hash tags are in other partitions than {t}.
 OTHER_TAGS = "bcd"
 
 
-class ClusterClient:
-    """Sends pipelines for one slot, and follows redirects."""
-
-    def __init__(self, address: str) -> None:
-        self.address, self.connection = address, Connection(address)
-
-    def send_pipeline(self, pipeline: bytes) -> bytes:
-        while (reply := self.connection.send_pipeline(pipeline)).startswith(b"-MOVED"):
-            self.address = reply.split()[2].decode()
-            self.connection = Connection(self.address)
-        return reply
-
-
 def run_probe(address: str, tags: str, pipe: Pipe) -> None:
     """Answers each message with the slowest INCR since the last one, in seconds."""
-    clients = [(ClusterClient(address), encode_pipeline([["INCR", f"{{{tag}}}counter"]])) for tag in tags]
+    clients = [(Connection(address), encode_pipeline([["INCR", f"{{{tag}}}counter"]])) for tag in tags]
     slowest_s = 0.0
     while True:
         for client, pipeline in clients:
             start_time = time.monotonic()
-            client.send_pipeline(pipeline)
+            client.send_to_primary(pipeline)
             slowest_s = max(slowest_s, time.monotonic() - start_time)
         if pipe.poll(0.002):
             pipe.recv()
@@ -58,27 +44,26 @@ def check_reply(reply: bytes, expected_reply: bytes) -> None:
 def prepare_mset(address: str, value_bytes: int) -> Callable[[], None]:
     key_count = (31 << 20) // (value_bytes + 32)
     pairs = [part for index in range(key_count) for part in (f"{{t}}{index}", "x" * value_bytes)]
-    client, pipeline = ClusterClient(address), encode_pipeline([["MSET", *pairs]])
-    client.send_pipeline(encode_pipeline([["GET", "{t}"]]))
-    return lambda: check_reply(client.send_pipeline(pipeline), b"+OK\r\n")
+    client, pipeline = connect_to_primary(address, "{t}"), encode_pipeline([["MSET", *pairs]])
+    return lambda: check_reply(client.send_to_primary(pipeline), b"+OK\r\n")
 
 
 def prepare_value_stream(address: str) -> Callable[[], None]:
-    client, value = ClusterClient(address), "x" * (8 << 20)
+    client, value = Connection(address), "x" * (8 << 20)
     write, read = encode_pipeline([["SET", "{t}value", value]]), encode_pipeline([["GET", "{t}value"]])
     expected_reply = f"${len(value)}\r\n{value}\r\n".encode()
 
     def run_stream() -> None:
         for _ in range(20):
-            check_reply(client.send_pipeline(write), b"+OK\r\n")
-            check_reply(client.send_pipeline(read), expected_reply)
+            check_reply(client.send_to_primary(write), b"+OK\r\n")
+            check_reply(client.send_to_primary(read), expected_reply)
 
     return run_stream
 
 
 def prepare_stalled_readers(address: str) -> Callable[[], None]:
-    client = ClusterClient(address)
-    check_reply(client.send_pipeline(encode_pipeline([["SET", "{t}page", "x" * 100_000]])), b"+OK\r\n")
+    client = Connection(address)
+    check_reply(client.send_to_primary(encode_pipeline([["SET", "{t}page", "x" * 100_000]])), b"+OK\r\n")
     pipeline = encode_pipeline([["GET", "{t}page"]] * 200)
 
     def run_readers() -> None:
@@ -96,7 +81,7 @@ def prepare_deletion(proxy_address: str) -> Callable[[], None]:
     return lambda: check_reply(connection.send_pipeline(pipeline), b":0\r\n")
 
 
-def measure_case(arguments: argparse.Namespace, cluster: Cluster, proxy_address: str, case: str) -> None:
+def measure_case(cluster: DevCluster, proxy_address: str, case: str) -> None:
     run_case = {
         "mset-large": lambda: prepare_mset(cluster.address, 1 << 20),
         "mset-small": lambda: prepare_mset(cluster.address, 100),
@@ -120,10 +105,10 @@ def measure_case(arguments: argparse.Namespace, cluster: Cluster, proxy_address:
         return [pipe.recv() for pipe in pipes]
 
     take_slowest_times()
-    old_counters, start_time = fetch_status(arguments, cluster)["counters"], time.monotonic()
+    old_counters, start_time = cluster.fetch_status()["counters"], time.monotonic()
     run_case()
     duration_s, (same_s, other_s) = time.monotonic() - start_time, take_slowest_times()
-    counters = fetch_status(arguments, cluster)["counters"]
+    counters = cluster.fetch_status()["counters"]
     changes = {
         name: count - old_counters[name] for name, count in counters.items() if count > old_counters[name]
     }
@@ -147,9 +132,9 @@ def main() -> None:
     for case in arguments.cases:
         with (
             start_rushkv(arguments, options) as cluster,
-            start_proxy(arguments, cluster, arguments.base_port + PROXY_PORT_OFFSET) as proxy_address,
+            cluster.run_proxy(cpus=arguments.load_cpus) as proxy,
         ):
-            measure_case(arguments, cluster, proxy_address, case)
+            measure_case(cluster, proxy.address, case)
 
 
 if __name__ == "__main__":

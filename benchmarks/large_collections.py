@@ -7,54 +7,14 @@ A separate process sends PING to the server that owns the keys. Its slowest repl
 import argparse
 import itertools
 import multiprocessing
-import socket
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from functools import partial
 from multiprocessing.connection import Connection as Pipe
 
-from clusters import (
-    Cluster,
-    add_cluster_arguments,
-    fetch_metrics,
-    read_thread_seconds,
-    start_rushkv,
-    wait_until,
-)
-
-Command = Sequence[object]
-END_MARKER = b"$10\r\nend-marker\r\n"
-
-
-def encode_pipeline(commands: Iterable[Command]) -> bytes:
-    """Encodes `commands`, followed by one whose reply is `END_MARKER`."""
-    parts = []
-    for command in [*commands, ["ECHO", "end-marker"]]:
-        parts.append(f"*{len(command)}\r\n")
-        parts.extend(f"${len(text)}\r\n{text}\r\n" for text in map(str, command))
-    return "".join(parts).encode()
-
-
-class Connection:
-    """A RESP connection that does not parse replies, so that the client's time stays negligible."""
-
-    def __init__(self, address: str) -> None:
-        host, port = address.rsplit(":", 1)
-        self.socket = socket.create_connection((host, int(port)))
-
-    def send_commands(self, commands: Iterable[Command]) -> bytes:
-        """Sends `commands` as one pipeline, and returns their replies."""
-        return self.send_pipeline(encode_pipeline(commands))
-
-    def send_pipeline(self, pipeline: bytes) -> bytes:
-        """Sends a result of `encode_pipeline`, and returns its replies."""
-        self.socket.sendall(pipeline)
-        replies = bytearray()
-        while not replies.endswith(END_MARKER):
-            if not (received := self.socket.recv(1 << 20)):
-                raise ConnectionError("the server closed the connection")
-            replies += received
-        return bytes(replies[: -len(END_MARKER)])
+from clusters import add_cluster_arguments, read_thread_seconds, start_rushkv, wait_until
+from dev_cluster import Cluster, fetch_metrics
+from raw_client import Command, Connection, connect_to_primary, encode_pipeline
 
 
 def run_probe(address: str, pipe: Pipe) -> None:
@@ -74,18 +34,14 @@ class Benchmark:
     """All keys have the hash tag `{t}`."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.servers = cluster.list_servers()
+        self.servers = cluster.servers
         self.address = cluster.address
         self.connect_to_primary()
 
     def connect_to_primary(self) -> None:
         """Follows redirects, and starts a probe of the primary."""
-        while True:
-            self.connection = Connection(self.address)
-            reply = self.connection.send_commands([["EXISTS", "{t}"]])
-            if not reply.startswith(b"-MOVED"):
-                break
-            self.address = reply.split()[2].decode()
+        self.connection = connect_to_primary(self.address, "{t}")
+        self.address = self.connection.address
         self.pipe, probe_pipe = multiprocessing.Pipe()
         self.probe = multiprocessing.Process(target=run_probe, args=(self.address, probe_pipe), daemon=True)
         self.probe.start()

@@ -8,14 +8,14 @@ import argparse
 import itertools
 import statistics
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from functools import partial
 
-from clusters import Cluster, add_cluster_arguments, fetch_metrics, run_process, start_rushkv, wait_until
-from large_collections import Connection, build_message, encode_pipeline
-from proxy_latency import PROXY_PORT_OFFSET, is_listening
+from clusters import add_cluster_arguments, start_rushkv
+from dev_cluster import fetch_metrics
+from large_collections import build_message
+from raw_client import Connection, encode_pipeline
 
 SMALL_REQUEST_PAUSE_S = 0.02
 FILL_BATCH_SIZE = 500
@@ -83,16 +83,6 @@ def measure_queue(arguments: argparse.Namespace, writer_proxy: str, other_proxy:
         print(f"{name}: {format_samples([sample for future in futures for sample in future.result()])}")
 
 
-@contextmanager
-def start_proxy(arguments: argparse.Namespace, cluster: Cluster, port: int) -> Iterator[str]:
-    address = f"127.0.0.1:{port}"
-    with run_process(
-        [arguments.binary, "proxy", "--listen", address, "--address", cluster.address], arguments.load_cpus
-    ):
-        wait_until(lambda: is_listening(port), "proxy")
-        yield address
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
@@ -102,16 +92,15 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=20, help="seconds")
     parser.add_argument("--memory", default="1GiB")
     arguments = parser.parse_args()
-    port = arguments.base_port + PROXY_PORT_OFFSET
     with (
         start_rushkv(arguments, ["--servers", 3, "--partitions", 1, "--memory", arguments.memory]) as cluster,
-        start_proxy(arguments, cluster, port) as writer_proxy,
-        start_proxy(arguments, cluster, port - 1) as other_proxy,
+        cluster.run_proxy(cpus=arguments.load_cpus) as writer_proxy,
+        cluster.run_proxy(cpus=arguments.load_cpus) as other_proxy,
     ):
-        fill_source(Connection(writer_proxy), arguments.size)
-        revision = fetch_metrics(cluster.list_servers()[:1])["map_revision"]
-        measure_queue(arguments, writer_proxy, other_proxy)
-        print(f"{fetch_metrics(cluster.list_servers()[:1])['map_revision'] - revision:.0f} map changes")
+        fill_source(Connection(writer_proxy.address), arguments.size)
+        revision = fetch_metrics(cluster.servers[:1])["map_revision"]
+        measure_queue(arguments, writer_proxy.address, other_proxy.address)
+        print(f"{fetch_metrics(cluster.servers[:1])['map_revision'] - revision:.0f} map changes")
 
 
 if __name__ == "__main__":

@@ -5,10 +5,11 @@ import argparse
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from clusters import add_cluster_arguments, fetch_metrics, start_rushkv
-from large_collections import Benchmark, Connection, build_message
+from clusters import add_cluster_arguments, start_rushkv
+from dev_cluster import fetch_metrics
+from large_collections import Benchmark, build_message
+from raw_client import Connection
 
 SETTLING_TIME_S = 6
 
@@ -37,7 +38,7 @@ def main() -> None:
         benchmark.fill_collection("ZADD", "{t}source", arguments.size, build_message)
         for delay_ms in arguments.sync_delays_ms:
             for server in benchmark.servers:
-                Path(server["fault_file"]).write_text(f"delay-disk {delay_ms}")
+                server.set_fault(f"delay-disk {delay_ms}")
             # A sudden change of the latency can move primaries, until all servers have measured it.
             end_time = time.monotonic() + (SETTLING_TIME_S if delay_ms else 0.5)
             while time.monotonic() < end_time:

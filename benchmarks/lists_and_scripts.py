@@ -12,8 +12,9 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from clusters import Cluster, add_cluster_arguments, read_thread_seconds, start_rushkv, start_valkey
-from large_collections import Command, Connection, encode_pipeline
+from clusters import add_cluster_arguments, read_thread_seconds, start_rushkv, start_valkey
+from dev_cluster import Cluster
+from raw_client import Command, connect_to_primary, encode_pipeline
 
 SMALL, LARGE, OTHER = "{t}small", "{t}large", "{t}other"
 LARGE_LENGTH = 1_000_000
@@ -75,11 +76,8 @@ def list_cases() -> list[Case]:
 
 def measure_cases(cluster: Cluster, cases: Sequence[Case], run_count: int) -> list[list[float]]:
     """Returns the microseconds per command of each run of each case."""
-    address = cluster.address
-    while (reply := Connection(address).send_commands([["LLEN", SMALL]])).startswith(b"-MOVED"):
-        address = reply.split()[-1].decode()
-    connection = Connection(address)
-    primary = [node for node in cluster.nodes if node["address"] == address]
+    connection = connect_to_primary(cluster.address, SMALL)
+    primary = [cluster.find_node(connection.address)]
     connection.send_commands(["SCRIPT", "LOAD", source] for source in SCRIPTS.values())
     for key, length in [(SMALL, 100), *[(LARGE, 500)] * (LARGE_LENGTH // 500)]:
         connection.send_commands([["RPUSH", key, *[ITEM] * length]])

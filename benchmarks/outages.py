@@ -8,11 +8,9 @@ import argparse
 import json
 import os
 import signal
-import socket
 import statistics
 import sys
 import time
-from binascii import crc_hqx
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -25,19 +23,21 @@ from clusters import (
     add_cluster_arguments,
     add_tuning_argument,
     list_tuning_options,
+    read_memory_bytes,
     run_bench,
     start_rushkv,
 )
-from fault_harness import Harness, Node, Status, is_replicated, list_stalls
+from dev_cluster import Node, compute_partition
+from fault_harness import Harness, Status, is_replicated, list_stalls
+from raw_client import Connection, encode_pipeline
 
 Figures = dict[str, float]
 
-SLOT_COUNT = 16_384
 # Twelve servers then hold one replica each, so a drain copies exactly one partition.
 LARGE_CLUSTER_PARTITIONS = 4
 LARGE_PARTITION_BYTES = 1_500_000_000
 LARGE_HASH_TAG = b"large"
-LARGE_PARTITION = crc_hqx(LARGE_HASH_TAG, 0) % SLOT_COUNT * LARGE_CLUSTER_PARTITIONS // SLOT_COUNT
+LARGE_PARTITION = compute_partition(LARGE_HASH_TAG, LARGE_CLUSTER_PARTITIONS)
 FILLER_VALUE_BYTES = 1000
 # The approximate size of a stored key with its header.
 FILLER_KEY_BYTES = 30
@@ -75,7 +75,7 @@ def measure_backup_freeze(harness: Harness) -> Figures:
 
 def measure_backup_disk_stall(harness: Harness) -> Figures:
     with observe_backup(harness) as victim, harness.observe_cluster() as figures:
-        with harness.inject_fault(victim, "stall-disk"):
+        with victim.keep_fault("stall-disk"):
             time.sleep(3)
         figures["rejoin_s"] = harness.wait_for_status(is_replicated, "readmission")
     return figures
@@ -83,7 +83,7 @@ def measure_backup_disk_stall(harness: Harness) -> Figures:
 
 def count_successors(before: Status, after: Status, victim: Node) -> int:
     pairs = zip(before["partitions"], after["partitions"], strict=True)
-    return len({new["primary"] for old, new in pairs if old["primary"] == victim["address"]})
+    return len({new["primary"] for old, new in pairs if old["primary"] == victim.address})
 
 
 def measure_primary_freeze(harness: Harness) -> Figures:
@@ -106,7 +106,7 @@ def measure_primary_kill(harness: Harness) -> Figures:
 
 def measure_primary_disk_stall(harness: Harness) -> Figures:
     with harness.observe_cluster() as figures:
-        with harness.inject_fault(harness.select_victim(), "stall-disk"):
+        with harness.select_victim().keep_fault("stall-disk"):
             time.sleep(1.5)
         figures["rejoin_s"] = harness.wait_for_status(is_replicated, "readmission")
     return figures
@@ -126,9 +126,9 @@ def measure_drain(harness: Harness) -> Figures:
     victim = harness.select_victim()
     with harness.observe_cluster() as figures:
         start_time = time.monotonic()
-        harness.run_admin("drain", victim["address"])
+        harness.run_admin("drain", victim.address)
         figures["drain_s"] = time.monotonic() - start_time
-    harness.run_admin("drain", "--cancel", victim["address"])
+    harness.run_admin("drain", "--cancel", victim.address)
     harness.wait_until_balanced()
     return figures
 
@@ -136,9 +136,9 @@ def measure_drain(harness: Harness) -> Figures:
 def measure_join(harness: Harness) -> Figures:
     """An emptied server joins again."""
     victim = harness.select_victim()
-    harness.run_admin("drain", victim["address"])
+    harness.run_admin("drain", victim.address)
     with harness.observe_cluster() as figures:
-        harness.run_admin("drain", "--cancel", victim["address"])
+        harness.run_admin("drain", "--cancel", victim.address)
         figures["settle_s"] = harness.wait_until_balanced()
     figures["minimum_copies"] = 3 * len(harness.fetch_status()["partitions"]) // harness.arguments.servers
     return figures
@@ -152,7 +152,7 @@ def measure_restart(harness: Harness) -> Figures:
 
 
 def measure_manager_outage(harness: Harness) -> Figures:
-    with harness.observe_cluster() as figures, harness.stop_nodes(harness.list_nodes("manager")):
+    with harness.observe_cluster() as figures, harness.stop_nodes(harness.cluster.managers):
         time.sleep(harness.arguments.duration or 60)
     return figures
 
@@ -160,11 +160,11 @@ def measure_manager_outage(harness: Harness) -> Figures:
 def wait_for_log_line(node: Node, text: str) -> None:
     """Returns within a millisecond after `node` has logged `text`. A round of swaps is shorter than a status poll."""
     deadline = time.monotonic() + BALANCE_PERIOD_S
-    with Path(node["log_file"]).open() as log:
+    with node.log_path.open() as log:
         log.seek(0, os.SEEK_END)
         while text not in log.read():
             if time.monotonic() > deadline:
-                raise TimeoutError(f"{node['name']} did not log {text!r} within {BALANCE_PERIOD_S} s")
+                raise TimeoutError(f"{node.name} did not log {text!r} within {BALANCE_PERIOD_S} s")
             time.sleep(0.0002)
 
 
@@ -174,8 +174,10 @@ def measure_manager_outage_in_swaps(harness: Harness) -> Figures:
         remove_primaries(harness, harness.select_victim())
         time.sleep(4.5)
     with harness.observe_cluster() as figures:
-        wait_for_log_line(harness.find_node(harness.fetch_status()["manager_leader"]), "role swap from")
-        with harness.stop_nodes(harness.list_nodes("manager")):
+        wait_for_log_line(
+            harness.cluster.find_node(harness.fetch_status()["manager_leader"]), "role swap from"
+        )
+        with harness.stop_nodes(harness.cluster.managers):
             time.sleep(harness.arguments.duration or 6)
         harness.wait_until_balanced()
     return figures
@@ -186,7 +188,7 @@ def measure_leader_and_server_kill(harness: Harness) -> Figures:
         lambda status: all(manager["state"] in ("leader", "follower") for manager in status["managers"]),
         "complete manager group",
     )
-    victims = [harness.find_node(harness.fetch_status()["manager_leader"]), harness.select_victim()]
+    victims = [harness.cluster.find_node(harness.fetch_status()["manager_leader"]), harness.select_victim()]
     with harness.observe_cluster() as figures, harness.stop_nodes(victims):
         time.sleep(1.5)
     return figures
@@ -239,7 +241,7 @@ def measure_flapping_server(harness: Harness) -> Figures:
 def measure_slow_server(harness: Harness) -> Figures:
     """Each log write of a server takes 50 ms longer."""
     start_time = time.time()
-    with harness.observe_cluster() as figures, harness.inject_fault(harness.select_victim(), "delay-disk 50"):
+    with harness.observe_cluster() as figures, harness.select_victim().keep_fault("delay-disk 50"):
         time.sleep(harness.arguments.duration or 30)
     return figures | count_long_stalls(harness, start_time)
 
@@ -252,11 +254,11 @@ def count_long_stalls(harness: Harness, start_time: float) -> Figures:
 
 def measure_zone_loss(harness: Harness) -> Figures:
     """One of three zones is down for longer than the replacement timeout."""
-    servers = harness.list_nodes("server")
+    servers = harness.cluster.servers
     for index, server in enumerate(servers):
-        if "--zone" not in server["command"]:
+        if "--zone" not in server.command:
             with harness.stop_nodes([server], signal.SIGTERM):
-                server["command"] += ["--zone", f"zone-{index % 3}"]
+                server.command += ["--zone", f"zone-{index % 3}"]
     time.sleep(5)
     harness.wait_until_balanced()
     with harness.observe_cluster() as figures, harness.stop_nodes(servers[::3]):
@@ -267,12 +269,6 @@ def measure_zone_loss(harness: Harness) -> Figures:
 def run_load(harness: Harness, rate: int, duration_s: int, *options: object) -> dict[str, Any]:
     options += ("--workload", harness.arguments.workload, "--rate", rate, "--duration", duration_s)
     return run_bench(harness.arguments, harness.cluster, [*options, "--seed", time.time_ns()])
-
-
-def read_memory_mib(harness: Harness) -> float:
-    """Returns the largest resident size that any server has had."""
-    texts = (Path(f"/proc/{node['pid']}/status").read_text() for node in harness.list_nodes("server"))
-    return max(int(text.split("VmHWM:")[1].split()[0]) for text in texts) / 1024
 
 
 def measure_overload(harness: Harness) -> Figures:
@@ -299,7 +295,7 @@ def measure_overload(harness: Harness) -> Figures:
         "goodput_percent": 100 * (result["achieved_ops_per_s"] + base_goodput) / peak_rate,
         "recovery_s": max([end_time, *overlapping_ends]) - end_time,
         "generator_lag_s": lag_s,
-        "memory_mib": read_memory_mib(harness),
+        "memory_mib": max(read_memory_bytes(node, "VmHWM") for node in harness.cluster.servers) / 2**20,
     }
 
 
@@ -307,7 +303,7 @@ def encode_filler_batch(batch_index: int) -> bytes:
     words = [b"MSET"]
     for index in range(FILLER_BATCH_SIZE):
         words += [b"{%b}%d:%d" % (LARGE_HASH_TAG, batch_index, index), os.urandom(FILLER_VALUE_BYTES)]
-    return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%b\r\n" % (len(word), word) for word in words)
+    return encode_pipeline([words])
 
 
 def fill_large_partition(harness: Harness) -> None:
@@ -315,23 +311,15 @@ def fill_large_partition(harness: Harness) -> None:
     missing_bytes = (
         LARGE_PARTITION_BYTES - harness.fetch_status()["partitions"][LARGE_PARTITION]["size_bytes"]
     )
-    batch_index, batch_count = (
-        0,
-        missing_bytes // (FILLER_BATCH_SIZE * (FILLER_VALUE_BYTES + FILLER_KEY_BYTES)),
-    )
-    while batch_index < batch_count:
-        host, port = harness.fetch_status()["partitions"][LARGE_PARTITION]["primary"].split(":")
-        with socket.create_connection((host, port)) as connection, connection.makefile("rb") as replies:
-            while batch_index < batch_count:
-                connection.sendall(encode_filler_batch(batch_index))
-                if replies.readline() != b"+OK\r\n":
-                    break
-                batch_index += 1
+    connection = Connection(harness.cluster.address)
+    for batch_index in range(missing_bytes // (FILLER_BATCH_SIZE * (FILLER_VALUE_BYTES + FILLER_KEY_BYTES))):
+        while connection.send_to_primary(encode_filler_batch(batch_index)) != b"+OK\r\n":
+            time.sleep(0.01)
 
 
 def list_large_members(harness: Harness) -> list[Node]:
     partition = harness.fetch_status()["partitions"][LARGE_PARTITION]
-    return [harness.find_node(address) for address in [partition["primary"], *partition["backups"]]]
+    return [harness.cluster.find_node(address) for address in [partition["primary"], *partition["backups"]]]
 
 
 def measure_two_member_kill(harness: Harness) -> Figures:
@@ -375,14 +363,14 @@ def measure_copy(harness: Harness) -> Figures:
         time.sleep(baseline_s)
         size_bytes = harness.fetch_status()["partitions"][LARGE_PARTITION]["size_bytes"]
         start_time = time.time()
-        harness.run_admin("drain", victim["address"])
+        harness.run_admin("drain", victim.address)
         # An eviction of the victim ends the drain before the copy.
         harness.wait_for_status(
             lambda status: len(status["partitions"][LARGE_PARTITION]["backups"]) >= 2, "new member"
         )
         end_time = time.time()
         probe.result()
-    harness.run_admin("drain", "--cancel", victim["address"])
+    harness.run_admin("drain", "--cancel", victim.address)
     measurement = json.loads(output_path.read_text())["measurement"]
     for kind_index, kind in enumerate(["read", "write"]):
         p99_ms = compute_p99_ms(measurement, kind_index, start_time, end_time)
@@ -464,7 +452,7 @@ def prepare_cluster(arguments: argparse.Namespace, has_large_partition: bool) ->
     options += list_tuning_options(arguments)
     options += ["--partitions", LARGE_CLUSTER_PARTITIONS] if has_large_partition else []
     with start_rushkv(arguments, options) as cluster, ExitStack() as stack:
-        harness = Harness(arguments, cluster, stack)
+        harness = Harness(arguments, cluster)
         if arguments.log_directory:
             stack.callback(harness.copy_logs, arguments.log_directory)
         run_load(harness, 1000, 1, "--preload")

@@ -4,14 +4,8 @@
 import argparse
 import time
 
-from clusters import (
-    REPOSITORY,
-    add_cluster_arguments,
-    fetch_metrics,
-    read_thread_seconds,
-    run_bench,
-    start_rushkv,
-)
+from clusters import REPOSITORY, add_cluster_arguments, read_thread_seconds, run_bench, start_rushkv
+from dev_cluster import fetch_metrics
 
 
 def main() -> None:
@@ -22,16 +16,9 @@ def main() -> None:
     parser.add_argument("--memory", default="2GiB")
     parser.add_argument("--workload", default=REPOSITORY / "workloads/peak.json")
     arguments = parser.parse_args()
-    options = [
-        "--servers",
-        arguments.servers,
-        "--partitions",
-        arguments.partitions,
-        "--memory",
-        arguments.memory,
-    ]
+    options = [f"--{name}={getattr(arguments, name)}" for name in ("servers", "partitions", "memory")]
     with start_rushkv(arguments, options) as cluster:
-        servers, start = cluster.list_servers(), time.monotonic()
+        servers, start = cluster.servers, time.monotonic()
         old_revision = fetch_metrics(servers[:1])["map_revision"]
         run_bench(arguments, cluster, ["--workload", arguments.workload, "--preload", "--duration", 0])
         elapsed_s, seconds, metrics = (

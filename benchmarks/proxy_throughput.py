@@ -3,44 +3,29 @@
 
 import argparse
 import os
-import signal
 import socket
 import statistics
-import subprocess
 import time
-from binascii import crc_hqx
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import replace
 
 from clusters import (
     REPOSITORY,
-    Cluster,
     add_cluster_arguments,
-    fetch_status,
     format_percentiles,
+    read_cpu_seconds,
     run_bench,
-    run_process,
     start_rushkv,
     wait_until,
 )
-from proxy_latency import PROXY_PORT_OFFSET, is_listening
+from dev_cluster import DevCluster, Node, compute_partition
+from raw_client import encode_bulk, encode_command
 
-SLOT_COUNT = 16_384
 SMALL_VALUE, LARGE_VALUE, OK = b"v" * 32, b"v" * 100_000, b"+OK\r\n"
 
 # A key, the encoded commands on it, and their expected replies.
 Step = tuple[bytes, bytes, bytes]
-
-
-def encode_bulk(value: bytes) -> bytes:
-    return b"$%d\r\n%b\r\n" % (len(value), value)
-
-
-def encode_command(*arguments: bytes) -> bytes:
-    return b"*%d\r\n" % len(arguments) + b"".join(map(encode_bulk, arguments))
 
 
 def build_set(key: bytes, value: bytes) -> Step:
@@ -113,15 +98,15 @@ def time_pipeline(name: str, routes: list[str], timeout_s: float) -> float:
     prefix = os.urandom(4).hex().encode()
     steps: dict[str, list[Step]] = defaultdict(list)
     for step in (build_step(prefix, index) for index in range(step_count)):
-        steps[routes[crc_hqx(step[0], 0) % SLOT_COUNT * len(routes) // SLOT_COUNT]].append(step)
+        steps[routes[compute_partition(step[0], len(routes))]].append(step)
     requests = [b"".join(step[1] for step in each) for each in steps.values()]
     replies = [b"".join(step[2] for step in each) for each in steps.values()]
     with ThreadPoolExecutor(len(steps)) as executor:
         return max(executor.map(exchange_bytes, steps, requests, replies, [timeout_s] * len(steps)))
 
 
-def measure_pipelines(arguments: argparse.Namespace, cluster: Cluster, proxy: Cluster) -> None:
-    routes = [partition["primary"] for partition in fetch_status(arguments, cluster)["partitions"]]
+def measure_pipelines(arguments: argparse.Namespace, cluster: DevCluster, proxy: Node) -> None:
+    routes = [partition["primary"] for partition in cluster.fetch_status()["partitions"]]
     # The first requests wait for the proxy's connections to the servers.
     time_pipeline(next(iter(PIPELINES)), [proxy.address], arguments.timeout)
     for name in arguments.pipelines:
@@ -133,7 +118,7 @@ def measure_pipelines(arguments: argparse.Namespace, cluster: Cluster, proxy: Cl
         print(f"{name}: direct {direct_ms:.0f} ms, proxy {proxy_ms:.0f} ms, {proxy_ms / direct_ms:.2f}x")
 
 
-def measure_rates(arguments: argparse.Namespace, cluster: Cluster, proxy: Cluster) -> None:
+def measure_rates(arguments: argparse.Namespace, cluster: DevCluster, proxy: Node) -> None:
     workload = ["--workload", arguments.workload]
     run_bench(arguments, cluster, [*workload, "--preload", "--duration", 0])
     time.sleep(arguments.pause)
@@ -142,39 +127,27 @@ def measure_rates(arguments: argparse.Namespace, cluster: Cluster, proxy: Cluste
         options += ["--duration", arguments.duration, "--connections", arguments.connections]
         result = run_bench(arguments, cluster, [*options, "--seed", time.time_ns()])
         print("direct:", format_percentiles(result))
-        cpu_seconds, start_time = proxy.read_cpu_seconds(), time.monotonic()
+        cpu_seconds, start_time = read_cpu_seconds([proxy]), time.monotonic()
         result = run_bench(arguments, proxy, [*options, "--seed", time.time_ns()])
-        core_count = (proxy.read_cpu_seconds() - cpu_seconds) / (time.monotonic() - start_time)
+        core_count = (read_cpu_seconds([proxy]) - cpu_seconds) / (time.monotonic() - start_time)
         print(f"one thread, {core_count:.2f} cores:", format_percentiles(result))
 
 
-def measure_outages(arguments: argparse.Namespace, cluster: Cluster, proxy: Cluster) -> None:
+def measure_outages(arguments: argparse.Namespace, cluster: DevCluster, proxy: Node) -> None:
     """Freezes a server while a native client and a client of the proxy run at the same time."""
     options = ["--workload", arguments.workload, "--rate", 50_000, "--warmup", 1, "--duration", 2]
-    for server in cluster.list_servers()[1 : 1 + arguments.trials]:
-        wait_until(lambda: bool(fetch_status(arguments, cluster)["healthy"]), "healthy cluster")
+    for server in cluster.servers[1 : 1 + arguments.trials]:
+        wait_until(lambda: bool(cluster.fetch_status()["healthy"]), "healthy cluster")
         with ThreadPoolExecutor() as executor:
             loads = [
                 executor.submit(run_bench, arguments, cluster, options),
                 executor.submit(run_bench, arguments, proxy, [*options, "--stock", "--connections", 16]),
             ]
             time.sleep(1.8)
-            os.kill(server["pid"], signal.SIGSTOP)
-            try:
+            with server.keep_frozen():
                 results = [load.result() for load in loads]
-            finally:
-                os.kill(server["pid"], signal.SIGCONT)
         native_ms, proxy_ms = (max(each["reads"]["max_ms"], each["writes"]["max_ms"]) for each in results)
         print(f"longest request in a freeze: native {native_ms:.0f} ms, proxy {proxy_ms:.0f} ms")
-
-
-@contextmanager
-def start_proxy(arguments: argparse.Namespace, cluster: Cluster) -> Iterator[Cluster]:
-    port = arguments.base_port + PROXY_PORT_OFFSET
-    command = [arguments.binary, "proxy", "--listen", f"127.0.0.1:{port}", "--address", cluster.address]
-    with run_process([*command, "--threads", 1], arguments.proxy_cpu) as process:
-        wait_until(lambda: is_listening(port), "proxy")
-        yield replace(cluster, address=f"127.0.0.1:{port}", nodes=[{"pid": process.pid}])
 
 
 MEASUREMENTS = {"pipelines": measure_pipelines, "rates": measure_rates, "outages": measure_outages}
@@ -200,10 +173,9 @@ def main() -> None:
     arguments = parser.parse_args()
     with start_rushkv(arguments, ["--memory", "4GiB"]) as cluster:
         # A pipeline that is sent directly follows no redirects.
-        command = [arguments.binary, "admin", "--address", cluster.address, "balance", "pause"]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        cluster.run_admin("balance", "pause")
         for name in arguments.measurements:
-            with start_proxy(arguments, cluster) as proxy:
+            with cluster.run_proxy("--threads=1", cpus=arguments.proxy_cpu) as proxy:
                 MEASUREMENTS[name](arguments, cluster, proxy)
 
 

@@ -2,7 +2,6 @@
 """Measures the peak resident memory of three servers whose data exceeds `--memory`, phase by phase."""
 
 import argparse
-import os
 import signal
 import threading
 import time
@@ -10,31 +9,24 @@ from pathlib import Path
 
 from clusters import (
     REPOSITORY,
-    Cluster,
     add_cluster_arguments,
-    fetch_metrics,
     format_latency,
     read_memory_bytes,
     run_bench,
     start_rushkv,
 )
+from dev_cluster import Cluster, fetch_metrics
 
 
 def summarize_phase(cluster: Cluster, phase: str, detail: str) -> str:
     """Describes the peak since the previous call, and resets it."""
-    servers = cluster.list_servers()
+    servers = cluster.servers
     peaks = [read_memory_bytes(server, "VmHWM") >> 20 for server in servers]
     residents = [read_memory_bytes(server, "VmRSS") >> 20 for server in servers]
     caches = [int(fetch_metrics([server])["cache_bytes"]) >> 20 for server in servers]
     for server in servers:
-        Path(f"/proc/{server['pid']}/clear_refs").write_text("5")
+        Path(f"/proc/{server.pid}/clear_refs").write_text("5")
     return f"{phase}: MiB at the peak {peaks}, at the end {residents}, in the cache {caches}; {detail}"
-
-
-def freeze_process(pid: int, duration_s: float) -> None:
-    """Stops the process, and resumes it after `duration_s`."""
-    os.kill(pid, signal.SIGSTOP)
-    threading.Timer(duration_s, os.kill, [pid, signal.SIGCONT]).start()
 
 
 def main() -> None:
@@ -54,16 +46,11 @@ def main() -> None:
         lines = [summarize_phase(cluster, "preload", f"{time.monotonic() - start:.1f} s")]
         for phase, rate in [("load", 30_000), ("overload", 600_000), ("freeze and catch-up", 60_000)]:
             if phase == "freeze and catch-up":
-                freeze_process(cluster.list_servers()[2]["pid"], arguments.duration * 0.6)
-            options = [
-                "--preloaded",
-                "--rate",
-                rate,
-                "--duration",
-                arguments.duration,
-                "--max-waiting",
-                50_000,
-            ]
+                cluster.servers[2].send_signal(signal.SIGSTOP)
+                threading.Timer(
+                    arguments.duration * 0.6, cluster.servers[2].send_signal, [signal.SIGCONT]
+                ).start()
+            options = ["--preloaded", "--rate", rate, "--duration", arguments.duration, "--max-waiting=50000"]
             result = run_bench(arguments, cluster, [*workload, *options])
             lines.append(summarize_phase(cluster, phase, format_latency(result)))
     print(f"--memory {arguments.memory}", *lines, sep="\n")

@@ -10,15 +10,15 @@ from contextlib import AbstractContextManager
 
 from clusters import (
     REPOSITORY,
-    Cluster,
     add_cluster_arguments,
     add_tuning_argument,
-    fetch_status,
     list_tuning_options,
+    read_cpu_seconds,
     run_bench,
     start_rushkv,
     start_valkey,
 )
+from dev_cluster import Cluster, DevCluster
 
 PROTOCOL_OPTIONS = {"rushkv": [], "valkey-volatile": ["--stock"], "valkey-durable": ["--stock", "--waitaof"]}
 # With fewer connections, a WAITAOF of durable Valkey can wait for up to 1 s.
@@ -56,15 +56,15 @@ def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int, dur
     options += [*PROTOCOL_OPTIONS[arguments.system], *arguments.bench_options.split()]
     if arguments.system == "valkey-durable" and "--connections" not in options:
         options += ["--connections", DURABLE_CONNECTION_COUNT]
-    start_time, start_cpu_seconds = time.monotonic(), cluster.read_cpu_seconds()
+    start_time, start_cpu_seconds = time.monotonic(), read_cpu_seconds(cluster.nodes)
     result = run_bench(arguments, cluster, options)
-    core_count = (cluster.read_cpu_seconds() - start_cpu_seconds) / (time.monotonic() - start_time)
+    core_count = (read_cpu_seconds(cluster.nodes) - start_cpu_seconds) / (time.monotonic() - start_time)
     line = f"{arguments.system} {result['achieved_ops_per_s']:.0f}/{rate} ops/s, {core_count:.1f} cores"
     for kind in ("reads", "writes"):
         line += ", {kind} {p50_ms:.2f}/{p99_ms:.2f}/{p999_ms:.1f}".format(kind=kind, **result[kind])
     line += f", lag p99 {result['scheduling_lag']['p99_ms']:.2f}"
-    if arguments.system == "rushkv":
-        counters = fetch_status(arguments, cluster)["counters"]
+    if isinstance(cluster, DevCluster):
+        counters = cluster.fetch_status()["counters"]
         line += ", {evictions} evictions, {failovers} failovers, {role_swaps} swaps".format(**counters)
     return line
 

@@ -13,6 +13,7 @@ from clusters import (
     add_tuning_argument,
     format_percentiles,
     list_tuning_options,
+    read_cpu_seconds,
     run_bench,
     start_rushkv,
 )
@@ -54,10 +55,10 @@ def measure_pattern(arguments: argparse.Namespace, pattern: Pattern, credentials
     with start_rushkv(arguments, [*options, *list_tuning_options(arguments)]) as cluster:
         run_bench(arguments, cluster, [*common, "--preload", "--duration", 0])
         common += ["--preloaded", "--warmup", arguments.warmup, *pattern.bench_options.split()]
-        initial_cpu_seconds = cluster.read_cpu_seconds()
+        initial_cpu_seconds = read_cpu_seconds(cluster.nodes)
         load = ["--rate", pattern.rate, "--duration", arguments.duration, "--threads", 4]
         result = run_bench(arguments, cluster, [*common, *load])
-        cpu_seconds = cluster.read_cpu_seconds() - initial_cpu_seconds
+        cpu_seconds = read_cpu_seconds(cluster.nodes) - initial_cpu_seconds
         overload = ["--rate", pattern.overload_rate, "--duration", arguments.overload_duration, "--seed", 2]
         goodput = run_bench(arguments, cluster, [*common, *overload, *OVERLOAD_OPTIONS])["achieved_ops_per_s"]
     core_count = cpu_seconds / (arguments.warmup + arguments.duration)

@@ -70,8 +70,7 @@ class Audit:
     def create_backup(self) -> None:
         print(f"{get_time():.3f} phase: backup", flush=True)
         start = get_time()
-        result = self.cluster.run_admin("backup", str(self.backup_directory), "--max-rate=30MiB")
-        assert result.returncode == 0, f"admin backup failed: {result.stderr}"
+        self.cluster.run_admin("backup", self.backup_directory, "--max-rate=30MiB")
         self.backup_interval = (start, get_time())
 
     def run_faults(self, duration_seconds: float, episodes: list[str]) -> None:
@@ -96,7 +95,7 @@ class Audit:
             return bool(self.proxy.execute_command("DBSIZE") == len(keys) == len(set(keys)))
 
         wait_until(is_key_count_exact, "DBSIZE equal to the number of KEYS")
-        assert self.cluster.run_admin("restore", str(self.backup_directory)).returncode != 0, (
+        assert self.cluster.try_admin("restore", str(self.backup_directory)).returncode != 0, (
             "restore accepted a cluster that has keys"
         )
         assert self.proxy.execute_command("FLUSHALL") == b"OK"
@@ -108,9 +107,9 @@ class Audit:
     def check_restore(self) -> None:
         """Records the restored state of each hash key as a read that lasted as long as the backup."""
         with ThreadPoolExecutor(1) as executor:
-            restore = executor.submit(self.cluster.run_admin, "restore", str(self.backup_directory))
+            restore = executor.submit(self.cluster.run_admin, "restore", self.backup_directory)
             self.injector.run_schedules({self.cluster.servers[1]: [(0.4, "kill", 0.3)]})
-            assert restore.result().returncode == 0, f"admin restore failed: {restore.result().stderr}"
+            restore.result()
         for hash_key in self.history.final_logs:
             operation = self.recorder.record_operation(self.client, hash_key)
             assert operation.outcome == "ok", operation
@@ -127,7 +126,7 @@ class Audit:
         try:
             self.run_faults(duration_seconds, episodes)
         except (AssertionError, TimeoutError) as error:
-            self.recorder.violations.append(f"healing: {error}\n{self.cluster.run_admin('status').stdout}")
+            self.recorder.violations.append(f"healing: {error}\n{self.cluster.try_admin('status').stdout}")
         self.recorder.stop_clients()
         print(f"{get_time():.3f} phase: final reads", flush=True)
         self.recorder.read_final_logs(self.cluster.proxy)
@@ -172,13 +171,17 @@ def main() -> int:
     sys.setswitchinterval(0.0005)  # With the default, the client threads delay each fault by up to 0.1 s.
     directory = Path(tempfile.mkdtemp(prefix="rushkv-audit-"))
     print(f"Data, logs and the history stay in {directory} after a failure", flush=True)
-    options = [
-        f"--{name}={getattr(arguments, name)}" for name in ("servers", "managers", "partitions", "memory")
-    ]
+    options = [f"--managers={arguments.managers}", f"--memory={arguments.memory}"]
     options += [f"--{option}" for option in arguments.dev_option]
     base_port = arguments.base_port or find_base_port(max(arguments.servers, arguments.managers))
     recorder = Recorder(arguments.partitions, arguments.seed)
-    with Cluster(directory / "cluster", base_port, options) as cluster:
+    with Cluster(
+        arguments.servers,
+        arguments.partitions,
+        options,
+        data_directory=directory / "cluster",
+        base_port=base_port,
+    ) as cluster:
         audit = Audit(cluster, recorder, arguments.seed, directory / "backup")
         try:
             audit.run_phases(arguments.duration, arguments.episodes.split(","))

@@ -1,6 +1,7 @@
 """Overlapping faults on the nodes of a cluster."""
 
 import contextlib
+import functools
 import glob
 import os
 import random
@@ -13,8 +14,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from checker import MAX_OUTAGE_SECONDS
-from cluster import Cluster, Node
-from dev_cluster import wait_until
+from cluster import Cluster
+from dev_cluster import TIMEOUT_SECONDS, Node, wait_until
+from disk_faults import change_disk, damage_tables, get_old_directory
 from recorder import Recorder, get_time
 
 # The last key expires within 3 s, and a server is idle 2 s after its last read or entry.
@@ -45,6 +47,12 @@ TRANSIENT_FAULTS = (
 )
 
 
+def is_ready(node: Node) -> bool:
+    with contextlib.suppress(OSError):
+        return node.fetch_path("/ready")[0] == 200
+    return False
+
+
 class FaultInjector:
     """An episode starts in a healthy cluster. A random one changes one server disk and one manager disk."""
 
@@ -63,24 +71,20 @@ class FaultInjector:
     @contextlib.contextmanager
     def apply_fault(self, node: Node, fault: str, seconds: float = 0) -> Iterator[None]:
         """Keeps `node` faulty for the duration of the context. `seconds` is only logged."""
-        if fault == "roll-back" and not node.directory.with_suffix(".old").exists():
+        if fault == "roll-back" and not get_old_directory(node).exists():
             fault = "kill"
         self.log_fault(node, fault, seconds)
         with contextlib.ExitStack() as stack:
             stack.callback(setattr, node, "is_faulty", node.is_faulty)
             node.is_faulty = True
             if fault in ("kill", "kill-during-copy", "terminate", *DISK_FAULTS):
-                node.send_signal(signal.SIGTERM if fault == "terminate" else signal.SIGKILL)
-                node.wait_for_exit()
+                stack.enter_context(
+                    node.keep_stopped(signal.SIGTERM if fault == "terminate" else signal.SIGKILL)
+                )
                 if node.directory.exists():  # A process can be killed before it has created the directory.
-                    node.change_disk(fault)
-                stack.callback(node.start_process)
-            elif fault == "freeze":
-                node.send_signal(signal.SIGSTOP)
-                stack.callback(node.send_signal, signal.SIGCONT)
+                    change_disk(node, fault)
             else:
-                node.directory.with_suffix(".faults").write_text(fault + "\n")
-                stack.callback(node.directory.with_suffix(".faults").write_text, "")
+                stack.enter_context(node.keep_frozen() if fault == "freeze" else node.keep_fault(fault))
             yield
 
     def inject_faults(self, node: Node, schedule: list[tuple[float, str, float]]) -> None:
@@ -116,7 +120,7 @@ class FaultInjector:
         """Wipes them only if every partition has a member elsewhere, which is the limit of durability."""
         start, nodes = get_time(), self.random.sample(self.cluster.servers, 2)
         for node in nodes:
-            node.kill_process()
+            node.kill_if_running()
         time.sleep(1)  # Lets the managers decide the last proposals of the killed servers.
         addresses = {node.address for node in nodes}
         partitions = self.cluster.fetch_partitions()
@@ -124,7 +128,7 @@ class FaultInjector:
         for node in nodes:
             fault = "wipe" if has_survivors else "kill"
             self.log_fault(node, fault, 1)
-            node.change_disk(fault)
+            change_disk(node, fault)
             node.start_process()
         self.history.multiple_fault_intervals.append((start, get_time()))
         return nodes
@@ -153,7 +157,7 @@ class FaultInjector:
         node, is_drain = self.random.choice(self.cluster.servers), self.random.random() < 0.4
         schedules = {}
         if is_drain:
-            assert self.cluster.run_admin("drain", node.address, "--no-wait").returncode == 0
+            self.cluster.run_admin("drain", node.address, "--no-wait")
             self.log_fault(node, "drain", 0)
         else:
             fault = self.draw_fault(node, RESUMABLE_FAULTS, 0)[1]
@@ -174,21 +178,21 @@ class FaultInjector:
         """Upgrades the next `count` nodes as docs/operations.md describes."""
         nodes = self.cluster.managers + self.cluster.servers
         for node in [each for each in nodes if each.command[0] != os.environ["RUSHKV_UPGRADE"]][:count]:
-            node.upgrade_executable()
+            node.command[0] = os.environ["RUSHKV_UPGRADE"]
             self.run_schedules({node: [(0, "terminate", 0)]})
-            wait_until(node.is_ready, f"a ready {node.name}")
-            wait_until(self.cluster.is_healthy, "a healthy cluster")
+            wait_until(functools.partial(is_ready, node), f"a ready {node.name}")
+            self.cluster.wait_until_healthy()
 
     def cancel_drain(self, node: Node) -> None:
         wait_until(
-            lambda: self.cluster.run_admin("drain", node.address, "--cancel").returncode == 0,
+            lambda: self.cluster.try_admin("drain", node.address, "--cancel").returncode == 0,
             "a cancelled drain",
         )
 
     def drain_server(self) -> None:
         """Moves the replicas of one server while another fails, and then moves them back."""
         drained, faulty = self.random.sample(self.cluster.servers, 2)
-        if self.cluster.run_admin("drain", drained.address, "--no-wait").returncode == 0:
+        if self.cluster.try_admin("drain", drained.address, "--no-wait").returncode == 0:
             self.log_fault(drained, "drain", 0)
         self.run_schedules({faulty: [self.draw_fault(faulty, TRANSIENT_FAULTS, 1) for _ in range(3)]})
         self.cancel_drain(drained)
@@ -196,27 +200,31 @@ class FaultInjector:
     def swap_roles(self) -> None:
         """Starts and cancels drains. Each comparison logs an entry, which abandons a fragmented write."""
         for node in self.random.sample(self.cluster.servers, 3):
-            if self.cluster.run_admin("drain", node.address, "--no-wait").returncode == 0:
+            if self.cluster.try_admin("drain", node.address, "--no-wait").returncode == 0:
                 self.log_fault(node, "drain", 0)
-            self.cluster.run_admin("verify")
-            assert self.cluster.run_admin("drain", node.address, "--cancel").returncode == 0
+            self.cluster.try_admin("verify")
+            self.cluster.run_admin("drain", node.address, "--cancel")
             self.run_schedules({node: [self.draw_fault(node, ("terminate",), 0.5)]})
-            wait_until(self.cluster.is_healthy, "a healthy cluster")
+            self.cluster.wait_until_healthy()
 
     def repair_damaged_tables(self) -> None:
         """Restarts a server with damaged tables as a supervisor does, while another one fails."""
         start, (damaged, faulty) = get_time(), self.random.sample(self.cluster.servers, 2)
         self.log_fault(damaged, "damage-tables", 0)
-        damaged.damage_tables()
+        damage_tables(damaged)
         with ThreadPoolExecutor(2) as executor:
-            executor.submit(self.cluster.run_admin, "verify")  # Reads every table.
+            executor.submit(self.cluster.try_admin, "verify")  # Reads every table.
             schedule = [self.draw_fault(faulty, TRANSIENT_FAULTS, 1) for _ in range(3)]
             faults = executor.submit(self.inject_faults, faulty, schedule)
             faults.add_done_callback(
                 lambda _: self.history.multiple_fault_intervals.append((start, get_time()))
             )
             for marker in ("damaged", "released"):
-                damaged.wait_for_marker(marker)
+                assert damaged.has_exited(TIMEOUT_SECONDS), f"{damaged.name} has not exited"
+                damaged.wait_for_exit()
+                assert (damaged.directory / "log" / marker).exists(), (
+                    f"{damaged.name} left no marker {marker}"
+                )
                 damaged.start_process()
             faults.result()
 
@@ -241,7 +249,7 @@ class FaultInjector:
             self.upgrade_nodes(1 if kind == "upgrade-one" else len(self.cluster.nodes))
         elif kind == "upgrade-killed":
             for node in self.cluster.nodes:
-                node.upgrade_executable()
+                node.command[0] = os.environ["RUSHKV_UPGRADE"]
             self.restart_all_nodes(has_disk_faults=False)
         elif kind == "drain":
             self.drain_server()

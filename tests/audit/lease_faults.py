@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
 from checker import Operation
-from cluster import Node
-from dev_cluster import wait_until
+from dev_cluster import Node
 from faults import FaultInjector
+from machine import Machine
 from recorder import Client, get_time
 
 MAX_PROBE_COUNT = 4
@@ -25,7 +25,7 @@ class StaleReadProbe(contextlib.ExitStack):
     def __init__(self, injector: FaultInjector) -> None:
         super().__init__()
         cluster, self.injector, self.recorder = injector.cluster, injector, injector.recorder
-        wait_until(cluster.is_healthy, "a healthy cluster")
+        cluster.wait_until_healthy()
         partitions = cluster.fetch_partitions()
         self.primary: Node = cluster.list_members(injector.random.choice(partitions))[0]
         self.targets = [
@@ -88,7 +88,7 @@ def freeze_near_lease_end(injector: FaultInjector) -> None:
 def stop_clocks(injector: FaultInjector, clock_names: tuple[str, ...]) -> None:
     """Pauses a primary as a hypervisor may. It resumes with reads in its sockets, and receives no frame."""
     with StaleReadProbe(injector) as probe:
-        machine = probe.primary.machine
+        machine = Machine(probe.primary)
         with probe.isolate_primary(), injector.apply_fault(probe.primary, "freeze"):
             injector.log_fault(probe.primary, f"stop {' and '.join(clock_names)} clock", 0)
             with machine.drift_clocks(clock_names, -100):
@@ -101,9 +101,9 @@ def drift_clocks(injector: FaultInjector, clock_names: tuple[str, ...], primary_
     """Isolates a primary whose clocks are slow, while the monotonic clocks of the other servers are 10% fast."""
     with StaleReadProbe(injector) as probe, contextlib.ExitStack() as stack:
         for server in (each for each in injector.cluster.servers if each is not probe.primary):
-            stack.enter_context(server.machine.drift_clocks(("monotonic",), 10))
-        stack.callback(probe.primary.machine.correct_wall_clock)
+            stack.enter_context(Machine(server).drift_clocks(("monotonic",), 10))
+        stack.callback(Machine(probe.primary).correct_wall_clock)
         injector.log_fault(probe.primary, "drift", 0)
-        with probe.isolate_primary(), probe.primary.machine.drift_clocks(clock_names, primary_drift_percent):
+        with probe.isolate_primary(), Machine(probe.primary).drift_clocks(clock_names, primary_drift_percent):
             probe.start_requests()
             probe.wait_for_writes()

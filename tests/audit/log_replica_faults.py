@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from checker import MAX_OUTAGE_SECONDS
-from cluster import Node
-from dev_cluster import wait_until
+from dev_cluster import Node
 from faults import DISK_FAULTS, FaultInjector
+from machine import Machine
 from manager_faults import erase_managers, recover_managers
 from recorder import IMPORTED_HASH_KEY, Client, get_time
 
@@ -32,8 +32,8 @@ def start_loss(injector: FaultInjector) -> Iterator[Loss]:
     nodes = injector.random.sample(cluster.list_members(cluster.fetch_partitions()[partition]), 2)
     with contextlib.ExitStack() as first, contextlib.ExitStack() as second, contextlib.ExitStack() as stall:
         for server in cluster.servers:
-            server.machine.set_imports_stalled(True)
-            stall.callback(server.machine.set_imports_stalled, False)
+            Machine(server).set_imports_stalled(True)
+            stall.callback(Machine(server).set_imports_stalled, False)
         first.enter_context(injector.apply_fault(nodes[0], injector.random.choice(LOSS_FAULTS)))
         time.sleep(
             injector.random.choice((0, injector.random.uniform(0, 0.1), injector.random.uniform(0, 2)))
@@ -103,7 +103,7 @@ def lose_primary_of_log_replica(injector: FaultInjector) -> None:
                 resume_with_former_members(injector, loss)
             end_faults(injector, [*loss.member_faults, loss.import_stall, primary_fault])
     injector.history.multiple_fault_intervals.append((start, get_time()))
-    wait_until(injector.cluster.is_healthy, "a healthy cluster")
+    injector.cluster.wait_until_healthy()
 
 
 def resume_with_former_members(injector: FaultInjector, loss: Loss) -> None:

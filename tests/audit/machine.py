@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from dev_cluster import Node
+
 CLOCK_IDS = {"monotonic": time.CLOCK_BOOTTIME, "wall": time.CLOCK_REALTIME}
 
 
@@ -31,8 +33,8 @@ def build_library(directory: Path) -> Path:
 
 
 class Machine:
-    def __init__(self, fault_path: Path) -> None:
-        with open(f"{fault_path}.machine", "r+b") as file:
+    def __init__(self, node: Node) -> None:
+        with open(f"{node.fault_path}.machine", "r+b") as file:
             self.control = Control.from_buffer(mmap.mmap(file.fileno(), 0))
 
     def set_imports_stalled(self, is_stalled: bool) -> None:

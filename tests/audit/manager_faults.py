@@ -4,8 +4,9 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, Node
-from dev_cluster import wait_until
+from cluster import Cluster
+from dev_cluster import Node, wait_until
+from disk_faults import change_disk, get_old_directory
 from faults import TRANSIENT_FAULTS, FaultInjector
 from recorder import get_time
 
@@ -15,7 +16,7 @@ def move_manager(cluster: Cluster, manager: Node) -> str:
     old_address, manager.address = manager.address, cluster.spare_manager_address
     cluster.spare_manager_address = old_address
     # A manager refuses a directory from another address, so no roll-back may restore this one.
-    shutil.rmtree(manager.directory.with_suffix(".old"), ignore_errors=True)
+    shutil.rmtree(get_old_directory(manager), ignore_errors=True)
     for node in cluster.nodes:
         node.command = [argument.replace(old_address, manager.address) for argument in node.command]
     return old_address
@@ -29,8 +30,8 @@ def replace_manager(injector: FaultInjector, manager: Node, has_new_address: boo
         injector.log_fault(manager, "move", 0)
 
         def is_removed() -> bool:
-            cluster.run_admin("remove", old_address)
-            status = cluster.run_admin("status")
+            cluster.try_admin("remove", old_address)
+            status = cluster.try_admin("status")
             return status.returncode == 0 and f"{old_address} " not in status.stdout.partition("Load")[0]
 
         wait_until(is_removed, f"the removal of the manager at {old_address}")
@@ -46,7 +47,7 @@ def replace_managers(injector: FaultInjector) -> None:
             faults = executor.submit(injector.inject_faults, server, schedule)
             replace_manager(injector, manager, random.random() < 0.5)
             faults.result()
-        wait_until(cluster.is_healthy, "a healthy cluster")
+        cluster.wait_until_healthy()
 
 
 def erase_managers(injector: FaultInjector) -> None:
@@ -55,17 +56,17 @@ def erase_managers(injector: FaultInjector) -> None:
     erased_count = injector.random.choice((len(managers) // 2 + 1, len(managers)))
     erased_managers = injector.random.sample(managers, erased_count)
     for manager in erased_managers:
-        manager.kill_process()
+        manager.kill_if_running()
     for manager in erased_managers:
         injector.log_fault(manager, "wipe", 0)
-        manager.change_disk("wipe")
+        change_disk(manager, "wipe")
         manager.start_process()
     injector.situation_counts[f"rebuild with {len(managers) - erased_count} surviving managers"] += 1
 
 
 def recover_managers(cluster: Cluster) -> None:
     def try_rebuild() -> bool:
-        result = cluster.run_admin("recover", "--managers")
+        result = cluster.try_admin("recover", "--managers")
         print(f"{get_time():.3f} operator: {(result.stdout + result.stderr).strip()}", flush=True)
         return result.returncode == 0
 

@@ -1,13 +1,10 @@
 """Reads from a former primary whose clocks are faulty. Each documented limit is a control that must fail."""
 
-import tempfile
 import unittest
 from collections.abc import Callable
-from pathlib import Path
 
 from checker import check_history
 from cluster import Cluster
-from dev_cluster import find_base_port
 from faults import FaultInjector
 from lease_faults import drift_clocks, stop_clocks
 from recorder import Recorder
@@ -22,9 +19,8 @@ Episode = Callable[[FaultInjector], None]
 
 class LeaseTest(unittest.TestCase):
     def start_cluster(self, lease_milliseconds: int) -> None:
-        directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-audit-")))
-        options = ["--servers=3", "--partitions=4", f"--server-option=lease-period={lease_milliseconds}"]
-        self.cluster = self.enterContext(Cluster(directory, find_base_port(3), options))
+        options = [f"--server-option=lease-period={lease_milliseconds}"]
+        self.cluster = self.enterContext(Cluster(3, 4, options))
         self.recorder = Recorder(4, 0)
         self.injector = FaultInjector(self.cluster, self.recorder, 0)
 

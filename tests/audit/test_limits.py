@@ -1,14 +1,12 @@
 """Tries the documented limits, errors and permissions against a server and against the proxy."""
 
-import os
-import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 from typing import Any
 
 from connection import Command, Connection, ErrorReply
-from dev_cluster import find_base_port, run_subcommand
+from dev_cluster import DevCluster, run_credentials
 
 KIB, MIB = 1 << 10, 1 << 20
 USERS = {"reader": ["--role=read-only"], "tenant": ["--role=read-write", "--key-prefix={t}own"]}
@@ -16,29 +14,21 @@ USERS = {"reader": ["--role=read-only"], "tenant": ["--role=read-write", "--key-
 
 class LimitTest(unittest.TestCase):
     secrets: Path
-    base_port: int
+    server: str
     proxy: str
 
     @classmethod
     def setUpClass(cls) -> None:
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="rushkv-audit-")))
-        cls.secrets, cls.base_port = directory / "secrets", find_base_port(3)
-        commands = [["create", str(cls.secrets), "--plaintext"]]
-        commands += [["add-user", str(cls.secrets), name, *options] for name, options in USERS.items()]
-        for command in commands:
-            subprocess.run([os.environ["RUSHKV"], "credentials", *command], check=True, capture_output=True)
-        options = [
-            f"--data-dir={directory}/data",
-            f"--base-port={cls.base_port}",
-            f"--credentials={cls.secrets}",
-            # These clients follow no redirect. On a busy machine, a reply of 64 MiB takes over 120 ms.
-            "--server-option=min-eviction-timeout=5000",
-            "--server-option=max-eviction-timeout=5000",
-        ]
-        cls.enterClassContext(run_subcommand("dev", "--json", "--servers=3", "--partitions=1", *options))
-        cls.proxy = f"127.0.0.1:{cls.base_port + 200}"
-        options = [f"--address=127.0.0.1:{cls.base_port}", f"--credentials={cls.secrets}/node", "--plaintext"]
-        cls.enterClassContext(run_subcommand("proxy", f"--listen={cls.proxy}", *options))
+        cls.secrets = directory / "secrets"
+        run_credentials("create", cls.secrets, "--plaintext")
+        for name, options in USERS.items():
+            run_credentials("add-user", cls.secrets, name, *options)
+        # These clients follow no redirect. On a busy machine, a reply of 64 MiB takes over 120 ms.
+        options = [f"--server-option={bound}-eviction-timeout=5000" for bound in ("min", "max")]
+        cluster = DevCluster(3, 1, options, is_secure=True, data_directory=directory / "data")
+        cls.server = cls.enterClassContext(cluster).servers[0].address
+        cls.proxy = cls.enterClassContext(cluster.run_proxy("--plaintext")).address
 
     def connect_user(self, address: str, user: str | None) -> Connection:
         connection = Connection(address)
@@ -50,7 +40,7 @@ class LimitTest(unittest.TestCase):
 
     def connect_endpoints(self, user: str | None) -> list[Connection]:
         """Returns connections to the primary of the only partition and to the proxy."""
-        server = self.connect_user(f"127.0.0.1:{self.base_port}", "admin")
+        server = self.connect_user(self.server, "admin")
         port = server.execute_command("CLUSTER", "SLOTS")[0][2][1]
         return [self.connect_user(address, user) for address in (f"127.0.0.1:{port}", self.proxy)]
 

@@ -1,14 +1,11 @@
 """Loses two members of a partition whose copy cannot complete, and then the third."""
 
-import tempfile
 import unittest
 from contextlib import closing
-from pathlib import Path
 
 from checker import check_history
 from cluster import Cluster
 from connection import Connection
-from dev_cluster import find_base_port, wait_until
 from faults import FaultInjector
 from log_replica_faults import (
     find_primary_and_log_replica,
@@ -23,16 +20,14 @@ MAX_TRIAL_COUNT = 10
 
 class LogReplicaTest(unittest.TestCase):
     def test_writes_on_a_log_replica_survive_the_loss_of_the_primary_and_its_disk(self) -> None:
-        directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-audit-")))
         # With more memory, the primary would retain its whole log, and a new member would need no snapshot.
-        options = ["--servers=4", "--partitions=1", "--memory=128MiB"]
-        cluster = self.enterContext(Cluster(directory, find_base_port(4), options))
+        cluster = self.enterContext(Cluster(4, 1, ["--memory=128MiB"]))
         recorder = Recorder(1, 0)
         injector = FaultInjector(cluster, recorder, 0)
         load_constants(self.enterContext(closing(Connection(cluster.proxy))), IMPORTED_KEYS)
 
         def try_lose_three_members() -> bool:
-            wait_until(cluster.is_healthy, "a healthy cluster")
+            cluster.wait_until_healthy()
             with start_loss(injector) as loss:
                 if loss.has_survivors:
                     write_to_imported_partition(injector)

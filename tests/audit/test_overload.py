@@ -1,16 +1,13 @@
 """Overloads a partition through the proxy, and checks that no write that was shed is applied."""
 
-import tempfile
 import time
 import unittest
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
-from pathlib import Path
 
 from checker import check_log
 from cluster import Cluster
 from connection import Connection
-from dev_cluster import find_base_port
 from recorder import Client, Recorder, fetch_log, load_large_collections
 
 HASH_KEY = "collection-renamed"
@@ -21,14 +18,13 @@ MIN_SHED_COUNT = 10
 
 class OverloadTest(unittest.TestCase):
     def test_shed_writes_are_not_applied(self) -> None:
-        directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-audit-")))
-        cluster = self.enterContext(Cluster(directory, find_base_port(3), ["--servers=3", "--partitions=1"]))
+        cluster = self.enterContext(Cluster(3, 1))
         proxy, recorder = self.enterContext(closing(Connection(cluster.proxy))), Recorder(1, 0)
         operations = recorder.history.operations
         load_large_collections(proxy)
         # Each large write needs several log syncs, so this limits their rate on any machine.
         for server in cluster.servers:
-            server.directory.with_suffix(".faults").write_text("delay-disk 10\n")
+            server.set_fault("delay-disk 10")
 
         def send_request(token: str) -> None:
             with closing(Client("proxy", [cluster.proxy], 60, 0)) as client:

@@ -22,9 +22,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from dev_cluster import DevCluster, run_subcommand, wait_until
+from dev_cluster import DevCluster, Node, wait_until
 from redis import Redis
-from redis.crc import key_slot
 
 PROGRAMS = {
     "redis-py": [sys.executable, "redis_py.py"],
@@ -114,26 +113,25 @@ class StockClientTest(unittest.TestCase):
         for future in futures:
             future.result()
 
-    def check_failover(self, inject_fault: Callable[[str], contextlib.AbstractContextManager[None]]) -> None:
+    def check_failover(self, inject_fault: Callable[[Node], contextlib.AbstractContextManager[None]]) -> None:
         # With one hash key, no redirect from another server tells a client about the new primary.
-        partition = key_slot(b"user") * self.cluster.partition_count // 16384
         with self.run_loads(["user"]) as wait_for_progress:
-            with inject_fault(self.cluster.fetch_status()["partitions"][partition]["primary"]):
+            with inject_fault(self.cluster.fetch_primary("user")):
                 wait_for_progress()
             self.cluster.wait_until_healthy()
         self.assertGreater(self.cluster.fetch_status()["counters"]["failovers"], 0)
 
     def test_killed_primary(self) -> None:
-        self.check_failover(self.cluster.kill_server)
+        self.check_failover(Node.keep_stopped)
 
     def test_frozen_primary(self) -> None:
-        self.check_failover(self.cluster.freeze_server)
+        self.check_failover(Node.keep_frozen)
 
     def test_rolling_restart(self) -> None:
         with self.run_loads([f"user{index}" for index in range(32)]) as wait_for_progress:
-            for address in self.cluster.servers:
-                self.cluster.stop_server(address, signal.SIGTERM)
-                self.cluster.start_server(address)
+            for server in self.cluster.servers:
+                server.stop_process(signal.SIGTERM)
+                server.start_process()
                 self.cluster.wait_until_healthy()
                 wait_for_progress()
         self.assertEqual({load.name: load.errors for load in self.loads if load.errors}, {})
@@ -164,27 +162,27 @@ class StockClientTest(unittest.TestCase):
         execute_line("scan start")
         self.assertEqual(execute_line("scan finish"), expected)
 
-    def wait_for_primaries(self, address: str, is_primary: bool) -> None:
+    def wait_for_primaries(self, server: Node, is_primary: bool) -> None:
         def is_reached() -> bool:
             partitions = self.cluster.fetch_status()["partitions"]
-            return any(partition["primary"] == address for partition in partitions) == is_primary
+            return any(partition["primary"] == server.address for partition in partitions) == is_primary
 
-        wait_until(is_reached, f"a change of the primaries of {address}")
+        wait_until(is_reached, f"a change of the primaries of {server.name}")
 
     def test_scan_during_a_failover(self) -> None:
         def pause_server() -> None:
-            address = list(self.cluster.servers)[-1]
-            with self.cluster.freeze_server(address):
-                self.wait_for_primaries(address, False)
+            server = self.cluster.servers[-1]
+            with server.keep_frozen():
+                self.wait_for_primaries(server, False)
 
         self.check_scans({name: self.start_program(name) for name in PROGRAMS}, pause_server)
 
     def test_scan_with_a_slot_map_that_lacks_a_server(self) -> None:
-        address = list(self.cluster.servers)[-1]
-        with self.cluster.kill_server(address):
-            self.wait_for_primaries(address, False)
+        server = self.cluster.servers[-1]
+        with server.keep_stopped():
+            self.wait_for_primaries(server, False)
             processes = {name: self.start_program(name) for name in PROGRAMS}
-        self.check_scans(processes, lambda: self.wait_for_primaries(address, True))
+        self.check_scans(processes, lambda: self.wait_for_primaries(server, True))
 
 
 class LateWriteTest(unittest.TestCase):
@@ -205,8 +203,7 @@ class LateWriteTest(unittest.TestCase):
             return process.stdout.readline().strip()
 
         self.assertEqual(execute_line("GET session"), "null")
-        partition = key_slot(b"session") * cluster.partition_count // 16384
-        with cluster.freeze_server(cluster.fetch_status()["partitions"][partition]["primary"]):
+        with cluster.fetch_primary("session").keep_frozen():
             wait_until(lambda: execute_line("SET session token") == "OK", "a successful SET")
             self.assertEqual(execute_line("DEL session"), "1")
             time.sleep(extra_freeze_seconds)
@@ -224,10 +221,7 @@ class LateWriteTest(unittest.TestCase):
 class ProxyClientTest(unittest.TestCase):
     def test_default_settings_through_a_frozen_primary(self) -> None:
         cluster = self.enterContext(DevCluster(server_count=4))
-        line = self.enterContext(
-            run_subcommand("proxy", "--listen=127.0.0.1:0", f"--address={cluster.address}")
-        )
-        port, increment_count = line.strip().rsplit(":", 1)[1], 20_000
+        port, increment_count = self.enterContext(cluster.run_proxy()).address.split(":")[1], 20_000
         client = self.enterContext(Redis(host="127.0.0.1", port=int(port)))
         pipeline = client.pipeline(transaction=False)
         for _ in range(increment_count):
@@ -237,9 +231,7 @@ class ProxyClientTest(unittest.TestCase):
             ["node", "node/standalone.mjs", port, str(increment_count)],
             ["valkey-cli", "-p", port, "--pipe"],
         ]
-        partition = key_slot(b"user") * cluster.partition_count // 16384
-        primary = cluster.fetch_status()["partitions"][partition]["primary"]
-        with ThreadPoolExecutor() as executor, cluster.freeze_server(primary):
+        with ThreadPoolExecutor() as executor, cluster.fetch_primary("user").keep_frozen():
             runs = [
                 executor.submit(subprocess.check_output, each, input=commands, text=True) for each in programs
             ]
@@ -251,9 +243,8 @@ class ProxyClientTest(unittest.TestCase):
 
     def test_half_closed_tls_connection_gets_all_replies(self) -> None:
         cluster = self.enterContext(DevCluster(is_secure=True))
-        options = [f"--address={cluster.address}", f"--credentials={cluster.secrets}/node"]
-        line = self.enterContext(run_subcommand("proxy", "--listen=127.0.0.1:0", *options))
-        connection = socket.create_connection(("127.0.0.1", int(line.rsplit(":", 1)[1])), timeout=90)
+        host, port = self.enterContext(cluster.run_proxy()).address.split(":")
+        connection = socket.create_connection((host, int(port)), timeout=90)
         context = ssl.create_default_context(cafile=cluster.secrets / "node/ca.pem")
         stream = self.enterContext(context.wrap_socket(connection, server_hostname="127.0.0.1"))
         password = (cluster.secrets / "clients/default/password").read_text().strip()
@@ -269,7 +260,7 @@ class ProxyClientTest(unittest.TestCase):
 class TlsVersionTest(unittest.TestCase):
     def test_documented_versions_are_accepted(self) -> None:
         cluster = self.enterContext(DevCluster(is_secure=True))
-        host, port = next(iter(cluster.servers)).split(":")
+        host, port = cluster.servers[0].address.split(":")
         for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
             context = ssl.create_default_context(cafile=cluster.secrets / "node/ca.pem")
             context.minimum_version = context.maximum_version = version
@@ -285,7 +276,7 @@ class ValkeyToolTest(unittest.TestCase):
         cluster = self.enterContext(DevCluster())
         # The `--cluster` commands visit the servers in turn, and would miss a partition that moves.
         cluster.run_admin("balance", "pause")
-        address = next(iter(cluster.servers))
+        address = cluster.servers[0].address
         host, port = address.split(":")
 
         def run_tool(tool: str, *arguments: str) -> str:

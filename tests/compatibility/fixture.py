@@ -1,23 +1,21 @@
 """Creates a fixture: the files of a SIGKILLed cluster, its credentials, a backup, and the expected contents.
 
-Usage, with the executable of a release:  RUSHKV=PATH PYTHONPATH=.. python3 fixture.py NAME.tar.xz
+Usage, with the executable of a release:  RUSHKV=PATH PYTHONPATH=../../benchmarks python3 fixture.py NAME.tar.xz
 """
 
 import contextlib
 import fcntl
 import json
-import os
 import signal
-import subprocess
 import sys
 import tarfile
 import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any
 
-from dev_cluster import DevCluster, wait_until
+from dev_cluster import DevCluster, run_credentials, wait_until
 from redis import RedisCluster
 
 # The managers store every node's address, so a fixture opens only on the ports on which it was created.
@@ -43,17 +41,12 @@ class FixtureCluster(DevCluster):
     """Creates or reopens the cluster in `directory`."""
 
     def __init__(self, directory: Path) -> None:
-        super().__init__(server_count=4, partition_count=8, is_secure=True)
-        self.directory, self.secrets = directory, directory / "secrets"
-
-    def __enter__(self) -> Self:
-        self.start_nodes(BASE_PORT)
-        return self
+        super().__init__(4, 8, is_secure=True, data_directory=directory / "data", base_port=BASE_PORT)
 
     def connect_client(self, username: str = "admin") -> Any:
         password = (self.secrets / "clients" / username / "password").read_text().strip()
         client = RedisCluster("127.0.0.1", BASE_PORT, username=username, password=password, protocol=2)
-        self.callback(client.close)
+        self.stack.callback(client.close)
         return client
 
 
@@ -111,25 +104,24 @@ def change_keys(client: Any, prefix: str) -> None:
 
 def populate_cluster(cluster: FixtureCluster) -> dict[str, Any]:
     def list_tables() -> set[Path]:
-        return set(cluster.directory.glob("data/server-*/engine/*.sst"))
+        return set(cluster.directory.glob("server-*/engine/*.sst"))
 
-    with cluster.kill_server(next(iter(cluster.servers))):
+    with cluster.servers[0].keep_stopped():
         wait_until(lambda: cluster.fetch_status()["counters"]["failovers"] > 0, "a failover")
     cluster.wait_until_healthy()
     client = cluster.connect_client()
     once_commands = write_keys(client, "table")
     backup_contents = read_contents(client)
-    cluster.run_admin("backup", str(cluster.directory / "backup"))
+    cluster.run_admin("backup", cluster.directory.with_name("backup"))
     time.sleep(22)  # The longest checkpoint interval is 20 s.
     tables = list_tables()
     assert len({table.parent for table in tables}) == cluster.server_count, "a server has no table"
     once_commands += write_keys(client, "log")
     change_keys(client, "table")
     contents = read_contents(client)
-    pids = [node["pid"] for node in (*cluster.servers.values(), *cluster.managers.values())]
     for stop_signal in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in pids:
-            os.kill(pid, stop_signal)
+        for node in cluster.nodes:
+            node.send_signal(stop_signal)
     assert list_tables() == tables, "a checkpoint has applied the log tail; run this script again"
     return {
         "time_seconds": int(time.time()) + 1,
@@ -143,11 +135,8 @@ def create_fixture(output_path: Path) -> None:
     with lock_ports(), tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         secrets = str(directory / "secrets")
-        for arguments in (
-            ["create", secrets, "--plaintext"],
-            ["add-user", secrets, "reader", "--role=read-only", "--key-prefix=table:"],
-        ):
-            subprocess.run([os.environ["RUSHKV"], "credentials", *arguments], check=True)
+        run_credentials("create", secrets, "--plaintext")
+        run_credentials("add-user", secrets, "reader", "--role=read-only", "--key-prefix=table:")
         with FixtureCluster(directory) as cluster:
             (directory / "expected.json").write_text(json.dumps(populate_cluster(cluster)))
         # These files hold paths of this machine, and no node reads them.

@@ -63,13 +63,13 @@ class StoredDataTest(unittest.TestCase):
                 self.assertEqual(reader.get("table:0"), b"1")
                 self.assertRaises(NoPermissionError, reader.get, "log:0")
                 self.assertRaises(NoPermissionError, reader.incr, "table:0")
-                for node in cluster.servers.values():
-                    os.kill(node["pid"], signal.SIGKILL)
+                for node in cluster.servers:
+                    node.send_signal(signal.SIGKILL)
 
     def test_backup_restores(self) -> None:
         cluster = self.enterContext(DevCluster())
         cluster.run_admin("restore", str(self.directory / "backup"))
-        host, port = next(iter(cluster.servers)).split(":")
+        host, port = cluster.servers[0].address.split(":")
         with RedisCluster(host, int(port), protocol=2) as client:
             self.assert_contents(client, self.expected["backup_contents"], ["type", "value", "expires_at"])
 

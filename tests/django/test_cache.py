@@ -2,15 +2,14 @@
 
 import unittest
 
-from dev_cluster import DevCluster, run_subcommand
+from dev_cluster import DevCluster
 from django.core.cache.backends.redis import RedisCache  # type: ignore[import-untyped]
 
 
 class CacheBackendTest(unittest.TestCase):
     def setUp(self) -> None:
-        addresses = ["--listen=127.0.0.1:0", f"--address={self.enterContext(DevCluster()).address}"]
-        line = self.enterContext(run_subcommand("proxy", "--allow-non-atomic", *addresses))
-        self.cache = RedisCache(f"redis://{line.split()[-1]}", {})
+        proxy = self.enterContext(self.enterContext(DevCluster()).run_proxy("--allow-non-atomic"))
+        self.cache = RedisCache(f"redis://{proxy.address}", {})
 
     def test_every_cache_operation(self) -> None:
         cache = self.cache

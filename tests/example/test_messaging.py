@@ -11,7 +11,7 @@ from dev_cluster import DevCluster, wait_until
 
 class MessagingTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.address = next(iter(self.enterContext(DevCluster()).servers))
+        self.address = self.enterContext(DevCluster()).servers[0].address
 
     def test_demonstration_output(self) -> None:
         output = subprocess.check_output([sys.executable, messaging.__file__, self.address], text=True)

@@ -12,13 +12,12 @@ from collections.abc import Callable
 from typing import Any
 
 import limits
-from dev_cluster import DevCluster, run_subcommand, wait_until
+from dev_cluster import DevCluster, Node, wait_until
 from huey import Huey  # type: ignore[import-untyped]
 from huey.storage import RedisStorage  # type: ignore[import-untyped]
 from redis import Redis
 from redis.backoff import ConstantBackoff
 from redis.cluster import ClusterNode, RedisCluster
-from redis.crc import key_slot
 from redis.retry import Retry
 
 TTL_SECONDS = 600
@@ -114,28 +113,24 @@ class LibraryTest(unittest.TestCase):
 
         return run_round
 
-    def find_primary(self) -> Any:
-        partition = key_slot(b"app") * self.cluster.partition_count // 16384
-        return self.cluster.fetch_status()["partitions"][partition]["primary"]
-
-    def check_rounds(self, rounds: list[Callable[[int], None]], script_caches: list[str]) -> None:
+    def check_rounds(self, rounds: list[Callable[[int], None]], script_caches: list[Node]) -> None:
         def run_rounds(round_count: int) -> None:
             for run_round in rounds:
                 run_round(round_count)
 
         run_rounds(1)
-        primary = self.find_primary()
-        with self.cluster.kill_server(primary):
-            wait_until(lambda: self.find_primary() != primary, "a failover")
+        primary = self.cluster.fetch_primary("app")
+        with primary.keep_stopped():
+            wait_until(lambda: self.cluster.fetch_primary("app") != primary, "a failover")
             run_rounds(2)
         self.cluster.wait_until_healthy()
-        for address in script_caches:
-            with connect_server(address) as connection:
+        for node in script_caches:
+            with connect_server(node.address) as connection:
                 connection.script_flush()
         run_rounds(3)
 
     def test_cluster_clients(self) -> None:
-        seeds = [address.split(":") for address in self.cluster.servers]
+        seeds = [server.address.split(":") for server in self.cluster.servers]
         retry = Retry(ConstantBackoff(0.1), 100)
         client = RedisCluster(
             startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds], retry=retry
@@ -146,21 +141,18 @@ class LibraryTest(unittest.TestCase):
             self.start_job_queue(client),
             self.start_node_libraries("cluster", self.cluster.address),
         ]
-        self.check_rounds(rounds, list(self.cluster.servers))
+        self.check_rounds(rounds, self.cluster.servers)
 
     def test_standalone_clients_through_the_proxy(self) -> None:
-        line = self.enterContext(
-            run_subcommand("proxy", "--listen=127.0.0.1:0", f"--address={self.cluster.address}")
-        )
-        address = line.split()[-1]
-        client = connect_server(address)
+        proxy = self.enterContext(self.cluster.run_proxy())
+        client = connect_server(proxy.address)
         rounds = [
             self.start_lock(client),
-            self.start_limits(f"redis://{address}"),
+            self.start_limits(f"redis://{proxy.address}"),
             self.start_job_queue(client),
-            self.start_node_libraries("standalone", address),
+            self.start_node_libraries("standalone", proxy.address),
         ]
-        self.check_rounds(rounds, [*self.cluster.servers, address])
+        self.check_rounds(rounds, [*self.cluster.servers, proxy])
 
 
 if __name__ == "__main__":

@@ -8,13 +8,12 @@ import signal
 import subprocess
 import time
 import unittest
-import urllib.error
-import urllib.request
 from pathlib import Path
 from typing import Any
 
+import dev_cluster
 import redis
-from dev_cluster import TIMEOUT_SECONDS, DevCluster, run_subcommand, wait_until
+from dev_cluster import TIMEOUT_SECONDS, DevCluster, Node, run_credentials, wait_until
 from test_rules import REPOSITORY, RULES_PATH, list_dashboard_queries
 
 RELEASED_SERVER_METRICS = [
@@ -36,24 +35,9 @@ RELEASED_SERVER_METRICS = [
 ]
 
 
-def fetch_path(node: Any, path: str) -> tuple[int, str]:
-    try:
-        with urllib.request.urlopen(f"http://{node['metrics_address']}{path}") as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as error:
-        error.close()
-        return error.code, ""
-
-
-def fetch_metrics(*nodes: Any) -> dict[str, float]:
-    """Returns the sum of each series over `nodes`, without the prefix of its name."""
-    totals: dict[str, float] = {}
-    for node in nodes:
-        for series, value in re.findall(
-            r"^rushkv_(\S+) (\S+)$", fetch_path(node, "/metrics")[1], re.MULTILINE
-        ):
-            totals[series] = totals.get(series, 0) + float(value)
-    return totals
+def fetch_metrics(*nodes: Node) -> dict[str, float]:
+    """Returns only the series that exist, so that a lookup of another one fails."""
+    return dict(dev_cluster.fetch_metrics(nodes))
 
 
 def connect_server(address: str) -> redis.Redis:
@@ -63,17 +47,15 @@ def connect_server(address: str) -> redis.Redis:
 class ClusterTest(unittest.TestCase):
     def test_metrics_cover_the_release_the_alerts_the_dashboard_and_the_docs(self) -> None:
         cluster = self.enterContext(DevCluster())
-        servers, managers = list(cluster.servers.values()), list(cluster.managers.values())
+        servers, managers = cluster.servers, cluster.managers
         # No node uses the monitoring port of a further server.
-        host, _, port = servers[-1]["metrics_address"].partition(":")
-        proxy = {"metrics_address": f"{host}:{int(port) + 1}"}
-        options = [f"--address={cluster.address}", f"--metrics-listen={proxy['metrics_address']}"]
-        proxy_address = self.enterContext(run_subcommand("proxy", "--listen=127.0.0.1:0", *options)).split()[
-            -1
-        ]
-        connection = self.enterContext(connect_server(proxy_address))
+        host, _, port = servers[-1].metrics_address.partition(":")
+        metrics_address = f"{host}:{int(port) + 1}"
+        proxy = self.enterContext(cluster.run_proxy(f"--metrics-listen={metrics_address}"))
+        proxy.metrics_address = metrics_address
+        connection = self.enterContext(connect_server(proxy.address))
         self.assertEqual([connection.set("key", "1"), connection.get("key")], [True, b"1"])
-        with redis.RedisCluster.from_url(f"redis://{servers[0]['address']}") as direct_connection:
+        with redis.RedisCluster.from_url(f"redis://{servers[0].address}") as direct_connection:
             self.assertIsNone(direct_connection.blpop(["absent"], 0.05))
         wait_until(lambda: "cluster_partitions" in fetch_metrics(*managers), "a manager leader")
         metrics = fetch_metrics(*servers, *managers, proxy)
@@ -92,16 +74,16 @@ class ClusterTest(unittest.TestCase):
         family_names = {name.removesuffix("_count") for name in exported_names} | {"events_total"}
         self.assertEqual(set(re.findall(r"`(\w+)", first_cells)) - family_names, set())
         for node in [*servers, *managers, proxy]:
-            text = fetch_path(node, "/metrics")[1]
+            text = node.fetch_path("/metrics")[1]
             subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 
     def test_pause_and_failover_are_logged_measured_and_explained(self) -> None:
         cluster = self.enterContext(DevCluster())
-        frozen, *others = cluster.servers.values()
-        address, started_at = frozen["address"], time.strftime("%Y-%m-%d %H:%M:%S")
+        frozen, *others = cluster.servers
+        address, started_at = frozen.address, time.strftime("%Y-%m-%d %H:%M:%S")
         connection = self.enterContext(connect_server(address)).connection_pool.get_connection()
         outage_count = 'reconfiguration_outage_seconds_count{change="primary"}'
-        with cluster.freeze_server(address):
+        with frozen.keep_frozen():
             wait_until(lambda: fetch_metrics(*others)[outage_count] > 0, "a measured failover")
             connection.send_command("GET", "key")
         with contextlib.suppress(redis.exceptions.MovedError):
@@ -110,8 +92,9 @@ class ClusterTest(unittest.TestCase):
         self.assertGreater(fetch_metrics(frozen)["pause_seconds_sum"], 0.5)
         self.assertEqual(fetch_metrics(frozen)['slow_requests_total{cause="pause"}'], 1)
         self.assertGreater(fetch_metrics(*others)[outage_count.replace("count", "sum")], 0.01)
-        log_path = Path(frozen["data_dir"] + ".log")
-        wait_until(lambda: "the process was paused" in log_path.read_text(), "a log line about the pause")
+        wait_until(
+            lambda: "the process was paused" in frozen.log_path.read_text(), "a log line about the pause"
+        )
 
         wait_until(lambda: cluster.fetch_status()["healthy"], "the return of the server")
         explanation = json.loads(cluster.run_admin("explain", started_at, "--duration=600", "--json"))
@@ -124,14 +107,13 @@ class ClusterTest(unittest.TestCase):
 
     def test_slow_commit_enters_the_slow_log(self) -> None:
         cluster = self.enterContext(DevCluster())
-        partitions = cluster.fetch_status()["partitions"]
-        key = "{a}" + "k" * 100
-        partition = partitions[redis.crc.key_slot(key.encode()) * len(partitions) // 16384]
-        primary = self.enterContext(connect_server(partition["primary"]))
+        key, primary_node = "{a}" + "k" * 100, cluster.fetch_primary("a")
+        backups = [server for server in cluster.servers if server is not primary_node]
+        primary = self.enterContext(connect_server(primary_node.address))
         primary.set(key, "cached")
         primary.slowlog_reset()
         connection = primary.connection_pool.get_connection()
-        with cluster.freeze_server(partition["backups"][0]), cluster.freeze_server(partition["backups"][1]):
+        with backups[0].keep_frozen(), backups[1].keep_frozen():
             write_count = primary.info()["writes"]
             connection.send_command("SET", key, "value")
             wait_until(lambda: primary.info()["writes"] > write_count, "the execution of the write")
@@ -143,10 +125,10 @@ class ClusterTest(unittest.TestCase):
 
     def test_loss_of_three_servers_and_then_the_managers_is_reported(self) -> None:
         cluster = self.enterContext(DevCluster(server_count=4))
-        (survivor, *victims), managers = cluster.servers.values(), list(cluster.managers.values())
-        self.assertEqual(fetch_path(survivor, "/ready")[0], 200)
+        (survivor, *victims), managers = cluster.servers, cluster.managers
+        self.assertEqual(survivor.fetch_path("/ready")[0], 200)
         for victim in victims:
-            cluster.stop_server(victim["address"], signal.SIGKILL)
+            victim.stop_process()
 
         def is_outage_reported() -> bool:
             metrics = fetch_metrics(survivor, *managers)
@@ -155,13 +137,13 @@ class ClusterTest(unittest.TestCase):
                 and metrics["cluster_single_copy_partitions"] == metrics["replicas"]
                 and metrics['cluster_servers{state="down"}'] == len(victims)
                 and metrics["unavailable_primaries"] > 0
-                and fetch_path(survivor, "/ready")[0] == 503
+                and survivor.fetch_path("/ready")[0] == 503
             )
 
         wait_until(is_outage_reported, "metrics of the outage")
-        self.assertEqual(fetch_path(survivor, "/health")[0], 200)
+        self.assertEqual(survivor.fetch_path("/health")[0], 200)
         for manager in managers:
-            os.kill(manager["pid"], signal.SIGKILL)
+            manager.stop_process()
         command = [os.environ["RUSHKV"], "admin", f"--address={cluster.address}"]
         with subprocess.Popen([*command, "status"], stderr=subprocess.PIPE, text=True) as status:
             self.assertIn("Missing  the managers' events", cluster.run_admin("explain"))
@@ -169,7 +151,7 @@ class ClusterTest(unittest.TestCase):
 
     def test_balance_wait_outlasts_the_stability_period_of_a_failed_server(self) -> None:
         cluster = self.enterContext(DevCluster())
-        address = next(iter(cluster.servers))
+        address = cluster.servers[0].address
 
         def fetch_server() -> Any:
             return next(
@@ -178,7 +160,7 @@ class ClusterTest(unittest.TestCase):
 
         # Each fault doubles the time for which a server must work before it gets primaries again.
         for _ in range(2):
-            with cluster.freeze_server(address):
+            with cluster.servers[0].keep_frozen():
                 wait_until(lambda: fetch_server()["state"] == "down", "the absence of the server")
             wait_until(lambda: fetch_server()["state"] == "up", "the return of the server")
         cluster.run_admin("balance", "wait")
@@ -186,15 +168,10 @@ class ClusterTest(unittest.TestCase):
 
     def test_hangup_reloads_users_and_certificates(self) -> None:
         cluster = self.enterContext(DevCluster(is_secure=True))
-        nodes = [*cluster.servers.values(), *cluster.managers.values()]
-        address, node_directory = nodes[0]["address"], cluster.secrets / "node"
+        nodes = [*cluster.servers, *cluster.managers]
+        address, node_directory = nodes[0].address, cluster.secrets / "node"
         old_authority = cluster.directory / "old.pem"
         old_authority.write_text((node_directory / "ca.pem").read_text())
-
-        def run_credentials(*arguments: object) -> None:
-            subprocess.run(
-                [os.environ["RUSHKV"], "credentials", *map(str, arguments)], check=True, capture_output=True
-            )
 
         def connect_user(name: str, authority: Path) -> Any:
             password = (cluster.secrets / "clients" / name / "password").read_text().strip()
@@ -215,9 +192,9 @@ class ClusterTest(unittest.TestCase):
 
         def reload_credentials(expected_line: str) -> None:
             for node in nodes:
-                log_path = Path(node["data_dir"] + ".log")
+                log_path = node.log_path
                 offset = len(log_path.read_text())
-                os.kill(node["pid"], signal.SIGHUP)
+                node.send_signal(signal.SIGHUP)
                 wait_until(lambda: expected_line in log_path.read_text()[offset:], expected_line)  # noqa: B023
 
         run_credentials("add-user", cluster.secrets, "inbox", "--role=read-write")
@@ -246,7 +223,7 @@ class ClusterTest(unittest.TestCase):
         self.assertRaises(redis.AuthenticationError, connect_user, "default", new_directory / "ca.pem")
         self.assertRaisesRegex(redis.ConnectionError, "CERTIFICATE", connect_user, "inbox", old_authority)
         # A restarted server trusts only the new authority, and is trusted only under it.
-        cluster.stop_server(address, signal.SIGKILL)
-        cluster.start_server(address)
+        nodes[0].stop_process()
+        nodes[0].start_process()
         wait_until(lambda: "incarnation 2" in cluster.run_admin("status"), "the registration of the server")
         cluster.wait_until_healthy()

@@ -8,7 +8,6 @@ import json
 import os
 import re
 import shutil
-import signal
 import ssl
 import subprocess
 import tempfile
@@ -20,7 +19,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from dev_cluster import TIMEOUT_SECONDS, DevCluster, run_subcommand, wait_until
+from dev_cluster import TIMEOUT_SECONDS, DevCluster, run_credentials, run_service, wait_until
 from playwright.sync_api import Page, expect, sync_playwright
 
 MARKUP = "\"'><img src=x onerror=alert(1)><script>alert(2)</script>&amp;"
@@ -127,8 +126,14 @@ class MockCluster:
 
 class StatusPageTest(unittest.TestCase):
     def start_page(self, address: str, *options: str) -> str:
-        arguments = ["status-page", "--listen=127.0.0.1:0", f"--address={address}", *options]
-        return self.enterContext(run_subcommand(*arguments)).split()[-1]
+        command = [
+            os.environ["RUSHKV"],
+            "status-page",
+            "--listen=127.0.0.1:0",
+            f"--address={address}",
+            *options,
+        ]
+        return self.enterContext(run_service(command))[1].split()[-1]
 
     def setUp(self) -> None:
         executable = shutil.which("chromium")
@@ -146,16 +151,16 @@ class StatusPageTest(unittest.TestCase):
         cluster = self.enterContext(DevCluster())
         first, second, third = cluster.servers
         page = self.browser.new_page()
-        page.goto(self.start_page(third))
+        page.goto(self.start_page(third.address))
         expect(page.locator("#health")).to_have_text("Healthy")
         expect(page.locator("#partitions .grid .good")).to_have_count(cluster.partition_count)
         # The page must continue without the only server that it was given.
-        with cluster.kill_server(third):
+        with third.keep_stopped():
             expect(page.locator("#health")).to_have_text("Degraded")
-            expect(page.locator("#servers tbody tr").first).to_contain_text(f"{third}down")
-            expect(page.locator("#events")).to_contain_text(third)
+            expect(page.locator("#servers tbody tr").first).to_contain_text(f"{third.address}down")
+            expect(page.locator("#events")).to_contain_text(third.address)
             self.save_screenshot(page, "degraded")
-            with cluster.kill_server(first), cluster.kill_server(second):
+            with first.keep_stopped(), second.keep_stopped():
                 expect(page.locator("#health")).to_have_text("No status")
         expect(page.locator("#health")).to_have_text("Healthy")
 
@@ -174,23 +179,23 @@ class StatusPageTest(unittest.TestCase):
 
         # Neither an election nor a drain stops a partition.
         leader = cluster.fetch_status()["manager_leader"]
-        os.kill(cluster.managers.pop(leader)["pid"], signal.SIGKILL)
+        cluster.find_node(leader).stop_process()
         wait_until(lambda: fetch_headline() == "Needs attention", "a warning about the manager")
-        cluster.run_admin("drain", "--no-wait", drained)
+        cluster.run_admin("drain", "--no-wait", drained.address)
         wait_until(
             lambda: fetch_headline() and "drained" in cluster.run_admin("status"), "the end of the drain"
         )
         self.assertNotIn("Some partitions are not serving", headlines)
 
-        cluster.stop_server(killed, signal.SIGKILL)
+        killed.stop_process()
         wait_until(lambda: fetch_headline() == "Degraded", "the loss of the server")
         wait_until(lambda: fetch_headline() == "Needs attention", "the repair")
         page = self.browser.new_page()
         page.goto(url)
-        expect(page.locator("#problems")).to_contain_text(f"server {killed} is down")
+        expect(page.locator("#problems")).to_contain_text(f"server {killed.address} is down")
 
-        for manager in cluster.managers.values():
-            os.kill(manager["pid"], signal.SIGKILL)
+        for manager in cluster.managers:
+            manager.kill_if_running()
         page.goto(url)
         expect(page.locator("#health")).to_have_text("No status")
         expect(page.locator("#error")).to_contain_text("no manager has answered")
@@ -200,9 +205,7 @@ class StatusPageTest(unittest.TestCase):
 
     def test_large_cluster_over_https_shows_problems_first_and_markup_as_text(self) -> None:
         secrets = Path(self.enterContext(tempfile.TemporaryDirectory())) / "secrets"
-        subprocess.run(
-            [os.environ["RUSHKV"], "credentials", "create", secrets], check=True, capture_output=True
-        )
+        run_credentials("create", secrets)
         addresses = MockCluster(secrets / "node").addresses
         url = self.start_page(addresses[0], f"--credentials={secrets}/node")
         page = self.browser.new_page(
