@@ -1,6 +1,6 @@
 //! A cluster of local processes, controlled through the `cluster.json` that `rushkv dev` writes.
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
@@ -11,7 +11,8 @@ use rushkv_manager::admin::ClusterStatus;
 use rustix::process::Signal;
 use serde::Deserialize;
 
-use crate::process::Process;
+use crate::node::{NodeDescription, Role};
+use crate::process::{Process, create_child_command};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,37 +52,6 @@ impl Default for ClusterSettings {
     }
 }
 
-/// The kind of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// A storage server.
-    Server,
-    /// A configuration manager.
-    Manager,
-}
-
-/// One entry of `cluster.json`.
-#[derive(Clone, Debug, Deserialize)]
-pub struct NodeDescription {
-    /// `server-N` or `manager-N`.
-    pub name: String,
-    /// The kind of node.
-    pub role: Role,
-    /// The process id of the node's first run.
-    pub pid: u32,
-    /// The client address of a server, or the address of a manager.
-    pub address: String,
-    /// The address by which other nodes know the node.
-    pub peer_address: String,
-    /// The data directory.
-    pub data_dir: PathBuf,
-    /// The file through which disk and link faults are injected.
-    pub fault_file: PathBuf,
-    /// The command line that restarts the node.
-    pub command: Vec<String>,
-}
-
 #[derive(Deserialize)]
 struct ClusterFile {
     nodes: Vec<NodeDescription>,
@@ -114,13 +84,13 @@ impl Cluster {
             fs::remove_file(&cluster_path)?;
         }
         let (base_port, guard) = wait_until(START_TIMEOUT, || reserve_ports(&settings))?;
-        let mut command = create_command(binary, &directory.join("dev.log"))?;
+        let mut command = create_child_command(binary, &directory.join("dev.log"), Signal::TERM)?;
         command.args(["dev", "--faults", "--data-dir"]).arg(&directory).args(&settings.extra_arguments);
         command.arg(format!("--servers={}", settings.server_count));
         command.arg(format!("--managers={}", settings.manager_count));
         command.arg(format!("--partitions={}", settings.partition_count));
         command.arg(format!("--base-port={base_port}"));
-        let supervisor = Process::spawn_command(&mut command, Signal::TERM).context("cannot start `dev`")?;
+        let supervisor = Process::spawn_command(&mut command).context("cannot start `dev`")?;
 
         let deadline = Instant::now() + START_TIMEOUT;
         while !cluster_path.exists() {
@@ -222,9 +192,9 @@ impl Cluster {
             let index = self.get_index(name);
             let node = &mut self.nodes[index];
             ensure!(node.process.is_none(), "{name} is running");
-            let mut command = create_command(&self.binary, &self.directory.join(format!("{name}.log")))?;
+            let mut command = create_child_command(&self.binary, &node.description.log_file, Signal::KILL)?;
             adjust_command(command.args(&node.description.command[1..]));
-            node.process = Some(Process::spawn_command(&mut command, Signal::KILL)?);
+            node.process = Some(Process::spawn_command(&mut command)?);
         }
         Ok(())
     }
@@ -268,7 +238,7 @@ impl Cluster {
     pub fn set_faults(&self, name: &str, rules: &[&str]) -> Result<()> {
         let temporary_path = self.directory.join("faults.tmp");
         fs::write(&temporary_path, rules.join("\n"))?;
-        Ok(fs::rename(temporary_path, &self.get_node(name).fault_file)?)
+        Ok(fs::rename(temporary_path, self.get_node(name).fault_file.as_ref().context("no fault_file")?)?)
     }
 
     /// Returns the command `rushkv SUBCOMMAND --address ALL_SERVERS`.
@@ -300,10 +270,7 @@ impl Cluster {
     /// A crashed node fails the wait at once.
     pub fn wait_until_healthy(&self, timeout: Duration) -> Result<ClusterStatus> {
         wait_until(timeout, || match self.list_crashed_nodes().first() {
-            Some(name) => {
-                let log = read_tail(&self.directory.join(format!("{name}.log")));
-                Ok(Err(anyhow!("{name} crashed:\n{log}")))
-            }
+            Some(name) => Ok(Err(anyhow!("{name} crashed:\n{}", read_tail(&self.get_node(name).log_file)))),
             None => self.fetch_healthy_status().map(Ok),
         })?
     }
@@ -371,14 +338,6 @@ fn reserve_ports(settings: &ClusterSettings) -> Result<(u16, TcpListener)> {
     let mut base_ports =
         shifts.iter().flat_map(|shift| (20_000..31_000).step_by(1000).map(move |port| port + shift));
     base_ports.find_map(reserve_base_port).context("no block of loopback ports from 20000 to 32000 is free")
-}
-
-/// Returns a command whose output is appended to the file at `log_path`.
-fn create_command(binary: &Path, log_path: &Path) -> Result<Command> {
-    let log = File::options().create(true).append(true).open(log_path)?;
-    let mut command = Command::new(binary);
-    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-    Ok(command)
 }
 
 fn read_tail(path: &Path) -> String {

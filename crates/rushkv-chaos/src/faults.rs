@@ -8,7 +8,8 @@ use rushkv_manager::admin::PartitionStatus;
 use rushkv_types::Random;
 use serde::Serialize;
 
-use crate::cluster::{Cluster, Role, wait_until};
+use crate::cluster::{Cluster, wait_until};
+use crate::node::Role;
 use crate::run::HEALING_TIMEOUT;
 
 /// Exceeds the time in which the managers process the last proposals of a server that was just killed.

@@ -7,12 +7,15 @@
 
 mod cluster;
 mod faults;
+mod node;
 mod process;
 mod recorder;
 mod run;
 mod stock_client;
 
-pub use cluster::{Cluster, ClusterSettings, NodeDescription, Role, wait_until};
+pub use cluster::{Cluster, ClusterSettings, wait_until};
 pub use faults::Fault;
+pub use node::{NodeDescription, Role};
+pub use process::create_child_command;
 pub use recorder::{Recorder, RecorderSettings, Recording};
 pub use run::{ChaosReport, ChaosSettings, FaultRecord, Schedule, run_chaos};

@@ -1,9 +1,11 @@
-//! Handles to processes that need not be children of this one.
+//! Starts processes, and controls ones that need not be children of this one.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -11,6 +13,21 @@ use rustix::io::Errno;
 use rustix::process::{
     Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal, set_parent_process_death_signal,
 };
+
+/// Returns a command whose output is appended to the file at `log_path`. Its process receives `orphan_signal` when
+/// the thread that starts it ends.
+pub fn create_child_command(
+    executable: &Path,
+    log_path: &Path,
+    orphan_signal: Signal,
+) -> io::Result<Command> {
+    let log = File::options().create(true).append(true).open(log_path)?;
+    let mut command = Command::new(executable);
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    // SAFETY: the closure makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(set_parent_process_death_signal(Some(orphan_signal))?)) };
+    Ok(command)
+}
 
 /// A pidfd. Unlike a pid, it never comes to denote another process.
 pub(crate) struct Process {
@@ -24,10 +41,7 @@ impl Process {
         Ok(Self { descriptor: pidfd_open(pid, PidfdFlags::empty())?, child: None })
     }
 
-    /// Starts `command`. The process receives `orphan_signal` when the calling thread ends.
-    pub fn spawn_command(command: &mut Command, orphan_signal: Signal) -> io::Result<Self> {
-        // SAFETY: the closure makes one system call, and neither allocates nor locks.
-        unsafe { command.pre_exec(move || Ok(set_parent_process_death_signal(Some(orphan_signal))?)) };
+    pub fn spawn_command(command: &mut Command) -> io::Result<Self> {
         let child = command.spawn()?;
         let mut process = Self::open(child.id())?;
         process.child = Some(child);

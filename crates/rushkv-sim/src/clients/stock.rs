@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use rushkv_check::history::{Outcome, Reply, Request};
+use rushkv_client::parse_moved_error;
 use rushkv_resp::{ReplyFramer, encode_request};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{PartitionId, Random, Version};
@@ -97,9 +98,10 @@ impl StockClient {
             link.input.drain(..length);
             let request = link.pending.front_mut().ok_or_else(|| format!("reply {reply} has no request"))?;
             if let Reply::Error { error } = &reply
-                && let Some(redirect) = error.strip_prefix("MOVED ")
+                && error.starts_with("MOVED ")
             {
-                let primary = redirect.split(' ').nth(1).and_then(|address| world.resolve_address(address));
+                let primary = parse_moved_error(error.as_bytes())
+                    .and_then(|(_, address)| world.resolve_address(address));
                 self.routes[request.partition] =
                     Some(primary.ok_or_else(|| format!("{error} names no server"))?);
             }

@@ -1,12 +1,11 @@
 //! The child processes of a development cluster.
 
-use std::fs::{self, OpenOptions};
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::fs;
+use std::process::Child;
 
 use anyhow::Context;
-
-use super::layout::NodeEntry;
+use rushkv_chaos::{NodeDescription, create_child_command};
+use rustix::process::Signal;
 
 /// The children that are still running. Dropping the value ends them.
 #[derive(Default)]
@@ -15,7 +14,7 @@ pub(super) struct Children(Vec<(usize, Child)>);
 impl Children {
     /// Starts every node and records its `pid`. Call it on the main thread: the children are killed when
     /// the calling thread ends, so that they do not outlive a killed parent.
-    pub fn start_nodes(nodes: &mut [NodeEntry]) -> anyhow::Result<Self> {
+    pub fn start_nodes(nodes: &mut [NodeDescription]) -> anyhow::Result<Self> {
         let mut children = Self::default();
         for (index, node) in nodes.iter_mut().enumerate() {
             let child = start_node(node).with_context(|| format!("cannot start {}", node.name))?;
@@ -26,7 +25,7 @@ impl Children {
     }
 
     /// Reaps one child that has ended, and describes its end.
-    pub fn reap_child(&mut self, nodes: &[NodeEntry]) -> Option<String> {
+    pub fn reap_child(&mut self, nodes: &[NodeDescription]) -> Option<String> {
         let (position, status) = self
             .0
             .iter_mut()
@@ -55,19 +54,11 @@ impl Drop for Children {
     }
 }
 
-fn start_node(node: &NodeEntry) -> std::io::Result<Child> {
+fn start_node(node: &NodeDescription) -> std::io::Result<Child> {
     if let Some(path) = &node.fault_file {
         fs::write(path, "")?;
     }
-    let log = OpenOptions::new().create(true).append(true).open(&node.log_file)?;
-    let mut command = Command::new(&node.command[0]);
-    command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-    // SAFETY: the closure makes one system call, which is async-signal-safe.
-    unsafe {
-        command.pre_exec(|| {
-            libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
-            Ok(())
-        })
-    };
-    command.spawn()
+    create_child_command(node.command[0].as_ref(), &node.log_file, Signal::KILL)?
+        .args(&node.command[1..])
+        .spawn()
 }

@@ -1,8 +1,9 @@
 //! The shape of a development cluster: its nodes, their ports and their commands.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, ensure};
+use rushkv_chaos::{NodeDescription, Role};
 use rushkv_runtime::security::AUTHORITY_FILE;
 use serde::{Deserialize, Serialize};
 
@@ -24,37 +25,15 @@ pub(super) struct Layout {
     pub base_port: u32,
 }
 
-/// One entry of `cluster.json`.
-#[derive(Default, Serialize)]
-pub(super) struct NodeEntry {
-    pub name: String,
-    pub role: &'static str,
-    pub pid: u32,
-    pub address: String,
-    pub peer_address: String,
-    pub metrics_address: String,
-    pub data_dir: PathBuf,
-    pub log_file: PathBuf,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub fault_file: Option<PathBuf>,
-    pub command: Vec<String>,
-}
-
-impl NodeEntry {
-    pub fn add_option(&mut self, name: &str, value: impl std::fmt::Display) {
-        self.command.extend([format!("--{name}"), value.to_string()]);
+/// Adds the options for the credentials of `options` to `node`, if there are any.
+pub(super) fn add_credentials(node: &mut NodeDescription, options: &DevOptions) -> std::io::Result<()> {
+    let Some(directory) = &options.credentials else { return Ok(()) };
+    let path = std::path::absolute(get_node_directory(directory))?;
+    node.add_option("credentials", path.display());
+    if !path.join(AUTHORITY_FILE).exists() {
+        node.command.push("--plaintext".to_owned());
     }
-
-    /// Adds the options for the credentials of `options`, if there are any.
-    pub fn add_credentials(&mut self, options: &DevOptions) -> std::io::Result<()> {
-        let Some(directory) = &options.credentials else { return Ok(()) };
-        let path = std::path::absolute(get_node_directory(directory))?;
-        self.add_option("credentials", path.display());
-        if !path.join(AUTHORITY_FILE).exists() {
-            self.command.push("--plaintext".to_owned());
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 impl Layout {
@@ -133,17 +112,18 @@ impl Layout {
     }
 
     /// Returns the managers, then the servers, with a `pid` of 0.
-    pub fn plan_nodes(&self, options: &DevOptions, directory: &Path) -> anyhow::Result<Vec<NodeEntry>> {
+    pub fn plan_nodes(&self, options: &DevOptions, directory: &Path) -> anyhow::Result<Vec<NodeDescription>> {
         let executable = std::env::current_exe()?.display().to_string();
         let managers = (0..self.manager_count)
-            .map(|index| ("manager", index, [(3, index), (3, index), (3, MAX_MANAGERS + index)]));
+            .map(|index| (Role::Manager, index, [(3, index), (3, index), (3, MAX_MANAGERS + index)]));
         let servers =
-            (0..self.server_count).map(|index| ("server", index, [(0, index), (1, index), (2, index)]));
-        let plan_node = |(role, index, ports): (&'static str, u32, [(u32, u32); 3])| {
-            let name = format!("{role}-{index}");
+            (0..self.server_count).map(|index| (Role::Server, index, [(0, index), (1, index), (2, index)]));
+        let plan_node = |(role, index, ports): (Role, u32, [(u32, u32); 3])| {
+            let subcommand = if role == Role::Server { "server" } else { "manager" };
+            let name = format!("{subcommand}-{index}");
             let [address, peer_address, metrics_address] =
                 ports.map(|(range, index)| self.format_address(range, index));
-            let mut node = NodeEntry {
+            let mut node = NodeDescription {
                 role,
                 pid: 0,
                 address,
@@ -152,7 +132,7 @@ impl Layout {
                 data_dir: directory.join(&name),
                 log_file: directory.join(format!("{name}.log")),
                 fault_file: options.faults.then(|| directory.join(format!("{name}.faults"))),
-                command: vec![executable.clone(), role.to_owned()],
+                command: vec![executable.clone(), subcommand.to_owned()],
                 name,
             };
             self.add_options(&mut node, options)?;
@@ -161,7 +141,7 @@ impl Layout {
         managers.chain(servers).map(plan_node).collect()
     }
 
-    fn add_options(&self, node: &mut NodeEntry, options: &DevOptions) -> std::io::Result<()> {
+    fn add_options(&self, node: &mut NodeDescription, options: &DevOptions) -> std::io::Result<()> {
         node.add_option("data-dir", node.data_dir.clone().display());
         node.add_option("listen", node.address.clone());
         node.add_option("managers", self.list_managers().join(","));
@@ -169,9 +149,9 @@ impl Layout {
         if let Some(path) = node.fault_file.clone() {
             node.add_option("fault-file", path.display());
         }
-        node.add_credentials(options)?;
+        add_credentials(node, options)?;
         let mut extra_options = &options.manager_options;
-        if node.role == "server" {
+        if node.role == Role::Server {
             extra_options = &options.server_options;
             node.add_option("peer-listen", node.peer_address.clone());
             node.add_option("host", node.name.clone());

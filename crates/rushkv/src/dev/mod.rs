@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use rushkv_chaos::{NodeDescription, Role};
 use rushkv_client::ClientConfig;
 use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_runtime::{DataDirectory, list_allowed_cpus, set_allowed_cpus};
@@ -16,7 +17,7 @@ use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::children::Children;
-use self::layout::{Layout, NodeEntry};
+use self::layout::Layout;
 use crate::admin::AdminClient;
 use crate::credentials::get_admin_directory;
 use crate::node::config_file::create_path_parser;
@@ -79,7 +80,7 @@ pub struct DevOptions {
 #[derive(Serialize)]
 struct ClusterFile<'a> {
     managers: Vec<String>,
-    nodes: &'a [NodeEntry],
+    nodes: &'a [NodeDescription],
     #[serde(skip_serializing_if = "Option::is_none")]
     proxy: Option<ProxyEntry<'a>>,
 }
@@ -148,7 +149,7 @@ async fn run_cluster(options: &DevOptions, directory: &Path, cluster_path: &Path
     let cluster = ClusterFile {
         managers: layout.list_managers(),
         nodes: &nodes[..node_count],
-        proxy: proxy.map(|NodeEntry { pid, address, command, .. }| ProxyEntry {
+        proxy: proxy.map(|NodeDescription { pid, address, command, .. }| ProxyEntry {
             pid: *pid,
             address,
             command,
@@ -166,19 +167,19 @@ async fn run_cluster(options: &DevOptions, directory: &Path, cluster_path: &Path
 }
 
 /// Assigns the first cores of this process to the servers, and leaves the others for its children to inherit.
-fn reserve_loop_cpus(nodes: &mut [NodeEntry], server_count: usize) -> anyhow::Result<()> {
+fn reserve_loop_cpus(nodes: &mut [NodeDescription], server_count: usize) -> anyhow::Result<()> {
     let cpus = list_allowed_cpus()?;
     ensure!(
         cpus.len() > server_count,
         "--pin-loops needs more than {server_count} cores, found {}",
         cpus.len()
     );
-    let servers = nodes.iter_mut().filter(|node| node.role == "server");
+    let servers = nodes.iter_mut().filter(|node| node.role == Role::Server);
     servers.zip(&cpus).for_each(|(server, cpu)| server.add_option("loop-cpu", cpu));
     set_allowed_cpus(&cpus[server_count..])
 }
 
-async fn wait_for_exit(children: &mut Children, nodes: &[NodeEntry]) -> String {
+async fn wait_for_exit(children: &mut Children, nodes: &[NodeDescription]) -> String {
     loop {
         if let Some(description) = children.reap_child(nodes) {
             return description;
@@ -220,7 +221,7 @@ async fn start_service(config: ClientConfig, layout: &Layout, directory: &Path) 
     }
 }
 
-fn print_usage(options: &DevOptions, layout: &Layout, proxy: Option<&NodeEntry>, elapsed: Duration) {
+fn print_usage(options: &DevOptions, layout: &Layout, proxy: Option<&NodeDescription>, elapsed: Duration) {
     let Layout { server_count, manager_count, partition_count, base_port } = layout;
     let executable = std::env::args().next().unwrap_or_default();
     let mut target = format!("--address 127.0.0.1:{base_port}");

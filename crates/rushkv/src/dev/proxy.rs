@@ -3,9 +3,10 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
+use rushkv_chaos::{NodeDescription, Role};
 use rushkv_runtime::bind_listener;
 
-use super::layout::{DEFAULT_BASE_PORT, Layout, NodeEntry};
+use super::layout::{DEFAULT_BASE_PORT, Layout, add_credentials};
 use super::{DevOptions, POLL_INTERVAL};
 
 const REDIS_PORT: u16 = 6379;
@@ -33,24 +34,24 @@ pub(super) fn plan_proxy(
     options: &DevOptions,
     layout: &Layout,
     directory: &Path,
-) -> anyhow::Result<Option<NodeEntry>> {
+) -> anyhow::Result<Option<NodeDescription>> {
     let Some(address) = choose_address(options, layout)? else { return Ok(None) };
-    let mut proxy = NodeEntry {
+    let mut proxy = NodeDescription {
         name: "proxy".to_owned(),
-        role: "proxy",
+        role: Role::Proxy,
         address: address.to_string(),
         log_file: directory.join("proxy.log"),
         command: vec![std::env::current_exe()?.display().to_string(), "proxy".to_owned()],
-        ..NodeEntry::default()
+        ..NodeDescription::default()
     };
     proxy.add_option("listen", address);
     proxy.add_option("address", layout.list_servers().join(","));
-    proxy.add_credentials(options)?;
+    add_credentials(&mut proxy, options)?;
     proxy.command.extend(options.proxy_options.iter().map(|option| format!("--{option}")));
     Ok(Some(proxy))
 }
 
-pub(super) async fn wait_until_listening(proxy: &NodeEntry) {
+pub(super) async fn wait_until_listening(proxy: &NodeDescription) {
     while tokio::net::TcpStream::connect(&proxy.address).await.is_err() {
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 
-use super::{PlainClient, TIMEOUT, wait_until};
+use super::{PlainClient, TIMEOUT, parse_redirect, wait_until};
 
 /// The number of keys that [`write_keys`] writes.
 pub const KEY_COUNT: usize = 200;
@@ -11,8 +11,8 @@ pub const KEY_COUNT: usize = 200;
 pub fn execute_on_primary(address: &str, command: &str) -> String {
     let attempt = || {
         let mut reply = PlainClient::connect(address).execute_command(command);
-        if reply.starts_with("-MOVED") {
-            reply = PlainClient::connect(reply.rsplit(' ').next().unwrap()).execute_command(command);
+        if let Some(primary) = parse_redirect(&reply) {
+            reply = PlainClient::connect(primary).execute_command(command);
         }
         ensure!(!reply.starts_with('-'), "`{command}` returned `{reply}`");
         Ok(reply)

@@ -13,7 +13,7 @@ pub use rushkv_chaos::{Cluster, ClusterSettings, Role, wait_until};
 use tempfile::TempDir;
 
 pub use self::keys::{KEY_COUNT, count_keys, write_keys};
-pub use self::plain_client::PlainClient;
+pub use self::plain_client::{PlainClient, parse_redirect};
 
 /// The path of the `rushkv` executable.
 pub const BINARY: &str = env!("CARGO_BIN_EXE_rushkv");

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use rushkv_client::parse_moved_error;
 use rushkv_resp::{Reply, parse_reply};
 
 use super::TIMEOUT;
@@ -54,6 +55,11 @@ impl PlainClient {
             self.input.extend_from_slice(&buffer[..size]);
         }
     }
+}
+
+/// Returns the address in a `MOVED` reply of a [`PlainClient`].
+pub fn parse_redirect(reply: &str) -> Option<&str> {
+    parse_moved_error(reply.strip_prefix('-')?.as_bytes()).map(|(_, address)| address)
 }
 
 fn format_reply(reply: &Reply<'_>) -> String {

@@ -10,7 +10,7 @@ mod reconfiguration;
 mod scripts;
 mod users;
 
-use self::common::{Cluster, ClusterSettings, PlainClient, TestCluster};
+use self::common::{Cluster, ClusterSettings, PlainClient, TestCluster, parse_redirect};
 
 /// Returns the settings of a three-server cluster in which one server is the primary of every key.
 fn create_single_partition_settings(extra_arguments: &[&str]) -> ClusterSettings {
@@ -20,11 +20,6 @@ fn create_single_partition_settings(extra_arguments: &[&str]) -> ClusterSettings
 
 fn start_single_partition_cluster(extra_arguments: &[&str]) -> TestCluster {
     TestCluster::start_with_settings(create_single_partition_settings(extra_arguments))
-}
-
-/// Returns the address in a `MOVED` reply.
-fn parse_redirect(reply: &str) -> Option<&str> {
-    reply.strip_prefix("-MOVED ")?.split(' ').nth(1)
 }
 
 /// Returns the client address of the primary of a single-partition cluster.
