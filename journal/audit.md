@@ -403,7 +403,7 @@ clocks and stalls the imports of its urgent copies, so a partition of 12 MiB kee
 | 921 | db8faaf | Default | 459 | 439,271 | Passed |
 | 922 | db8faaf | The new ones | 247 | 370,849 | **Failed**, finding 20 |
 | 923, 924 | be0d78e | As 915; default | 1,197 | 821,176 | Passed |
-| 925 to 927 | ec26bd6 | See `docs/testing.md` | 803 | 843,652 | Passed |
+| 925 to 927 | ec26bd6 | See [below](#results-with-short-leases) | 803 | 843,652 | Passed |
 | 931 | be0d78e | Separate machines | | | Void: the start script took killed processes for running ones, and left nodes down |
 | 932 | be0d78e | Separate machines | 21 | 483,680 | **Failed**, finding 21 |
 
@@ -448,3 +448,25 @@ On a quiet machine of 8 cores, three servers with default settings took values o
 
 The first version of the library stalled checkpoints too, since they use the same file names, and so stopped all writes. The second missed the
 imports, which RocksDB opens with `open` rather than `open64`.
+
+## Results with short leases
+
+All figures are measured; the local ones on a busy machine with data in memory-backed files. Local outages exclude overlapping
+faults, but include the loss of all managers, and of two members for 12 s.
+
+| Run | Commit | Faults | Attempts | Longest outage | Violations |
+|---|---|---|---|---|---|
+| 270 s of the default episodes | ec26bd6 | 282 | 315,882 | 4.1 s | 0 |
+| 270 s of log replicas, restarts and rebuilds of the managers | ec26bd6 | 185 | 295,255 | 2.3 s | 0 |
+| 270 s with `--lease-period 0`, and stops of both clocks | ec26bd6 | 336 | 232,515 | 2.2 s | 0 |
+| 235 s on 7 servers and 3 managers on separate machines: 15 power losses, 6 of them of all nodes; 5 network splits; a freeze | be0d78e | 21 | 483,680 | **12.0 s** | 8 late requests, from [one split](../docs/testing.md#known-failures) |
+
+These trials isolate a primary, and read from it as soon as its successor has acknowledged a write.
+
+| The primary (commit ec26bd6) | Trials | Stale reads |
+|---|---|---|
+| Freezes for 20 to 100 ms; 33 of the trials block its frames | 40 | 0 |
+| Has a monotonic clock that is 10% slow, while the others are 10% fast | 20 | 0 |
+| Pauses, and its monotonic clock stops | 20 | 0 |
+| Pauses, and both its clocks stop, with `--lease-period 0` | 20 | 0 |
+| The same with the default lease, which is [outside the assumptions](../docs/replication.md#stopped-clocks) | 10 | **39 of 39** |

@@ -36,3 +36,14 @@ of a page of headers would remove the seeks.
 
 With 20,000 requests per second and a server frozen in the middle, the backup ended 15 s later, the plain connection's
 timeout, and no request failed.
+
+## Speed on the peak data
+
+Measured on the data of `rushkv bench --workload workloads/peak.json --preload`: 1.3 million keys, 562 MiB of backup files,
+all in the page cache. Every process ran on 16 cores of a shared AMD EPYC machine with a load average of 50 to 70.
+
+| Step | Runs |
+|---|---|
+| `backup`, six servers and 2,048 partitions | 1.3, 1.5, 1.6 and 2.7 s; 7.5 and 26.7 s right after the preload |
+| `restore --check` | 0.2 s |
+| `restore`, four servers and 512 partitions | 18, 20 and 26 s |

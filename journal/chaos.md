@@ -65,3 +65,13 @@ All used `--rate 3000` on eight cores of a busy machine. The last shared them wi
 | f8c3d2a | 20270107 | 723 | 5,160,275 | 3.98 s | 0 |
 | c20e986 | 7012027 | 726 | 5,179,139 | 4.33 s | 0 |
 | 129e87c | 1801 | 727 | 5,181,936 | 4.15 s | 0 |
+
+## Results with short leases
+
+Measured with default settings on 6 cores of a busy machine, with data in memory-backed files. The [independent audit](../docs/testing.md#independent-audit)
+has its own results, and describes the faults of the second run.
+
+| Command | Commit | Faults | Requests | Longest outage | Violations |
+|---|---|---|---|---|---|
+| `rushkv chaos --duration 1800 --seed 1808` | db8faaf | 698 | 6,523,057 | 4.3 s | 0 |
+| `rushkv chaos --address`, on ten separate machines with power losses and network splits | be0d78e | 21 | 374,655 | **12.0 s** | 1: [that outage](../docs/testing.md#known-failures) |

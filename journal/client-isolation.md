@@ -52,3 +52,8 @@ That check now includes the replies of the current turn, and woken reads yield a
 
 The proxy still splits `MGET` and `MSET` in one step. Inline loads limit the tombstones that they skip, but jobs do not, and the work
 limit does not count pending deletions.
+
+## Idle connections
+
+Measured on one server, 10,000 connections that had each sent one `SET` added
+4.2 MB of resident memory, not counting the kernel's socket buffers.

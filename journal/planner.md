@@ -80,3 +80,38 @@ Printing every sample with the sum of all rates, which should equal the offered 
 Afterwards, at 100,000 ops/s on 13 cores with the data in memory, the busiest server was at 1.049 over 110 s and at 1.075 in the
 worst second, with no move (measured, one run). The three changes were not measured separately on real processes. On cores with
 a load average of 50 to 100, single samples still exceed 2: a server that works off a backlog does serve that many requests.
+
+## Balance and planning time
+
+From the planner's model cluster, in which moves finish at once. All use 2,048 partitions.
+
+    cargo test --release -p rushkv-placement --test planner -- --include-ignored --nocapture
+
+| Case | Result |
+|---|---|
+| 30 servers join 300 together | 540 copies; replica and primary counts within 1 |
+| The same, one server at a time | 570 copies |
+| Every primary on its partition's lowest store, 6 to 300 servers | Swaps only; counts within 1 |
+| Zipf load with exponents 0.2 to 0.99, 6 to 300 servers | Busiest server under 1.09 times the lower bound; no copy |
+| One of three zones lost | No copy |
+| Partitions shared by any two of 300 servers | At most 3 |
+
+Time for one plan, measured once on a shared AMD EPYC machine with a load average of 55:
+
+| Case | 300 servers | 1,000 servers, 16,384 partitions |
+|---|---|---|
+| Settled | 6 ms | 14 ms |
+| Skewed load | 54 ms | 164 ms |
+| 10% of the servers lost | 16 ms | 144 ms |
+| 10% more servers | 50 ms | 264 ms |
+
+## Smoothing and pacing at c38a4ce
+
+The manager keeps the input constant under steady load: a partition's rate is the mean of 12
+one-second samples, frozen until a moving average differs from it by more than 2√rate + 3% + 2. A slow drift
+within that range is not seen.
+
+The planner receives new rates only when nine tenths of the load have been steady for 6 s, or else once a minute, so
+a burst causes no swap. Samples are ignored while a twelfth of the servers are saturated, for up to 45 s.
+
+A server starts one swap per 4 ms, and one paced copy per 40 ms, for every 640 replicas.

@@ -51,3 +51,23 @@ plans over a pipe. This also reports stack overflows and endless loops with thei
 
 In a profile of `fleet`, inspecting about 20 replicas after every turn took 32% of the samples, mostly as cache misses.
 The fleet scenarios therefore check only a sample of the partitions; see `fleet-simulation.md`.
+
+## The fuzz run
+
+The three targets for nodes edit frames and log sectors taken from
+a swarm run, because random bytes would fail the first check of an id or a checksum.
+
+A run of each target, 150 s with four processes on a shared machine and without a sanitizer, found no panic.
+
+| Target | Input | Inputs in that run |
+|---|---|---|
+| `resp` | RESP requests in fragments, and replies | 16.7 million |
+| `native` | Native frames in both directions | 337 million |
+| `server_frames` | Frames from servers and managers, through `Replicator::handle_frame`, for one turn | 3.3 million |
+| `manager_frames` | Frames from servers and managers, through `Manager`, for one turn | 2.5 million |
+| `recovery` | Log sectors and the manager's state file, also with corrected batch checksums | 0.8 million |
+
+## Speed
+
+A swarm seed simulates 15 s and about 960 client operations on average. 10,000 seeds take 209 s with `--jobs 6`, or 125 ms per seed
+and worker (measured on a 32-core machine with a load average of 80).

@@ -219,3 +219,68 @@ had shown none of them, so it finds slow recoveries, but not the states that nev
 Three runs of 100,000 seeds then passed, one on each of the following builds. A fourth found `managers_elect_nobody_after_a_promotion`, which is open.
 The leader loses its disk 5 ms after it has promoted a learner, and both survivors finish their verification but elect nobody. The suspect
 is that they disagree about the promotion. The plan also fails at 309dc2f, before the changes to the leadership transfer and to `handle_hello`.
+
+## Seeds to catch each planted bug at c38a4ce
+
+All 58 were caught in 115 s without the build, measured with `--jobs 8` on a shared 32-core machine.
+
+| Planted bug | Seeds to catch it, from seed 1 | Violation |
+|---|---|---|
+| `acknowledgement_before_sync` | 1 | durability |
+| `segment_name_not_synced` | 1 | durability |
+| `failed_sync_is_retried` | 21 | durability |
+| `commit_ignores_local_sync` | 1 | durability |
+| `backup_acknowledges_unsynced_entries` | 1 | durability |
+| `stale_sync_after_truncation` | 48 | durability |
+| `logs_matched_on_version_only` | 1 | durability |
+| `backup_commits_unmatched_tail` | 1 | order |
+| `restart_truncates_to_commit_point` | 2 | durability |
+| `discarded_write_reported_as_committed` | 1 | history |
+| `pending_write_reported_as_discarded` | 11 | history |
+| `local_wall_clock_is_trusted` | 23 | history |
+| `recovery_trusts_one_log` | 170 | durability |
+| `empty_disk_counts_as_a_log` | 159 | durability |
+| `recovery_prefers_former_primary` | 27 | durability |
+| `proposal_epoch_not_compared` | 53 | durability |
+| `restarted_manager_votes_at_once` | 885 | configuration |
+| `retry_is_applied_again` | 3 | history |
+| `pipelined_read_overtakes_write` | 3 | history |
+| `watch_misses_deletion_on_other_primary` | 12 | history |
+| `watch_misses_evicted_deletion` | 5 | history |
+| `watch_misses_expired_key` | 12 | history |
+| `key_scan_repeats_unapplied_keys` | 3 | history |
+| `collection_scan_skips_member` | 2 | history |
+| `abandoned_fragments_are_kept` | 2333 | order |
+| `checkpoint_ends_between_fragments` | 1 | unexpected_stop |
+| `planner_ignores_hosts` | 53 | configuration |
+| `page_of_large_values_counts_as_complete` | 134 | history |
+| `key_scan_trusts_uncommitted_time` | 2674 | history |
+| `server_scan_skips_rest_of_partition` | 3 | history |
+| `recovery_ranks_logs_by_version` | 163 | durability |
+| `overtaken_retry_is_applied` | 10 | history |
+| `expired_retry_is_applied` | 500 | history |
+| `replay_outlives_promotion` | 322 | history |
+| `watch_covers_one_key` | 3 | history |
+| `no_lease_check_on_reads` | 5 | dual_primary |
+| `arrival_time_precedes_the_request` | 35 | dual_primary |
+| `failed_condition_needs_no_lease` | 42 | dual_primary |
+| `lease_counted_from_receipt` | 33 | dual_primary |
+| `lease_from_any_backup` | 18 | dual_primary |
+| `fence_does_not_wait` | 9 | dual_primary |
+| `fence_does_not_revoke_lease` | 11 | dual_primary |
+| `fence_ignores_drift` | 35 | dual_primary |
+| `any_frame_ends_the_fence` | 9 | dual_primary |
+| `only_successor_keeps_fence` | 35 | dual_primary |
+| `learner_admitted_during_fence` | 33 | dual_primary |
+| `no_union_rule_for_admission` | 6 | durability |
+| `commit_before_eviction_is_confirmed` | 1 | durability |
+| `learner_admitted_at_stale_commit_point` | 37 | durability |
+| `log_replica_serves` | 89 | history |
+| `log_replica_supplies_snapshot` | 12 | state |
+| `snapshot_drops_later_entries` | 6 | durability |
+| `restart_forgets_missing_snapshot` | 6 | state |
+| `replay_of_attachment_drops_later_entries` | 3 | durability |
+| `new_fence_replaces_earlier_ones` | 273 | dual_primary |
+| `log_replica_grants_no_lease` | 94 | dual_primary |
+| `start_of_log_replica_is_not_logged` | 3 | durability |
+| `snapshot_skips_segment` | 3 | state |

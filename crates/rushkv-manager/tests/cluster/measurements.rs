@@ -1,4 +1,4 @@
-//! Prints the figures of `docs/manager.md`. Run with `--ignored --nocapture --test-threads 1`.
+//! Prints the figures of `journal/manager-cost.md`. Run with `--ignored --nocapture --test-threads 1`.
 
 use rushkv_types::{Duration, EntryId, Epoch, Member, PartitionId, Version};
 
