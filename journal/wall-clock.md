@@ -66,9 +66,30 @@ then fails 0 of 1,000 seeds. Starting from the manager's time alone would let on
 The plan without a verdict passes on three later builds. On the one nearest to the failed run, the check takes 74 s, and that run had
 shared its cores several times over. We cannot prove that it is the same history.
 
-## Open: a stop of the monotonic clock
+## A stop of the monotonic clock
 
 The audit paused all nodes for 8 s with stopped monotonic clocks. A `SET k 1 EX 6` just afterwards was gone at an age of 2.4 to 3.4 s,
-in 12 of 12 trials. The range is an offset from the monotonic clock, so the stop looks like a jump of every wall clock, which is disputed
-for 2 s. Raising the latest time during a dispute would fix most of that period, but not the time before the first vote, and a false
-dispute would then lengthen TTLs without bound. Holding writes with relative TTLs until a vote has confirmed the step is the untried option.
+in 12 of 12 trials. The range is an offset from the monotonic clock, so the stop looked like a jump of every wall clock, which is disputed
+for 2 s. After a stop of 700 s, the simulator applied an `RKV.ONCE` request twice.
+
+| Option | Outcome |
+|---|---|
+| Raise the latest time during any dispute | Rejected. It misses the time before the first vote, and clocks that jump one after another would lengthen TTLs by their error |
+| A separate hold for writes with a TTL | Not needed. A step already drops the leases, so every request waits for a frame from each backup that follows the step |
+| Discard the samples from before the step, and vote anew | Rejected by reasoning. The first vote would have two or three clocks, so two wrong ones among forty could expire data |
+| Let the latest time follow the step until samples from after it refute it; move the earliest time only with a majority of all samples | Chosen |
+
+The rule is safe without the lease, which only keeps a wrong clock from lengthening a TTL. It has no false positive under one wrong clock,
+because the local clock and a sample from after its last step were read at the same time in effect. Samples that precede a step can form
+a false majority, and still wait for the dispute timeout. Three details were necessary:
+
+- A peer that was stopped too must not answer with the time from before the stop. Each turn now compares the two clocks, not only each tick.
+- A backward step drops the leases as well. It makes the samples obsolete, so it needs the same wait.
+- A manager's sample from before the step must not limit the latest time, or one bound of a tie never follows.
+
+Wrong guess: that keys would then also expire on time. In 2 of 2,250 plans with stops, a key scan listed an expired key. The peers that
+had died or gone idle just before the stop kept their old votes for 1 s. That is the price of the majority, so the checker now allows expiry to
+be late by the stop in those plans, and no earlier than before. Scripts require timely expiry when all members answer.
+
+If the wall clock stops too, only a peer's frame shows the stop. The latest time then follows the peers at once, and the earliest after
+the dispute. The swarm stops only monotonic clocks; a unit test covers this case.

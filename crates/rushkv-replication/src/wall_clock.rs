@@ -6,7 +6,11 @@
 //!
 //! Two further sources narrow the range: a middle clock that has jumped away from the previous range is ignored, and
 //! the manager's clock limits the latest time. Between votes the range follows the local wall clock, except for its
-//! steps, so the drift of the monotonic clock does not accumulate. See `journal/wall-clock.md`.
+//! steps, so the drift of the monotonic clock does not accumulate.
+//!
+//! A step of the local wall clock may instead be a stop of the monotonic clock. The latest time therefore follows it
+//! until a sample that was taken after the step refutes it. A step also drops the leases, so requests wait for such
+//! samples. See `journal/wall-clock.md`.
 
 use rushkv_types::{Duration, Instant, WallTime};
 
@@ -36,6 +40,10 @@ impl OffsetRange {
         self.earliest <= other.latest + margin && other.earliest <= self.latest + margin
     }
 
+    fn agrees_with_bound(self, other: Self) -> bool {
+        [other.earliest, other.latest].into_iter().any(|bound| self.find_agreeing_offset(bound).is_some())
+    }
+
     /// Returns the offset in this range that is nearest to `offset`, unless the two clocks disagree.
     fn find_agreeing_offset(self, offset: i64) -> Option<i64> {
         let agrees = self.is_within(Self::from_offset(offset), MAX_SKEW_MS + ROUNDING_ERROR_MS);
@@ -47,6 +55,8 @@ impl OffsetRange {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WallSample {
     range: OffsetRange,
+    /// The clock was read between these two times.
+    requested_at: Instant,
     received_at: Instant,
 }
 
@@ -55,7 +65,11 @@ impl WallSample {
     pub fn new(wall_time: WallTime, max_age: Duration, now: Instant) -> Self {
         let earliest = compute_offset(wall_time, now);
         let latest = earliest + max_age.as_millis() as i64 + compute_max_drift(max_age);
-        Self { range: OffsetRange { earliest: earliest - 1, latest: latest + 1 }, received_at: now }
+        Self {
+            range: OffsetRange { earliest: earliest - 1, latest: latest + 1 },
+            requested_at: Instant(now.0.saturating_sub(max_age.as_nanos() as u64)),
+            received_at: now,
+        }
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
@@ -81,6 +95,12 @@ pub(crate) struct WallClock {
     next_vote_at: Instant,
     /// Since when both middle clocks have contradicted `range`.
     disputed_since: Option<Instant>,
+    /// The latest step of the local wall clock, or detected stop of the monotonic clock.
+    stepped_at: Instant,
+    /// A peer has shown that the monotonic clock stopped, and `range` may not reflect that yet.
+    has_stopped: bool,
+    /// The latest offset if the monotonic clock has stopped. Absent if no stop is suspected, or the peers refute it.
+    latest_after_stop: Option<i64>,
 }
 
 impl WallClock {
@@ -89,24 +109,63 @@ impl WallClock {
         let offset = compute_offset(wall_time, now);
         let change = offset - std::mem::replace(&mut self.local_offset, offset);
         let elapsed = now - std::mem::replace(&mut self.read_at, now);
-        let drift = if change.abs() <= compute_max_drift(elapsed) + ROUNDING_ERROR_MS { change } else { 0 };
+        let is_step = is_step(change, elapsed) && self.unstepped_offset.is_some();
+        let drift = if is_step { 0 } else { change };
         self.unstepped_offset = Some(self.unstepped_offset.map_or(offset, |unstepped| unstepped + drift));
-        if let Some(range) = &mut self.range {
-            *range = OffsetRange { earliest: range.earliest + drift, latest: range.latest + drift };
+        let Some(range) = self.range else { return };
+        self.range = Some(OffsetRange { earliest: range.earliest + drift, latest: range.latest + drift });
+        if is_step || self.latest_after_stop.is_some() {
+            let latest = self.latest_after_stop.unwrap_or(range.latest) + change;
+            self.latest_after_stop = self.is_stop_suspected().then_some(latest);
         }
     }
 
-    /// Returns whether the local wall clock, which shows `wall_time` at `now`, has stepped ahead since the last reading.
+    /// Returns whether the local wall clock, which shows `wall_time` at `now`, has stepped since the last reading.
     #[inline]
-    pub fn is_ahead(&self, wall_time: WallTime, now: Instant) -> bool {
-        let change = compute_offset(wall_time, now) - self.local_offset;
-        change > ROUNDING_ERROR_MS
+    pub fn has_stepped(&self, wall_time: WallTime, now: Instant) -> bool {
+        is_step(compute_offset(wall_time, now) - self.local_offset, now - self.read_at)
             && self.unstepped_offset.is_some()
-            && change > ROUNDING_ERROR_MS + compute_max_drift(now - self.read_at)
     }
 
-    pub fn has_voted(&self) -> bool {
-        self.range.is_some()
+    /// Records a step of the local wall clock. Frames that are sent from `now` on request samples that follow it.
+    pub fn record_step(&mut self, now: Instant) {
+        self.stepped_at = now;
+    }
+
+    /// Records that a peer's monotonic clock has shown a stop of the local one, which the wall clock may have shared.
+    pub fn record_stop(&mut self, now: Instant) {
+        (self.stepped_at, self.has_stopped) = (now, true);
+    }
+
+    /// Returns whether `sample` was taken after the latest step or stop.
+    pub fn is_current(&self, sample: &WallSample) -> bool {
+        sample.requested_at >= self.stepped_at
+    }
+
+    /// Returns whether even the sample of a slow peer is better than none.
+    pub fn needs_any_sample(&self) -> bool {
+        self.range.is_none() || self.latest_after_stop.is_some() || self.has_stopped
+    }
+
+    fn is_stop_suspected(&self) -> bool {
+        self.has_stopped || self.does_local_clock_disagree()
+    }
+
+    fn does_local_clock_disagree(&self) -> bool {
+        self.range.is_some_and(|range| !OffsetRange::from_offset(self.local_offset).agrees_with_bound(range))
+    }
+
+    /// Confirms or refutes a suspected stop by the current `samples`. They and the local clock were read without a step
+    /// between them, so both of their middle clocks contradict the range only if it is outdated, or two clocks are wrong.
+    fn check_stop(&mut self, samples: &[WallSample], now: Instant) {
+        let current = samples.iter().filter(|sample| self.is_current(sample));
+        let Some(range) = self.range.filter(|_| current.clone().next().is_some()) else { return };
+        let local = OffsetRange::from_offset(self.local_offset);
+        let (lower, upper) =
+            find_middle_clocks(current.map(|sample| sample.extrapolate_range(now)).chain([local]));
+        let is_refuted = lower.agrees_with_bound(range) || upper.agrees_with_bound(range);
+        self.latest_after_stop = (!is_refuted && self.is_stop_suspected())
+            .then(|| upper.find_agreeing_offset(self.local_offset).unwrap_or(upper.latest));
     }
 
     pub fn is_vote_due(&self, now: Instant) -> bool {
@@ -126,13 +185,19 @@ impl WallClock {
         {
             (self.range, self.voted_at) = (Some(OffsetRange::from_offset(offset)), now);
         }
+        self.check_stop(samples, now);
         let local = OffsetRange::from_offset(self.local_offset);
         let (mut lower, mut upper) =
             find_middle_clocks(samples.iter().map(|sample| sample.extrapolate_range(now)).chain([local]));
         let limit = manager_sample
+            .filter(|sample| self.is_current(sample))
             .map_or(i64::MAX, |sample| compute_limit(sample.extrapolate_range(now), lower, upper));
         let elapsed = now - std::mem::replace(&mut self.voted_at, now);
-        if let Some(range) = self.range {
+        if let Some(mut range) = self.range {
+            // A majority that confirms a step of the local clock is not disputed.
+            if let Some(latest) = self.latest_after_stop.filter(|_| self.does_local_clock_disagree()) {
+                range.latest = range.latest.max(latest);
+            }
             // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
             let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + 2 * compute_max_drift(elapsed);
             match (lower.is_within(range, margin), upper.is_within(range, margin)) {
@@ -144,6 +209,7 @@ impl WallClock {
             }
         }
         self.disputed_since = None;
+        self.has_stopped &= now - self.stepped_at < MAX_SAMPLE_AGE;
         // A sample is as wide as its round trip. It moves a bound no further than necessary, or to the safe end.
         let previous = self.range.unwrap_or(local);
         let earliest = lower.find_agreeing_offset(previous.earliest).unwrap_or(lower.earliest);
@@ -162,7 +228,8 @@ impl WallClock {
 
     #[inline]
     pub fn get_latest_time(&self, now: Instant) -> WallTime {
-        add_offset(now, self.range.map_or(self.local_offset, |range| range.latest))
+        let latest = self.range.map_or(self.local_offset, |range| range.latest);
+        add_offset(now, self.latest_after_stop.map_or(latest, |offset| offset.max(latest)))
     }
 }
 
@@ -181,6 +248,12 @@ fn find_middle_clocks(ranges: impl Iterator<Item = OffsetRange>) -> (OffsetRange
 fn compute_limit(manager: OffsetRange, lower: OffsetRange, upper: OffsetRange) -> i64 {
     let agrees = |clock: OffsetRange| clock.is_within(manager, MAX_SKEW_MS + ROUNDING_ERROR_MS);
     if agrees(lower) && !agrees(upper) { manager.latest.min(lower.latest) } else { manager.latest }
+}
+
+/// Returns whether the local offset has changed by more than drift during `elapsed` explains.
+#[inline]
+fn is_step(change: i64, elapsed: Duration) -> bool {
+    change.abs() > ROUNDING_ERROR_MS && change.abs() > ROUNDING_ERROR_MS + compute_max_drift(elapsed)
 }
 
 /// Returns the largest error of `duration` on a monotonic clock whose rate is within 10%, in milliseconds.
@@ -227,7 +300,11 @@ mod tests {
         fn advance_time(&mut self, true_ms: i64, monotonic_ms: u64, local_error: i64) {
             self.true_time += true_ms;
             self.now += Duration::from_millis(monotonic_ms);
-            self.clock.set_local_time((self.true_time + local_error) as WallTime, self.now);
+            let wall_time = (self.true_time + local_error) as WallTime;
+            if self.clock.has_stepped(wall_time, self.now) {
+                self.clock.record_step(self.now);
+            }
+            self.clock.set_local_time(wall_time, self.now);
         }
 
         fn create_sample(&self, error: i64, delay_ms: u64) -> WallSample {
@@ -251,14 +328,55 @@ mod tests {
     }
 
     #[test]
-    fn monotonic_drift_and_local_steps_move_nothing() {
+    fn monotonic_drift_and_refuted_local_steps_move_nothing() {
         let mut fixture = Fixture::new(0);
         fixture.count_votes(&[0, 0], None);
         for (true_ms, monotonic_ms, local_error) in
             [(3_000, 3_300, 0), (20, 20, HOUR_MS), (3_000, 2_700, HOUR_MS), (20, 20, -200)]
         {
             fixture.advance_time(true_ms, monotonic_ms, local_error);
+            let expected = [0, if true_ms == 20 { local_error.max(0) } else { 0 }];
+            fixture.assert_errors(expected);
+            fixture.count_votes(&[0], None);
             fixture.assert_errors([0, 0]);
+        }
+    }
+
+    #[test]
+    fn stop_moves_the_latest_time_at_once_and_the_earliest_with_the_majority() {
+        let mut fixture = Fixture::new(0);
+        let mut samples = [fixture.create_sample(0, 0); 4];
+        let manager_sample = Some(samples[0]);
+        fixture.clock.count_votes(&samples, manager_sample, fixture.now);
+        fixture.advance_time(8_001, 1, 0);
+        for (index, earliest_error) in [-8_000, -8_000, 0].into_iter().enumerate() {
+            fixture.clock.count_votes(&samples, manager_sample, fixture.now);
+            fixture.assert_errors([earliest_error, 0]);
+            samples[index] = fixture.create_sample(0, 0);
+        }
+    }
+
+    #[test]
+    fn stop_moves_both_bounds_of_a_tie() {
+        let mut fixture = Fixture::new(0);
+        fixture.count_votes(&[-HOUR_MS], None);
+        fixture.advance_time(8_001, 1, 0);
+        for _ in 0..2 {
+            fixture.count_votes(&[-HOUR_MS], None);
+            fixture.assert_errors([-HOUR_MS, 0]);
+        }
+    }
+
+    #[test]
+    fn stop_of_both_local_clocks_moves_the_latest_time_once_a_peer_has_shown_it() {
+        let mut fixture = Fixture::new(0);
+        fixture.count_votes(&[0, 0], None);
+        fixture.advance_time(8_000, 0, -8_000);
+        fixture.clock.record_stop(fixture.now);
+        for earliest_error in [-8_000, -8_000, 0, 0] {
+            fixture.advance_time(1_000, 1_000, -8_000);
+            fixture.count_votes(&[0, 0], None);
+            fixture.assert_errors([earliest_error, 0]);
         }
     }
 

@@ -256,6 +256,8 @@ impl Simulation {
         let settings = CheckSettings {
             partition_count: plan.topology.partition_count,
             expiry_tolerance: skew + MAX_TTL / 10,
+            // After a stop, keys expire only once most of the compared clocks have been read again.
+            max_expiry_delay: Duration::from_nanos(self.injector.max_clock_stop),
             max_search_steps: 200_000_000,
             ..CheckSettings::default()
         };

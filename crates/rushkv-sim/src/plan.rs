@@ -309,6 +309,8 @@ pub enum FaultKind {
     DelayConnection(LinkDirection),
     /// Sets the rate of the monotonic clock, in thousandths of the true rate, for the rest of the run.
     SetClockRate(u64),
+    /// Freezes the machine and stops its monotonic clock, while its wall clock keeps running.
+    Suspend,
     /// Shifts the wall clock by this many milliseconds for the duration.
     ShiftWallClockMs(i64),
     /// Drains the server, and activates it again after the duration.

@@ -115,6 +115,9 @@ pub fn draw_plan(seed: u64) -> Plan {
         faults.push(isolation);
         outages = vec![loss];
     }
+    if seed % 8 == 3 || seed % 64 == 2 {
+        faults.extend(generator.draw_suspensions());
+    }
     faults.sort_by_key(|fault| fault.at_ms);
     (plan.faults, plan.outages) = (faults, outages);
     plan
@@ -367,6 +370,17 @@ impl FaultGenerator<'_> {
             at_ms += duration_ms + draw_magnitude(&mut self.random, 1, 500);
         }
         faults
+    }
+
+    /// Draws stops of the monotonic clocks of one, several or all machines.
+    fn draw_suspensions(&mut self) -> Vec<Fault> {
+        let draw_fault = |_| {
+            let targets = [Target::Machines, Target::Servers, self.draw_target(10, false)];
+            let target = choose_value(&mut self.random, &targets);
+            let at_ms = self.random.draw_below(self.plan.fault_phase_ms - 500);
+            create_fault(at_ms, target, FaultKind::Suspend, draw_magnitude(&mut self.random, 50, 3_000))
+        };
+        (0..2).map(draw_fault).collect()
     }
 
     /// Takes out all members of a partition, or all managers, which then return at independent times. One

@@ -314,7 +314,7 @@ fn simulate_history(seed: u64, operation_count: usize, uncertain_percent: u64, l
         let call = Call { reply: None, ..Call::parse_operation(operation, 0).unwrap() };
         let state = states.entry(operation.request.compute_slot()).or_default();
         let time = model::Interval { earliest: now, latest: now };
-        let (next_state, expected) = state.list_successors(&call, time, 0).swap_remove(0);
+        let (next_state, expected) = state.list_successors(&call, time, Default::default()).swap_remove(0);
         let is_uncertain = random.draw_chance(uncertain_percent, 100);
         if !(is_uncertain && random.draw_chance(1, 2)) && version % loss_period != 0 {
             *state = next_state;

@@ -81,14 +81,16 @@ impl Peer {
         // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled. Any sample is
         // better than none, and a primary has had one before it serves.
         if self.monitor.record_frame(sent_at, echo, header.report, clock)
-            && (echo_age < MAX_SAMPLED_ECHO_AGE + self.monitor.timeout || !clock.wall.has_voted())
+            && (echo_age < MAX_SAMPLED_ECHO_AGE + self.monitor.timeout || clock.wall.needs_any_sample())
             && self.is_linked
         {
             // The peer's clock may measure the delay 11/9 times as long as the local one.
             let max_age = echo_age.saturating_sub(Duration::from_micros(u64::from(echo.delay_us) * 9 / 11));
             let previous = self.wall_sample.replace(WallSample::new(header.wall_time, max_age, clock.now));
             changes.needs_wall_clock_vote = clock.wall.is_vote_due(clock.now)
-                || previous.is_none_or(|previous| !previous.is_recent(clock.now));
+                || previous.is_none_or(|previous| {
+                    !previous.is_recent(clock.now) || !clock.wall.is_current(&previous)
+                });
         }
         changes
     }

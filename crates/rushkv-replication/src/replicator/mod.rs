@@ -13,7 +13,7 @@ use rushkv_log::Log;
 use rushkv_types::driver::Host;
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
-use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId};
+use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId, WallTime};
 
 use crate::clock::RunTime;
 use crate::cluster::map_relay::MapRelay;
@@ -137,7 +137,8 @@ impl Replicator {
         for _ in 0..MAX_WALL_CLOCK_ATTEMPTS {
             let (wall_time, now) = (host.read_wall_clock(), host.read_clock());
             if now - std::mem::replace(&mut previous, now) < MAX_READING_GAP {
-                if self.context.clock.wall.is_ahead(wall_time, now) {
+                if self.has_clock_stepped(wall_time, now) {
+                    self.context.clock.wall.record_step(self.context.clock.now);
                     self.drop_leases();
                 }
                 return self.context.clock.wall.set_local_time(wall_time, now);
@@ -149,10 +150,16 @@ impl Replicator {
     /// of the monotonic clock whenever requests have arrived.
     #[inline]
     pub fn check_clocks(&mut self, host: &mut dyn Host, now: Instant) {
-        if self.context.clock.wall.is_ahead(host.read_wall_clock(), now) {
+        if self.has_clock_stepped(host.read_wall_clock(), now) {
             self.drop_leases();
             self.request_immediate_tick(false);
         }
+    }
+
+    /// Returns whether a wall clock that shows `wall_time` at `now` ends all leases.
+    #[inline]
+    pub fn has_clock_stepped(&self, wall_time: WallTime, now: Instant) -> bool {
+        self.context.clock.wall.has_stepped(wall_time, now)
     }
 
     #[cold]
@@ -201,6 +208,7 @@ impl Replicator {
         }
         let mut needs_map = header.grant.get_min_revision() > revision || !context.is_manager_responsive();
         if changes.has_local_clock_stopped {
+            self.context.clock.wall.record_stop(self.context.clock.now);
             self.drop_leases();
         }
         if changes.needs_wall_clock_vote {

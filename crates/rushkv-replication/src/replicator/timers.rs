@@ -21,7 +21,9 @@ impl Replicator {
     /// Reads the clock and runs the timers that are due. Call it once per turn, after the events.
     pub fn run_timers(&mut self, host: &mut dyn Host) {
         self.read_clock(host);
-        if self.context.clock.now < self.next_tick_at {
+        // The frames of this turn must not carry the time from before a stop of the monotonic clock.
+        let now = self.context.clock.now;
+        if now < self.next_tick_at && !self.has_clock_stepped(host.read_wall_clock(), now) {
             return;
         }
         self.read_wall_clock(host);
@@ -126,12 +128,14 @@ impl Replicator {
         let mut voters = BTreeMap::new();
         let is_answering = |peer: &&Peer| {
             peer.monitor.window.get_pending_duration(clock.run_time) <= peer.monitor.timeout
-                || !clock.wall.has_voted()
+                || clock.wall.needs_any_sample()
         };
         for peer in peers.iter_linked().filter(|peer| peer.is_current).filter(is_answering) {
             if let Some(sample) = peer.wall_sample.filter(|sample| sample.is_recent(clock.now)) {
                 let info = &map.stores[&peer.member.store].info;
-                voters.insert(&info.host, (&info.peer_address, sample));
+                if clock.wall.is_current(&sample) || !voters.contains_key(&info.host) {
+                    voters.insert(&info.host, (&info.peer_address, sample));
+                }
             }
         }
         voters.remove(&settings.info.host);

@@ -56,8 +56,19 @@ impl Clock {
 
     /// Changes the rate from `time` on, without a step in the reading.
     pub fn set_rate(&mut self, time: Time, rate_permille: u64) {
-        self.set_reading(time, self.read_monotonic(time));
+        self.stop_monotonic(time, time);
         self.rate_permille = rate_permille;
+    }
+
+    /// Keeps the monotonic reading constant from `start_time` until `end_time`, or until an earlier stop ends.
+    pub fn stop_monotonic(&mut self, start_time: Time, end_time: Time) {
+        self.set_reading(end_time.max(start_time).max(self.base_time), self.read_monotonic(start_time));
+    }
+
+    /// Returns the time from which the monotonic clock runs.
+    #[inline]
+    pub fn get_resume_time(&self) -> Time {
+        self.base_time
     }
 
     /// Sets the monotonic reading, as a reboot does.

@@ -205,6 +205,12 @@ impl World {
         }
     }
 
+    /// Stops a machine's monotonic clock, and with it the event loop, until `end_time`. Its wall clock keeps running.
+    pub fn suspend_machine(&mut self, index: Endpoint, end_time: Time) {
+        self.clocks[index].stop_monotonic(self.now.max(self.machines[index].get_turn_end()), end_time);
+        self.schedule_wake(index);
+    }
+
     /// Asks the process to stop gracefully.
     pub fn request_shutdown(&mut self, index: Endpoint) {
         self.queue_input(index, Input::ShutdownRequested);
@@ -230,7 +236,8 @@ impl World {
             process.inbox_bytes += bytes.len();
         }
         process.inbox.push_back(input);
-        if process.busy_until.max(process.frozen_until) <= self.now {
+        if process.busy_until.max(process.frozen_until).max(self.clocks[index].get_resume_time()) <= self.now
+        {
             let wake_latency = self.hardware.get_calibration().wake_latency_us * MICROSECOND;
             if wake_latency == 0 {
                 return Some(Step::Turn(index));
@@ -254,7 +261,8 @@ impl World {
         let process = self.machines[index].process.as_ref()?;
         let due_time =
             if process.inbox.is_empty() { self.clocks[index].convert_to_time(process.deadline) } else { 0 };
-        Some(due_time.max(process.busy_until).max(process.frozen_until).max(self.now))
+        let resume_time = process.frozen_until.max(self.clocks[index].get_resume_time());
+        Some(due_time.max(process.busy_until).max(resume_time).max(self.now))
     }
 
     /// Ensures that a wake event precedes the next turn. A deadline that moves later costs no queue entry.

@@ -89,6 +89,11 @@ impl Injector {
                 scope.world.request_shutdown(machine);
             }
             FaultKind::Freeze => scope.world.freeze_process(machine, end_time),
+            FaultKind::Suspend => {
+                state.clock_stop += end_time - now;
+                self.max_clock_stop = self.max_clock_stop.max(state.clock_stop);
+                scope.world.suspend_machine(machine, end_time);
+            }
             FaultKind::FreezeAtClockRead { skip_count, requires_client_data, is_after_reading } => {
                 let (duration, end_limit) = (end_time - now, self.end_time);
                 hardware.clock_freeze = Some(ClockFreeze {

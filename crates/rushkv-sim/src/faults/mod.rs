@@ -49,6 +49,8 @@ enum Timer {
 /// The injector's state of one machine.
 #[derive(Default)]
 struct MachineState {
+    /// The total time for which the monotonic clock has stopped.
+    clock_stop: Time,
     /// The supervisor does not start the node before this time.
     down_until: Time,
     disk_full_until: Time,
@@ -85,6 +87,8 @@ pub struct Injector {
     cut_links: Vec<(Endpoint, Endpoint)>,
     /// The largest amount by which any wall clock has been behind true time.
     pub max_wall_clock_lag_ms: u64,
+    /// The longest total time for which one monotonic clock has stopped.
+    pub max_clock_stop: Time,
 }
 
 impl Injector {
@@ -104,6 +108,7 @@ impl Injector {
             unavailable_machines: Vec::new(),
             cut_links: Vec::new(),
             max_wall_clock_lag_ms: 0,
+            max_clock_stop: 0,
         }
     }
 

@@ -472,5 +472,8 @@ fn has_lease(
 ) -> bool {
     let time = world.machines[holder].get_turn_end().max(world.machines[other].get_turn_end());
     let arrival = world.clocks[holder].read_monotonic(time);
-    cluster.get_replicator(holder).is_some_and(|server| server.has_lease(partition, arrival))
+    cluster.get_replicator(holder).is_some_and(|server| {
+        server.has_lease(partition, arrival)
+            && !server.has_clock_stepped(world.clocks[holder].read_wall(time), arrival)
+    })
 }

@@ -55,6 +55,64 @@ fn monotonic_drift_changes_no_ttl() {
     }
 }
 
+/// Suspends the members at `indexes` for 8 s, and the managers too, so that the primary keeps its role.
+fn suspend_members(script: &mut Script, indexes: &[usize]) {
+    let members = script.get_members();
+    let mut machines: Vec<_> = indexes.iter().map(|&index| members[index]).collect();
+    machines.extend(MANAGERS);
+    script.run_load(300);
+    script.inject_fault(&machines, FaultKind::Suspend, 8_000);
+    script.run_for(8_000);
+}
+
+#[test]
+fn stop_of_monotonic_clocks_changes_no_ttl() {
+    for indexes in [&[0, 1, 2][..], &[0, 1], &[0], &[1, 2]] {
+        run_script(|script| {
+            suspend_members(script, indexes);
+            script.execute_command("SET {s}:first v PX 6000");
+            assert_timely_expiry(script, 700);
+            script.run_load(3_000);
+            assert_eq!(script.execute_command("EXISTS {s}:first"), "1", "the first key expired early");
+        });
+    }
+}
+
+#[test]
+fn stop_of_monotonic_clocks_beside_a_wrong_wall_clock_changes_no_ttl() {
+    for (index, shift_ms) in [(0, -HOUR_MS), (1, -HOUR_MS), (0, HOUR_MS), (1, HOUR_MS), (2, -8_000)] {
+        run_script(|script| {
+            script.run_load(300);
+            script.inject_fault(
+                &[script.get_members()[index]],
+                FaultKind::ShiftWallClockMs(shift_ms),
+                15_000,
+            );
+            suspend_members(script, &[0, 1, 2]);
+            script.execute_command("SET {s}:first v PX 3000");
+            script.run_load(2_500);
+            assert_eq!(script.execute_command("EXISTS {s}:first"), "1", "the key expired early");
+            script.run_for(600);
+            assert_eq!(script.execute_command("EXISTS {s}:first"), "0", "the key expired late");
+        });
+    }
+}
+
+#[test]
+fn request_id_outlives_a_stop_that_exceeds_its_retention() {
+    run_script(|script| {
+        let mut machines = script.get_members().to_vec();
+        machines.extend(MANAGERS);
+        script.run_load(300);
+        script.inject_fault(&machines, FaultKind::Suspend, 700_000);
+        script.run_for(700_000);
+        for _ in 0..2 {
+            assert_eq!(script.execute_command("RKV.ONCE {s}:n id INCR {s}:n"), "1");
+            script.run_load(3_000);
+        }
+    });
+}
+
 #[test]
 fn clocks_that_jump_one_after_another_form_no_majority() {
     run_script(|script| {

@@ -148,8 +148,14 @@ pub(super) struct Executor<'a, 'b> {
     pub objects: &'b mut Objects<'a>,
     /// When the command takes effect.
     pub time: Interval,
-    /// How far a deadline may be from the one that the reference clock implies.
-    pub expiry_tolerance: u64,
+    pub expiry_tolerance: ExpiryTolerance,
+}
+
+/// How far a deadline may be from the one that the reference clock implies, in nanoseconds.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ExpiryTolerance {
+    pub early: u64,
+    pub late: u64,
 }
 
 impl<'a> Executor<'a, '_> {
@@ -450,8 +456,8 @@ impl<'a> Executor<'a, '_> {
     fn compute_deadline(&self, ttl_ms: &str) -> Step<Interval> {
         let ttl = parse_integer(ttl_ms)?.unsigned_abs().saturating_mul(NANOSECONDS_PER_MILLISECOND);
         Ok(Interval {
-            earliest: self.time.earliest.saturating_add(ttl).saturating_sub(self.expiry_tolerance),
-            latest: self.time.latest.saturating_add(ttl).saturating_add(self.expiry_tolerance),
+            earliest: self.time.earliest.saturating_add(ttl).saturating_sub(self.expiry_tolerance.early),
+            latest: self.time.latest.saturating_add(ttl).saturating_add(self.expiry_tolerance.late),
         })
     }
 
