@@ -7,6 +7,7 @@
 //! count ends later still, so it cannot end before the arrival. The model ends it right after, because a later end
 //! would only prolong a fence.
 
+use crate::settings::Confirmer;
 use crate::state::{Grant, Map, Member, Primary, State, Store, get_store_index, iter_members};
 use crate::{Protocol, Rule};
 
@@ -24,7 +25,7 @@ pub(crate) enum LeaseAction {
 
 impl Protocol {
     pub(crate) fn list_lease_actions(&self, state: &State, add_action: &mut impl FnMut(LeaseAction)) {
-        let Some(reader) = self.find_reader(state) else { return };
+        let Some(reader) = self.find_reader(state).filter(|_| self.has_leases()) else { return };
         let has_arrived = state.arrival_version.is_some();
         if !has_arrived {
             add_action(LeaseAction::ReceiveRead);
@@ -59,6 +60,11 @@ impl Protocol {
         }
     }
 
+    /// A read that the manager confirms must be fresh without any lease or fence.
+    fn has_leases(&self) -> bool {
+        self.bounds.confirmer != Some(Confirmer::Manager)
+    }
+
     pub(crate) fn find_reader<'a>(&self, state: &'a State) -> Option<&'a Store> {
         state.find_store(self.bounds.reader?)
     }
@@ -70,7 +76,9 @@ impl Protocol {
         let (has_unexpired_grant, can_grant) =
             (state.has_unexpired_grant(member), state.grants[usize::from(member)].is_none());
         let store = &mut state.stores[index];
-        let Some(reader) = self.bounds.reader.filter(|&reader| reader != member) else { return };
+        let Some(reader) = self.bounds.reader.filter(|&reader| reader != member && self.has_leases()) else {
+            return;
+        };
         let has_new_primary = store.is_follower && next.primary_epoch != map.primary_epoch;
         if has_new_primary && !self.obeys(Rule::FenceOutlastsLaterChanges) {
             store.fence = None;

@@ -3,6 +3,7 @@
 //! The model has no policy and no timeout: every step that the rules permit can happen at any time. It shares no code with
 //! the implementation. `docs/testing.md` lists its bounds and what it leaves out.
 
+mod confirmations;
 mod leases;
 mod log;
 mod manager;
@@ -12,9 +13,10 @@ mod settings;
 mod state;
 
 pub use properties::{Invariant, Situation};
-pub use settings::{Bounds, Rule};
+pub use settings::{Bounds, Confirmer, Rule, WriteEffect};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+use crate::confirmations::ConfirmationAction;
 use crate::leases::LeaseAction;
 use crate::manager::ManagerAction;
 use crate::replication::StoreAction;
@@ -73,6 +75,7 @@ enum Action {
     /// A step of the store with the given index.
     Store(usize, StoreAction),
     Lease(LeaseAction),
+    Confirmation(ConfirmationAction),
 }
 
 impl Model for Search {
@@ -97,6 +100,7 @@ impl Model for Search {
                 .list_store_actions(state, index, &mut |action| actions.push(Action::Store(index, action)));
         }
         protocol.list_lease_actions(state, &mut |action| actions.push(Action::Lease(action)));
+        protocol.list_confirmation_actions(state, &mut |action| actions.push(Action::Confirmation(action)));
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
@@ -105,6 +109,7 @@ impl Model for Search {
             Action::Manager(action) => protocol.apply_manager_action(&mut state, action),
             Action::Store(index, action) => protocol.apply_store_action(&mut state, index, action),
             Action::Lease(action) => protocol.apply_lease_action(&mut state, action),
+            Action::Confirmation(action) => protocol.apply_confirmation_action(&mut state, action),
         }
         state.erase_unreachable_history(&protocol.bounds);
         (state != *previous).then_some(state)

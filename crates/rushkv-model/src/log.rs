@@ -14,6 +14,8 @@ pub(crate) struct Log {
     pub start_version: Version,
     /// One bit for each entry whose effect the replica lacks. Only the invariants read it.
     missing_bits: u8,
+    /// One bit for each entry that changes the answer to a confirmed read. It stays 0 without a confirmer.
+    write_bits: u8,
 }
 
 /// Returns the bits of the entries up to `version`.
@@ -51,21 +53,33 @@ impl Log {
         self.missing_bits & !get_prefix_bits(version) == 0
     }
 
-    pub fn append_entry(&mut self, epoch: Epoch) {
+    pub fn is_write(&self, version: Version) -> bool {
+        self.write_bits & 1 << (version - 1) != 0
+    }
+
+    /// Returns the number of entries up to `version` that change the answer to a confirmed read.
+    pub fn count_writes(&self, version: Version) -> u32 {
+        (self.write_bits & get_prefix_bits(version)).count_ones()
+    }
+
+    pub fn append_entry(&mut self, epoch: Epoch, is_write: bool) {
+        self.write_bits |= u8::from(is_write) << self.last_version;
         self.epochs[usize::from(self.last_version)] = epoch;
         self.last_version += 1;
     }
 
     /// Appends the entry of `source` at `version`. If `source` lacks its payload, so does this log.
     pub fn append_entry_of(&mut self, source: &Self, version: Version) {
-        self.append_entry(source.get_epoch(version));
+        self.append_entry(source.get_epoch(version), source.is_write(version));
         self.missing_bits |= source.missing_bits & 1 << (version - 1);
     }
 
     /// Returns the entries up to `version`, which is not before the start of the log.
     pub fn copy_prefix(mut self, version: Version) -> Self {
         self.epochs[version.into()..].fill(0);
-        Self { last_version: version, missing_bits: self.missing_bits & get_prefix_bits(version), ..self }
+        self.missing_bits &= get_prefix_bits(version);
+        self.write_bits &= get_prefix_bits(version);
+        Self { last_version: version, ..self }
     }
 
     /// Returns only the ids of the entries up to `version`.

@@ -4,6 +4,7 @@ use clap::ValueEnum;
 use stateright::Property;
 
 use crate::Search;
+use crate::confirmations::Answer;
 use crate::state::{MAX_STORE_COUNT, Primary, State, Store, get_store_index, iter_members};
 
 /// A property of every reachable state.
@@ -16,10 +17,12 @@ pub enum Invariant {
     Order,
     /// An answer to the read includes every entry that had committed at its arrival.
     Freshness,
+    /// An answer to a confirmed read shows only committed writes.
+    Isolation,
 }
 
 impl Invariant {
-    pub(crate) const ALL: [Self; 3] = [Self::Durability, Self::Order, Self::Freshness];
+    pub(crate) const ALL: [Self; 4] = [Self::Durability, Self::Order, Self::Freshness, Self::Isolation];
 
     pub(crate) fn get_property(self) -> Property<Search> {
         match self {
@@ -37,9 +40,11 @@ impl Invariant {
                         || state.committed.starts_with(&store.log.copy_ids(primary.commit_version))
                 })
             }),
-            Self::Freshness => Property::always("freshness", |search: &Search, state| {
-                search.0.find_covered_reader(state).is_none_or(|(reader, primary)| {
-                    Some(primary.commit_version) >= state.arrival_version && reader.log.has_payloads_after(0)
+            Self::Freshness => Property::always("freshness", is_every_answer_fresh),
+            Self::Isolation => Property::always("isolation", |search: &Search, state: &State| {
+                let committed = &state.committed;
+                !search.0.has_answer(state, |answer| {
+                    answer.write_count > committed.count_writes(committed.last_version)
                 })
             }),
         }
@@ -69,6 +74,16 @@ pub enum Situation {
     RecoveryBesidePrimary,
     /// A store with an old disk is a primary and has committed.
     PrimaryWithOldDisk,
+    /// A backup may answer a confirmed read although it has not applied an entry that had committed at the arrival.
+    AnswerBeforeReadVersion,
+    /// A store may answer a confirmed read although its log has a later write.
+    AnswerBeforeLaterWrite,
+    /// A store that is no member may answer a confirmed read.
+    AnswerByLearner,
+    /// A primary may answer a confirmed read before its first entry has committed.
+    AnswerByUnreconciledPrimary,
+    /// A restarted store has been admitted, and may answer a confirmed read.
+    AnswerAfterReadmission,
 }
 
 impl Situation {
@@ -120,9 +135,50 @@ impl Situation {
             Self::PrimaryWithOldDisk => ("primary with old disk", |_, state| {
                 iter_reconciled_successors(state).any(|store| store.has_old_disk)
             }),
+            Self::AnswerBeforeReadVersion => ("answer before read version", |search, state| {
+                search.0.has_answer(state, |answer| {
+                    answer.store.is_follower && Some(answer.version) < state.arrival_version
+                })
+            }),
+            Self::AnswerBeforeLaterWrite => ("answer before later write", |search, state| {
+                search.0.has_answer(state, |Answer { store: Store { log, .. }, write_count, .. }| {
+                    *write_count < log.count_writes(log.last_version)
+                })
+            }),
+            Self::AnswerByLearner => ("answer by learner", |search, state| {
+                search.0.has_answer(state, |answer| !is_member(state, answer.store))
+            }),
+            Self::AnswerByUnreconciledPrimary => ("answer by unreconciled primary", |search, state| {
+                search.0.has_answer(state, |answer| {
+                    answer.store.primary.is_some_and(|primary| !primary.is_reconciled())
+                })
+            }),
+            Self::AnswerAfterReadmission => ("answer after readmission", |search, state| {
+                search.0.has_answer(state, |Answer { store, .. }| {
+                    usize::from(store.member) >= MAX_STORE_COUNT
+                        && store.is_follower
+                        && is_member(state, store)
+                })
+            }),
         };
         Property::sometimes(name, condition)
     }
+}
+
+fn is_every_answer_fresh(search: &Search, state: &State) -> bool {
+    let Some(arrival_version) = state.arrival_version else { return true };
+    let is_stale = |answer: &Answer<'_>| {
+        answer.write_count < state.committed.count_writes(arrival_version)
+            || !answer.store.log.has_payloads_after(0)
+    };
+    !search.0.has_answer(state, is_stale)
+        && search.0.find_covered_reader(state).is_none_or(|(reader, primary)| {
+            primary.commit_version >= arrival_version && reader.log.has_payloads_after(0)
+        })
+}
+
+fn is_member(state: &State, store: &Store) -> bool {
+    state.get_latest_map().get_members() & 1 << store.member != 0
 }
 
 fn iter_primaries(state: &State) -> impl Iterator<Item = (&Store, &Primary)> {

@@ -190,7 +190,7 @@ impl Protocol {
             (StoreAction::Restart { old_version }, _) => restart_store(state, index, old_version),
             (StoreAction::ReportPosition, _) => store.position = Some(store.log.get_last_entry()),
             (StoreAction::AppendWrite, _) => {
-                store.log.append_entry(map.primary_epoch);
+                store.log.append_entry(map.primary_epoch, self.bounds.confirmer.is_some());
                 tenure.log = store.log;
                 state.write_count += 1;
             }
@@ -254,6 +254,9 @@ impl Protocol {
     fn receive_map(&self, state: &mut State, index: usize, revision: Revision, deletes_replica: bool) {
         let (map, next) = (*state.get_map(&state.stores[index]), state.maps[usize::from(revision)]);
         self.revoke_lease(state, index, &next, revision);
+        if deletes_replica {
+            self.discard_read_version(state, index);
+        }
         let store = &mut state.stores[index];
         store.revision = revision;
         if next.epoch == map.epoch {
@@ -272,7 +275,7 @@ impl Protocol {
             let is_committed = |&version: &Version| state.committed.starts_with(&store.log.copy_ids(version));
             let applied_version = (1..=store.log.last_version).rev().find(is_committed);
             let applied_version = applied_version.filter(|_| self.bounds.copy_count > 0).unwrap_or(0);
-            store.log.append_entry(next.primary_epoch);
+            store.log.append_entry(next.primary_epoch, false);
             let first_version = store.log.last_version;
             store.primary = Some(Primary { first_version, commit_version: 1, ..Primary::default() });
             state.tenures[usize::from(next.primary_epoch)] = Tenure { log: store.log, applied_version };

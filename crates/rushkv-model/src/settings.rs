@@ -40,6 +40,35 @@ pub struct Bounds {
     /// Leases have the length zero.
     #[arg(long)]
     pub has_zero_lease: bool,
+    /// Who confirms the read. Without one, the reader is a primary and uses its lease.
+    #[arg(long, requires = "reader")]
+    pub confirmer: Option<Confirmer>,
+    /// How a write changes the answer to a confirmed read.
+    #[arg(long, value_enum, default_value_t)]
+    pub write_effect: WriteEffect,
+}
+
+/// The source of a confirmation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Confirmer {
+    /// The reader is a primary. Under its lease it answers, or confirms the read for any other store.
+    Primary,
+    /// The manager confirms, and the reader answers in any role.
+    Manager,
+}
+
+/// The effect of every write on the read. These differ only in the rule that detects them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum WriteEffect {
+    /// It mutates the key.
+    #[default]
+    Mutation,
+    /// It clears the partition.
+    Flush,
+    /// It mutates another key, and its time has passed the deadline of the key.
+    Expiry,
+    /// It creates another key, and the read counts the keys.
+    KeyCount,
 }
 
 /// A rule that safety depends on.
@@ -65,7 +94,7 @@ pub enum Rule {
     FenceOutlastsLaterChanges,
     /// Only a frame that names the revision of the revocation, or a later one, ends a fence early.
     AcknowledgementNamesRevision,
-    /// A new primary reads only after its first entry has committed.
+    /// A new primary reads, and confirms reads, only after its first entry has committed.
     ReadFollowsReconciliation,
     /// A commit needs every backup.
     CommitNeedsEveryBackup,
@@ -101,4 +130,38 @@ pub enum Rule {
     RecoveryTakesLatestLog,
     /// A restarted store reports its log only after the leases of its previous run have expired.
     ReportFollowsLeaseExpiry,
+    /// A read uses only a confirmation that was requested after its arrival.
+    ConfirmationFollowsArrival,
+    /// A primary confirms a read only under its lease.
+    ConfirmationNeedsLease,
+    /// A confirmation names the epoch of the committed entry, so that it commits no divergent tail.
+    ConfirmationNamesEpoch,
+    /// A store answers only if its log has the entry that the primary has named.
+    ReaderHasNamedEntry,
+    /// The manager's answer reflects every change that preceded the arrival.
+    ManagerReadFollowsArrival,
+    /// Another backup confirms nothing, even if the reader has its epoch and all its entries.
+    BackupConfirmsNothing,
+    /// The reader's map has the epoch that the manager has confirmed, or a later one.
+    ReaderHasConfirmedEpoch,
+    /// The reader is a member in that map.
+    ReaderIsMember,
+    /// The membership of its previous run does not count.
+    MembershipNamesIncarnation,
+    /// The reader takes its read version, or its value, only while those three rules hold.
+    ReadVersionFollowsAdmission,
+    /// A read version ends with the replica from whose log it was taken.
+    ReadVersionEndsWithReplica,
+    /// An entry touches the keys that it mutates.
+    MutationTouchesKey,
+    /// A flush touches every key.
+    FlushTouchesEveryKey,
+    /// An entry touches every key that expires by its time.
+    TimeTouchesExpiringKey,
+    /// Every write touches a read without a key.
+    WriteTouchesKeylessRead,
+    /// The entries of former primaries touch a read too, although the current one has not matched them.
+    InheritedEntryTouchesRead,
+    /// Only the time of a committed entry, and not the reader's clock, shows a key as expired.
+    ExpiryNeedsCommittedTime,
 }

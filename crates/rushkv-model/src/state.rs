@@ -1,5 +1,6 @@
 //! The state of the manager, the stores and the messages in flight.
 
+use crate::confirmations::Confirmation;
 use crate::log::Log;
 use crate::settings::Bounds;
 
@@ -118,6 +119,7 @@ pub(crate) struct State {
     pub grants: [Option<Grant>; MEMBER_COUNT],
     /// The last committed version at the arrival of the read.
     pub arrival_version: Option<Version>,
+    pub confirmation: Option<Confirmation>,
     /// The longest history that any primary has committed. Only the invariants depend on it.
     pub committed: Log,
     pub write_count: u8,
@@ -129,7 +131,7 @@ impl State {
     pub fn new(bounds: &Bounds) -> Self {
         assert!(bounds.member_count <= bounds.store_count, "member_count exceeds store_count in {bounds:?}");
         let mut state = Self::default();
-        state.committed.append_entry(1);
+        state.committed.append_entry(1, bounds.confirmer.is_some());
         let backups = (1 << bounds.member_count) - 2;
         state.maps[0] = Map { epoch: 1, primary_epoch: 1, backups, ..Map::default() };
         for (member, store) in (0..).zip(&mut state.stores) {

@@ -1,7 +1,7 @@
 //! The protocol keeps its invariants, and each of its rules is needed for that.
 
 use clap::ValueEnum;
-use rushkv_model::{Bounds, Invariant, Protocol, Report, Rule, Situation};
+use rushkv_model::{Bounds, Confirmer, Invariant, Protocol, Report, Rule, Situation, WriteEffect};
 
 /// The tests run in parallel, and a search gains little from more threads.
 const THREAD_COUNT: usize = 4;
@@ -13,6 +13,15 @@ fn create_bounds(store_count: u8, member_count: u8, change_count: u8, write_coun
 /// Returns bounds with three stores, of which the first primary receives the read.
 fn create_read_bounds(member_count: u8, change_count: u8) -> Bounds {
     Bounds { reader: Some(0), ..create_bounds(3, member_count, change_count, 0) }
+}
+
+/// Returns bounds with three stores and one write, in which `confirmer` confirms the read.
+fn create_confirmed_bounds(confirmer: Confirmer, reader: u8, member_count: u8, change_count: u8) -> Bounds {
+    Bounds {
+        confirmer: Some(confirmer),
+        reader: Some(reader),
+        ..create_bounds(3, member_count, change_count, 1)
+    }
 }
 
 #[track_caller]
@@ -27,9 +36,15 @@ fn assert_safety(bounds: Bounds, broken_rule: Option<Rule>, situations: &[Situat
 }
 
 #[test]
-fn first_primary_reads_nothing_stale() {
-    let situations = [Situation::LateAnswer, Situation::FencedPrimary, Situation::AcknowledgedFence];
-    assert_safety(Bounds { write_count: 1, ..create_read_bounds(3, 2) }, None, &situations);
+fn first_primary_reads_and_confirms_nothing_stale() {
+    let situations = [
+        Situation::LateAnswer,
+        Situation::FencedPrimary,
+        Situation::AcknowledgedFence,
+        Situation::AnswerByLearner,
+        Situation::AnswerByUnreconciledPrimary,
+    ];
+    assert_safety(create_confirmed_bounds(Confirmer::Primary, 0, 3, 2), None, &situations);
 }
 
 #[test]
@@ -38,9 +53,9 @@ fn first_primary_reads_nothing_stale_after_all_members_are_replaced() {
 }
 
 #[test]
-fn successor_reads_nothing_stale() {
-    let bounds = Bounds { reader: Some(1), ..create_bounds(3, 3, 2, 1) };
-    assert_safety(bounds, None, &[Situation::LateAnswer, Situation::DivergentTail]);
+fn successor_reads_and_confirms_nothing_stale() {
+    let situations = [Situation::LateAnswer, Situation::DivergentTail, Situation::AnswerBeforeReadVersion];
+    assert_safety(create_confirmed_bounds(Confirmer::Primary, 1, 3, 2), None, &situations);
 }
 
 #[test]
@@ -107,10 +122,47 @@ fn primary_reads_nothing_stale_after_a_recovery_beside_it() {
     assert_safety(bounds, None, &[Situation::RecoveryBesidePrimary, Situation::LateAnswer]);
 }
 
+#[test]
+fn manager_confirms_no_stale_read_at_a_primary() {
+    let situations = [Situation::AnswerBeforeLaterWrite, Situation::AnswerByUnreconciledPrimary];
+    assert_safety(create_confirmed_bounds(Confirmer::Manager, 0, 3, 2), None, &situations);
+}
+
+#[test]
+fn manager_confirms_no_stale_read_at_a_backup() {
+    let situations = [
+        Situation::AnswerBeforeReadVersion,
+        Situation::AnswerBeforeLaterWrite,
+        Situation::AnswerByUnreconciledPrimary,
+        Situation::AnswerByLearner,
+        Situation::DivergentTail,
+    ];
+    assert_safety(create_confirmed_bounds(Confirmer::Manager, 1, 3, 2), None, &situations);
+}
+
+#[test]
+fn manager_confirms_no_stale_read_at_a_log_replica_or_a_deleted_replica() {
+    let bounds = create_confirmed_bounds(Confirmer::Manager, 2, 2, 2);
+    assert_safety(Bounds { copy_count: 2, ..bounds }, None, &[Situation::ReconciledLogReplica]);
+    assert_safety(Bounds { deletion_count: 1, ..bounds }, None, &[Situation::AnswerByLearner]);
+}
+
+#[test]
+fn manager_confirms_no_stale_read_after_a_restart_with_an_old_disk() {
+    let bounds = Bounds {
+        restart_count: 1,
+        old_disk_count: 1,
+        ..create_confirmed_bounds(Confirmer::Manager, 5, 2, 2)
+    };
+    assert_safety(bounds, None, &[Situation::AnswerAfterReadmission]);
+}
+
 /// Returns small bounds within which the protocol needs `rule`, and the invariant that then fails.
 fn get_counterexample_bounds(rule: Rule) -> (Bounds, Invariant) {
-    use Invariant::{Durability, Freshness};
+    use Confirmer::{Manager, Primary};
+    use Invariant::{Durability, Freshness, Isolation};
     use Rule::*;
+    let backup_bounds = create_confirmed_bounds(Manager, 1, 3, 1);
     match rule {
         GrantorOutlastsHolder | NewPrimaryRevokesLease | FenceDelaysCommit => {
             (create_read_bounds(3, 1), Freshness)
@@ -144,22 +196,56 @@ fn get_counterexample_bounds(rule: Rule) -> (Bounds, Invariant) {
         RecoveryNeedsTwoLogs | RecoveryTakesLatestLog => {
             (Bounds { restart_count: 2, old_disk_count: 1, ..create_bounds(3, 3, 1, 1) }, Durability)
         }
+        ConfirmationFollowsArrival | ConfirmationNeedsLease | ReaderHasNamedEntry => {
+            (create_confirmed_bounds(Primary, 0, 3, 1), Freshness)
+        }
+        ConfirmationNamesEpoch => (create_confirmed_bounds(Primary, 1, 3, 1), Isolation),
+        ManagerReadFollowsArrival
+        | ReaderHasConfirmedEpoch
+        | ReaderIsMember
+        | MutationTouchesKey
+        | InheritedEntryTouchesRead => (backup_bounds, Freshness),
+        BackupConfirmsNothing => (Bounds { store_count: 4, ..backup_bounds }, Freshness),
+        MembershipNamesIncarnation => {
+            (Bounds { reader: Some(5), restart_count: 1, old_disk_count: 1, ..backup_bounds }, Freshness)
+        }
+        ReadVersionFollowsAdmission => (Bounds { change_count: 2, ..backup_bounds }, Freshness),
+        ReadVersionEndsWithReplica => (Bounds { deletion_count: 1, ..backup_bounds }, Freshness),
+        FlushTouchesEveryKey => (Bounds { write_effect: WriteEffect::Flush, ..backup_bounds }, Freshness),
+        TimeTouchesExpiringKey => (Bounds { write_effect: WriteEffect::Expiry, ..backup_bounds }, Freshness),
+        WriteTouchesKeylessRead => {
+            (Bounds { write_effect: WriteEffect::KeyCount, ..backup_bounds }, Freshness)
+        }
+        ExpiryNeedsCommittedTime => {
+            (Bounds { write_effect: WriteEffect::Expiry, ..backup_bounds }, Isolation)
+        }
     }
+}
+
+#[track_caller]
+fn assert_violation(bounds: Bounds, rule: Rule, expected_invariant: Invariant) {
+    let Report { state_count, violation, .. } =
+        Protocol { bounds, broken_rule: Some(rule), situations: Vec::new() }.check_states(THREAD_COUNT);
+    let invariant = violation.map(|(invariant, _)| invariant);
+    assert_eq!(invariant, Some(expected_invariant), "without {rule:?}, after {state_count} states");
 }
 
 #[test]
 fn every_broken_rule_violates_an_invariant() {
     for &rule in Rule::value_variants() {
         let (bounds, expected_invariant) = get_counterexample_bounds(rule);
-        let report =
-            Protocol { bounds, broken_rule: Some(rule), situations: Vec::new() }.check_states(THREAD_COUNT);
-        let invariant = report.violation.map(|(invariant, _)| invariant);
-        assert_eq!(
-            invariant,
-            Some(expected_invariant),
-            "without {rule:?}, after {} states",
-            report.state_count
-        );
+        assert_violation(bounds, rule, expected_invariant);
+    }
+}
+
+#[test]
+fn confirmed_read_needs_the_rules_of_a_read_under_a_lease() {
+    let bounds = create_confirmed_bounds(Confirmer::Manager, 1, 3, 1);
+    assert_violation(bounds, Rule::ReadFollowsReconciliation, Invariant::Freshness);
+    for confirmer in [Confirmer::Primary, Confirmer::Manager] {
+        let reader = if confirmer == Confirmer::Primary { 0 } else { 2 };
+        let bounds = Bounds { copy_count: 1, ..create_confirmed_bounds(confirmer, reader, 2, 1) };
+        assert_violation(bounds, Rule::LogReplicaServesNothing, Invariant::Freshness);
     }
 }
 
