@@ -229,8 +229,8 @@ fn draw_tuning(random: &mut Random) -> Tuning {
     let min_failure_timeout_ms = random.draw_between(10, 60);
     // A lease that outlasts the detection of a failure leaves safety to the fence alone.
     let lease_period_ms = choose_value(random, &[0, 10, 40, 40, 40, 150, 150, 400]);
-    // Without a lease every read is held for a round trip, so it needs the product's hold timeout on a slow link.
-    let short_hold_timeout_ms = if lease_period_ms == 0 { 4_000 } else { 200 };
+    // Without a lease every read is held for a round trip, which takes up to 210 ms on a slow network.
+    let short_hold_timeout_ms = if lease_period_ms == 0 { 500 } else { 200 };
     Tuning {
         lease_period_ms,
         min_failure_timeout_ms,

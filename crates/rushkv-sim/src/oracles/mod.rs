@@ -16,7 +16,7 @@ use rushkv_types::{ClusterMap, Configuration, Epoch, Instant, Member, PartitionI
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
-use crate::driver::{Endpoint, World};
+use crate::driver::{Endpoint, Time, World};
 use crate::plan::Plan;
 use crate::report::{Violation, ViolationKind};
 
@@ -38,6 +38,15 @@ struct Observation {
     had_waiting_request: bool,
 }
 
+/// The first commit of one primary.
+struct FirstCommit {
+    epoch: Epoch,
+    /// The end of the turn of that commit.
+    turn_end: Time,
+    /// The clock reading of each past primary then, or at the end of its own turn if that is later.
+    readings: Vec<(Endpoint, Instant)>,
+}
+
 /// What the oracles remember about one partition.
 struct PartitionRecord {
     reference: ReferenceLog,
@@ -50,8 +59,7 @@ struct PartitionRecord {
     observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
-    /// The first commit of each primary: its epoch, and the clock reading of each past primary at that time.
-    first_commits: Vec<(Epoch, Vec<(Endpoint, Instant)>)>,
+    first_commits: Vec<FirstCommit>,
     recovery_sample_interval: u64,
 }
 
@@ -320,20 +328,23 @@ impl PartitionRecord {
         if std::mem::replace(&mut observation.read_count, status.read_count) >= status.read_count {
             return Ok(());
         }
-        let Some((later_epoch, readings)) = self.first_commits.iter().find(|commit| commit.0 > epoch) else {
+        let Some(commit) = self.first_commits.iter().find(|commit| commit.epoch > epoch) else {
             return Ok(());
         };
         // The server's own record of the arrival counts only for a request that it can have received in an earlier turn.
+        let is_earlier =
+            |&(other, reading): &(Endpoint, Instant)| other == machine && status.last_read_arrival <= reading;
         // Any other arrived by the start of this turn, at which the successor may still be frozen inside its commit.
-        let arrival = match had_waiting_request {
-            true => status.last_read_arrival,
-            false => world.clocks[machine].read_monotonic(world.now),
+        let is_concurrent = match had_waiting_request {
+            true => commit.readings.iter().any(is_earlier),
+            false => world.now < commit.turn_end,
         };
-        if readings.iter().any(|&(other, reading)| other == machine && arrival <= reading) {
+        if is_concurrent {
             return Ok(());
         }
         let message = format!(
-            "answered a read as the primary of epoch {epoch} that arrived after the first commit of epoch {later_epoch}"
+            "answered a read as the primary of epoch {epoch} that arrived after the first commit of epoch {}",
+            commit.epoch
         );
         Err(replica.create_violation(ViolationKind::DualPrimary, &message))
     }
@@ -363,14 +374,14 @@ impl PartitionRecord {
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
             }
-            if self.first_commits.last().is_none_or(|commit| commit.0 < entry.epoch) {
+            if self.first_commits.last().is_none_or(|commit| commit.epoch < entry.epoch) {
+                let turn_end = world.machines[replica.machine].get_turn_end();
                 let read_clock = |&other: &Endpoint| {
-                    let time = world.machines[replica.machine]
-                        .get_turn_end()
-                        .max(world.machines[other].get_turn_end());
+                    let time = turn_end.max(world.machines[other].get_turn_end());
                     (other, world.clocks[other].read_monotonic(time))
                 };
-                self.first_commits.push((entry.epoch, self.past_primaries.iter().map(read_clock).collect()));
+                let readings = self.past_primaries.iter().map(read_clock).collect();
+                self.first_commits.push(FirstCommit { epoch: entry.epoch, turn_end, readings });
             }
             let is_sampled = entry.version.0.is_multiple_of(self.recovery_sample_interval);
             for member in cluster.map.partitions[partition].iter_members() {
