@@ -98,16 +98,25 @@ fn handover_on_a_network_that_became_slow_causes_no_failover() {
 
 #[test]
 fn new_primary_has_time_for_its_first_frame() {
-    run_script(|script| {
-        script.set_load_enabled(true);
-        let [primary, first, second] = script.get_members();
-        let failover_count = script.count_probe("replication_failover_proposed");
-        script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
-        script.wait_until(|script| script.get_primary() != primary);
-        script.cut_link(&[first], &[second], 200);
-        script.run_for(1_500);
-        assert_eq!(script.count_probe("replication_failover_proposed"), failover_count);
-    });
+    // A first contact has 240 ms beyond the timeout, which a round trip of 60 ms raises from 24 to 120 ms.
+    for (delay_step_ms, silence_ms) in [(0, 240), (3, 320)] {
+        run_script(|script| {
+            let machines = list_machines(script);
+            // A sudden delay would cause a failover, in which the two backups exchange their first frames.
+            for step_index in 0..10 {
+                let effect = LinkEffect::DelayMs(delay_step_ms);
+                script.impair_link(&machines, &machines, effect, 9_000 - 500 * step_index);
+                script.run_load(500);
+            }
+            script.set_load_enabled(true);
+            let [primary, first, second] = script.get_members();
+            script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+            script.wait_until(|script| script.get_primary() != primary);
+            script.cut_link(&[first], &[second], silence_ms);
+            script.run_for(1_500);
+            assert_eq!(script.count_probe("replication_failover_proposed"), 0);
+        });
+    }
 }
 
 #[test]
