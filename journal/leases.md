@@ -37,9 +37,9 @@ The first 1,000 seeds passed. Then 7 of 8,000 `swarm` and 3 of 6,000 `outage-swa
 | Seed | Failure | Rule that changed |
 |---|---|---|
 | 2290 | With length zero, held reads were compared with the time of their retry, and starved | A request keeps its arrival time |
-| 34062 | With length zero, a round trip of 208 ms and the simulator's hold timeout of 200 ms, no read could complete | None. The product's hold timeout is fixed at 4 s, and plans with length zero now use that |
+| 34062 | With length zero, a round trip of 208 ms and the simulator's hold timeout of 200 ms, no read could complete | None. The product's hold timeout is fixed at 4 s, and plans with length zero now draw 500 ms instead of 200. At first they always had 4 s, which few faults exceed |
 | 222 | The fragments of a large reply asked for a lease at the current time | The same |
-| 710802 | The read oracle reported a dual primary. The successor was frozen for 231 ms inside the turn of its first commit, and the oracle dated that commit at the start of the turn | None. The oracle compares with the end of that turn, before which no effect of it is visible |
+| 710802 | The read oracle reported a dual primary. The successor was frozen for 231 ms inside the turn of its first commit, and the oracle dated that commit at the start of the turn | None. The oracle excuses a turn that starts before the end of the successor's. Its first replacement also excused the turn after the former primary's own freeze, and caught `arrival_time_precedes_the_request` in 24 of 1,000 seeds instead of 30 |
 | Not recorded | A blocked client that became ready was covered by its old arrival time | It counts from the time at which it became ready |
 | Not recorded | A new primary served before any peer had voted on its wall clock, because idle pairs are silent | The first service waits for a frame |
 

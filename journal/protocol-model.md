@@ -42,6 +42,18 @@ Each abstraction permits more than the implementation does, so it can add a fals
 No search violates an invariant, so the five differences are safe within the bounds. All 28 broken rules are caught. With leases of
 length zero, the searches also pass without the fence before commits and without any assumption about clocks.
 
+| Larger search, without a violation | States | Measured time with 4 threads on a shared machine |
+|---|---|---|
+| `--member-count 3 --change-count 3 --reader 0` | 2.7 million | 9 s |
+| `--change-count 3 --reader 0 --copy-count 1` | 5.2 million | 13 s |
+| `--store-count 4 --reader 0` | 7.7 million | 20 s |
+| `--member-count 3 --reader 0 --other-change-count 2` | 17 million | 63 s |
+| `--member-count 3 --reader 5 --restart-count 2 --old-disk-count 1` | 3.4 million | 7 s |
+| `--change-count 3 --copy-count 1 --restart-count 2 --old-disk-count 1` | 11 million | 39 s |
+| `--change-count 4 --write-count 1 --copy-count 2` | 22 million | 51 s |
+| `--member-count 3 --change-count 3 --write-count 1 --restart-count 2 --old-disk-count 1` | 36 million | 141 s |
+| `--store-count 4 --change-count 3 --copy-count 2` | 49 million | 113 s |
+
 Wrong guesses about the smallest counterexamples:
 
 - With two members, no broken clock rule gives a stale read. The successor needs the former primary's acknowledgement, so that
@@ -66,6 +78,54 @@ the applied version. No script reaches that order.
 Left as it is: a store that becomes a log replica drops its committed but unapplied entries, and cannot complete another log replica
 afterwards. Both matter only once the one full copy is lost.
 
+## Confirmed reads
+
+Reads at backups add two kinds of confirmation, a cache that lags behind the commit point, and keys.
+
+| Option | Verdict |
+|---|---|
+| Two keys, with a value for each | Not built. It doubles the states for each write, and the first entry of a new primary already is an entry that leaves the read alone |
+| A commit point and a cache version for each follower | Not built. The invariant instead tries every committed prefix of the reader's log, which adds no state |
+| Messages to and from the manager | Not built. Reading the manager at the arrival permits the most, and the reader acts after any delay |
+| One bit per entry, "changes the answer", and one stored confirmation | Chosen. It adds 5 to 8% to the states of a search with a lease, so two of those now check confirmations too |
+
+A flush, an expiry and a write beside a keyless read are the same entry here, and differ only in the rule that detects them. Their
+broken variants show that each rule is needed. They do not show that the list of effects is complete, or that code detects them.
+
+Both kinds reduce to one rule. A confirmation gives a *read version*, and a replica answers from a committed prefix unless an entry
+between that prefix and the read version touches the read. The searches show that these conditions, which are weaker than the design's, suffice:
+
+- The manager need not confirm the epoch of the arrival. The reader needs that epoch or a later one, and membership in its own map. A
+  confirmation therefore survives the failover that it is meant to bridge, and a map revision can carry it.
+- Entries that follow the read version touch nothing, so a key that is written all the time is not starved.
+- A read that the primary confirms needs no membership. A learner may answer, also after later changes of primary.
+- A read that the manager confirms needs no lease and no fence, and at a reconciled primary no check of the log.
+
+The weaker form needs two rules that "the same epoch" had implied:
+
+| Broken rule | Counterexample |
+|---|---|
+| The read version is taken only by a confirmed member | An evicted backup misses a write, takes its read version, catches up and is admitted again. Its cache still lacks the write |
+| The read version ends with the replica | A confirmed backup is evicted and deletes its replica. The empty log of the next replica touches nothing |
+
+The first variant of "a backup confirms" took only the peer's epoch, and failed with three stores because the peer's map was old. That
+proved too little. With the peer's entries too, the counterexample needs both backups replaced, and so a fourth store.
+
+All 17 new broken rules are caught. The tests took 211 CPU-seconds before and 150 after; the machine's load differed, and the states grew from 15 to 18 million.
+
+| Larger search with `--write-count 1`, without a violation | States | Measured time with 4 threads on a shared machine |
+|---|---|---|
+| `--confirmer manager --member-count 3 --reader 1 --change-count 3` | 5.9 million | 27 s |
+| `--confirmer manager --reader 1 --deletion-count 1 --change-count 3` | 7.2 million | 16 s |
+| `--confirmer manager --store-count 4 --member-count 3 --reader 1` | 13 million | 67 s |
+| `--confirmer manager --reader 2 --copy-count 1 --change-count 3` | 15 million | 41 s |
+| `--confirmer manager --reader 5 --member-count 3 --restart-count 2 --old-disk-count 1` | 8.7 million | 36 s |
+| `--confirmer manager --member-count 3 --reader 1`, with two writes | 1.1 million | 3 s |
+| `--confirmer primary --reader 0 --copy-count 1` | 1.9 million | 6 s |
+| `--confirmer primary --reader 0 --member-count 3 --has-zero-lease` | 0.5 million | 2 s |
+| `--confirmer primary --reader 1 --member-count 3 --change-count 3` | 9.2 million | 46 s |
+| `--confirmer primary --reader 0 --member-count 3 --restart-count 1 --old-disk-count 1` | 21 million | 90 s |
+
 ## A failover after a handover on a slow network
 
 The script of a new primary's first frame used to run with 30 ms of delay on every link, and to tolerate 400 ms of silence. It now runs
@@ -83,3 +143,8 @@ peer is unlinked changed no figure. Members of one partition stay linked, so tha
 The cause was an old window after all. The common timeout is twice the median peak of all links, and the windows of idle pairs still
 held the latencies from before the delay. They now count only for 2 s after a sample. A second script covers the handover without
 silence. A silence longer than the timeout between two servers that have measured each other is a failure by design.
+
+That explained only the rows without silence. A delay that starts at once causes a failover, in which the two backups exchange their first
+frames, so the script with the delay never tested a first contact. With the delay raised in ten steps, 320 ms of silence causes no failover
+and 360 ms causes one, which is the timeout of 120 ms plus the allowance of 240 ms. Without delay, the figures are 240 and 280 ms. The script
+now requires 240 and 320 ms. The former 400 ms exceed the allowance that the shorter timeouts give.
