@@ -153,13 +153,7 @@ impl Situation {
                     answer.store.primary.is_some_and(|primary| !primary.is_reconciled())
                 })
             }),
-            Self::AnswerAfterReadmission => ("answer after readmission", |search, state| {
-                search.0.has_answer(state, |Answer { store, .. }| {
-                    usize::from(store.member) >= MAX_STORE_COUNT
-                        && store.is_follower
-                        && is_member(state, store)
-                })
-            }),
+            Self::AnswerAfterReadmission => ("answer after readmission", has_answer_after_readmission),
         };
         Property::sometimes(name, condition)
     }
@@ -201,4 +195,10 @@ fn has_handover_from_log_replica(_: &Search, state: &State) -> bool {
         && before_admission.get_members() & 1 << handover.primary == 0
         && is_log_replica(admission.primary)
         && !is_log_replica(handover.primary)
+}
+
+fn has_answer_after_readmission(search: &Search, state: &State) -> bool {
+    search.0.has_answer(state, |Answer { store, .. }| {
+        usize::from(store.member) >= MAX_STORE_COUNT && store.is_follower && is_member(state, store)
+    })
 }
