@@ -127,11 +127,6 @@ class Node:
         with contextlib.suppress(AttributeError):
             os.close(self.pidfd)
 
-    def __getitem__(self, name: str) -> Any:
-        """Returns the attribute that holds the field `name` of cluster.json."""
-        attributes = {"data_dir": "directory", "log_file": "log_path", "fault_file": "fault_path"}
-        return str(getattr(self, attributes[name])) if name in attributes else getattr(self, name)
-
     def has_exited(self, timeout_seconds: float = 0) -> bool:
         """Returns whether every thread has exited, and so released its files and ports."""
         poller = select.poll()

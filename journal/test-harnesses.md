@@ -37,3 +37,15 @@ older commit. For the same reason it uses only the standard library.
 - **redis-py in the benchmarks.** They do not parse replies, so that the client's time stays negligible.
 
 These alternatives were judged by reading, not built.
+
+The change removed about 190 lines of code net, of 1,240 that it touched. Most of each harness was its own faults and measurements.
+
+## The time of CI
+
+A run took 1,117 s on 32 cores. From the logs of earlier runs: lints and builds take about 210 s, `cargo test` 245 s and the Python
+suites 235 s. That leaves about 420 s for the simulator. The guess that clippy compiles RocksDB a second time was wrong: the later builds take
+about 40 s each, so they reuse its objects.
+
+The tests on real processes mostly wait, so `scripts/test` now runs the simulator beside them, at nice 10 on three quarters of the
+cores. The extrapolated total is 800 s; it was not measured. Running the Python suites side by side would save about 150 s by itself, but their clusters
+would share the disk while they use the default timeouts of 24 ms.
