@@ -7,7 +7,7 @@ use rushkv_resp::native::{Batch, Envelope, Tag};
 use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
 use rushkv_store::Ticket;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Instant, PartitionId, Slot, Version};
+use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::local::CommandResult;
 use crate::monitoring::RequestTiming;
@@ -105,6 +105,9 @@ impl Request<'_> {
     }
 }
 
+/// The writes of all connections with this much parked memory have equal priority.
+const BULK_BACKLOG_BYTES: usize = 512 << 10;
+
 /// A copy of a request that waits.
 pub(crate) struct ParkedRequest {
     pub header: RequestHeader,
@@ -114,6 +117,8 @@ pub(crate) struct ParkedRequest {
     pub progressed_at: Instant,
     /// The end of the request's latest wait for output, or else its arrival.
     pub output_ready_at: Instant,
+    /// See [`Self::yield_to_lighter_connections`].
+    yield_duration: Duration,
     pub is_write: bool,
     /// The position among the blocked requests, once the request has blocked.
     pub blocking_order: Option<u64>,
@@ -134,12 +139,26 @@ impl ParkedRequest {
             held_since: request.header.received_at,
             progressed_at: request.header.received_at,
             output_ready_at: request.header.received_at,
+            yield_duration: Duration::ZERO,
             is_write: request.is_write(),
             blocking_order: None,
             watch_bytes: request.watches.len(),
             bytes,
             shared_frames,
         }
+    }
+
+    /// Lets later writes pass this one, the longer the more of its connection's requests already wait. A client that
+    /// writes little then does not wait for the backlog of a bulk load, which still advances within `hold_timeout`.
+    pub(crate) fn yield_to_lighter_connections(&mut self, parked_bytes: usize, hold_timeout: Duration) {
+        let max_delay = hold_timeout * 3 / 4;
+        self.yield_duration =
+            max_delay * parked_bytes.min(BULK_BACKLOG_BYTES) as u32 / BULK_BACKLOG_BYTES as u32;
+    }
+
+    /// Returns the sort key among the writes that wait for capacity.
+    pub(crate) fn get_write_order(&self) -> Instant {
+        self.held_since + self.yield_duration
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {

@@ -81,7 +81,7 @@ pub(crate) struct WaitingRequests {
     queues: BTreeMap<Wait, WaitQueue>,
     /// The queues whose first request should be tried again.
     woken: VecDeque<Wait>,
-    /// The same for [`Wait::WriteCapacity`], by the arrival of the first request. Partitions compete for the capacity
+    /// The same for [`Wait::WriteCapacity`], by the order of the first request. Partitions compete for the capacity
     /// of the engine, and in any fixed order the last ones would starve.
     woken_writes: BTreeSet<(Instant, Wait)>,
     loading: HashMap<Ticket, ParkedRequest>,
@@ -243,7 +243,9 @@ impl WaitingRequests {
 
     fn schedule_queue(&mut self, wait: Wait) {
         match (wait, self.queues[&wait].requests.front()) {
-            (Wait::WriteCapacity(_), Some(first)) => _ = self.woken_writes.insert((first.held_since, wait)),
+            (Wait::WriteCapacity(_), Some(first)) => {
+                _ = self.woken_writes.insert((first.get_write_order(), wait))
+            }
             _ => self.woken.push_back(wait),
         }
     }
@@ -282,7 +284,10 @@ impl WaitingRequests {
             // A request that has already waited in the store keeps its position among later arrivals.
             Wait::WriteCapacity(_) | Wait::LongQueue(_) => {
                 let requests = &mut self.queues.entry(wait).or_default().requests;
-                let index = requests.partition_point(|other| other.held_since <= request.held_since);
+                let index = requests.partition_point(|other| match wait {
+                    Wait::WriteCapacity(_) => other.get_write_order() <= request.get_write_order(),
+                    _ => other.held_since <= request.held_since,
+                });
                 requests.insert(index, request);
             }
             _ => self.queues.entry(wait).or_default().requests.push_back(request),
@@ -342,6 +347,7 @@ impl Server {
         let mut parked = ParkedRequest::new(request);
         connection.raise_blocking_barrier(request);
         request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
+        parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.hold_timeout);
         connection.parked_count += 1;
         connection.parked_bytes += parked.get_memory_bytes();
         parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);
@@ -495,11 +501,11 @@ impl Server {
         let mut removed: Vec<_> = loads.map(|(ticket, request)| (Wait::Load(ticket), request)).collect();
         let mut held_partitions = Vec::new();
         self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
-            // The requests of a long queue have different timeouts, so any of them may expire first.
-            let is_long_queue = matches!(wait, Wait::LongQueue(_));
+            // These queues are not in the order of their timeouts, so any request may expire first.
+            let is_unordered = matches!(wait, Wait::LongQueue(_) | Wait::WriteCapacity(_));
             let is_ended =
-                |request: &ParkedRequest| is_abandoned(request) || is_long_queue && is_expired(wait, request);
-            if (has_abandoned_requests || is_long_queue) && requests.iter().any(is_ended) {
+                |request: &ParkedRequest| is_abandoned(request) || is_unordered && is_expired(wait, request);
+            if (has_abandoned_requests || is_unordered) && requests.iter().any(is_ended) {
                 let ended: VecDeque<_>;
                 (ended, *requests) = std::mem::take(requests).into_iter().partition(is_ended);
                 removed.extend(ended.into_iter().map(|request| (wait, request)));
@@ -560,6 +566,20 @@ mod tests {
         (0..2).for_each(|index| waiting.wake_partition(PartitionId(index)));
         let woken = std::iter::from_fn(|| waiting.pop_woken_request());
         assert!(woken.map(|(request, _)| request.header.received_at.0).eq(1..=5));
+    }
+
+    #[test]
+    fn a_write_of_a_light_connection_passes_a_backlog_until_that_nears_its_timeout() {
+        let mut waiting = WaitingRequests::new(1);
+        for (arrival_ms, parked_bytes) in [(0, 8 << 20), (1_000, 1 << 20), (2_000, 1 << 10), (3_500, 0)] {
+            let mut request = create_request(arrival_ms * 1_000_000);
+            request.yield_to_lighter_connections(parked_bytes, Duration::from_secs(4));
+            waiting.enqueue_request(Wait::WriteCapacity(PartitionId::FIRST), request);
+        }
+        waiting.wake_partition(PartitionId::FIRST);
+        let woken = std::iter::from_fn(|| waiting.pop_woken_request());
+        let arrivals_ms: Vec<_> = woken.map(|(request, _)| request.held_since.0 / 1_000_000).collect();
+        assert_eq!(arrivals_ms, [2_000, 0, 3_500, 1_000]);
     }
 
     #[test]

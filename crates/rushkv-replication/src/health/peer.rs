@@ -12,6 +12,7 @@ use super::classifier::{Baseline, Health, HealthRecord, classify_resource};
 use super::window::LatencyWindow;
 use crate::clock::{Clock, RunTime};
 use crate::settings::{TICK_INTERVAL, Timeouts};
+use crate::storage::write_limit::WriteLimit;
 
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -36,8 +37,8 @@ pub(crate) struct SelfReport {
     pub is_isolated: bool,
     /// The server is overloaded, so it is late now and then without being faulty.
     pub is_saturated: bool,
-    /// The engine is so far behind the log that new writes must wait.
-    pub is_backlogged: bool,
+    /// The engine is so far behind the log that writes must slow down.
+    pub write_limit: Option<WriteLimit>,
     /// The disk has only its reserve left, so writes that add data must be refused.
     pub is_disk_full: bool,
     /// The latest and the largest recent latency of log writes, rounded up, or 0 before the first write.

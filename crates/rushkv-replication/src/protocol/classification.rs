@@ -43,7 +43,7 @@ impl Context {
             is_unfit: self.health.unfit_since.is_some(),
             is_isolated: self.is_isolated(),
             is_saturated: self.health.saturation.is_saturated(now),
-            is_backlogged: self.checkpoint.is_backlogged(&self.settings),
+            write_limit: self.checkpoint.compute_write_limit(&self.settings),
             is_disk_full: self.checkpoint.is_disk_full(),
             disk_latency_ms: disk.get_latest().map_or(0, round_up_milliseconds),
             disk_peak_ms: round_up_milliseconds(disk.get_peak(now)),
@@ -159,7 +159,7 @@ impl Context {
                 tracing::debug!(address = peer.address, health = ?peer.health, ?timeout, "the health of a peer changed");
                 has_changes = true;
             }
-            self.health.has_backlogged_peer |= peer.needs_backpressure();
+            self.health.has_backlogged_peer |= peer.get_write_limit().is_some();
             self.health.has_full_peer |= peer.has_full_disk();
             if peer.is_current && peer.monitor.is_watched(now) {
                 watched_count += 1;

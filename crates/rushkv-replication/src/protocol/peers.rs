@@ -13,6 +13,7 @@ use crate::ReplicationSettings;
 use crate::clock::Clock;
 use crate::health::classifier::Health;
 use crate::health::peer::{PeerMonitor, SelfReport};
+use crate::storage::write_limit::{WriteLimit, WritePacer};
 use crate::wall_clock::WallSample;
 
 /// Output buffers above this capacity are released after use.
@@ -36,6 +37,7 @@ pub(crate) struct Peer {
     pub holder: LeaseHolder,
     pub grantor: LeaseGrantor,
     pub monitor: PeerMonitor,
+    pub write_pacer: WritePacer,
     pub wall_sample: Option<WallSample>,
     clock_comparison: ClockComparison,
     output: Vec<u8>,
@@ -54,9 +56,9 @@ pub(crate) struct HeaderChanges {
 }
 
 impl Peer {
-    /// Returns whether writes must wait for a checkpoint of this peer. They never wait for a failed one.
-    pub fn needs_backpressure(&self) -> bool {
-        self.monitor.report.is_backlogged && self.health.is_working()
+    /// Returns the limit of writes while the engine of this peer is behind. They never wait for a failed peer.
+    pub fn get_write_limit(&self) -> Option<WriteLimit> {
+        self.monitor.report.write_limit.filter(|_| self.health.is_working())
     }
 
     pub fn has_full_disk(&self) -> bool {

@@ -83,16 +83,37 @@ impl Primary {
 
     #[inline]
     pub fn has_write_capacity(&self, state: &ReplicaState, context: &Context) -> bool {
-        let needs_backpressure = |member: &Progress| context.peers[member.peer].needs_backpressure();
         state.log.get_last().version - state.commit_version < MAX_UNCOMMITTED_ENTRIES
             && state.log.get_bytes_after(state.commit_version) < MAX_UNCOMMITTED_BYTES
             && context.log.file.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
-            && !context.checkpoint.is_backlogged(&context.settings)
-            && !(context.health.has_backlogged_peer && self.iter_required().any(needs_backpressure))
+            && self.is_within_write_limits(context)
             && !context.log.file.is_out_of_space()
             && context.health.failure.is_none()
             && !self.has_full_log_replica
             && context.get_run_time() >= self.paused_until
+    }
+
+    #[inline]
+    fn is_within_write_limits(&self, context: &Context) -> bool {
+        let (now, checkpoint) = (context.get_run_time(), &context.checkpoint);
+        let mut peers = self.iter_required().map(|member| &context.peers[member.peer]);
+        checkpoint.write_pacer.permits_write(checkpoint.compute_write_limit(&context.settings), now)
+            && (!context.health.has_backlogged_peer
+                || peers.all(|peer| peer.write_pacer.permits_write(peer.get_write_limit(), now)))
+    }
+
+    /// Charges a client's write to the limits of all members.
+    #[inline]
+    pub fn charge_write(&self, context: &mut Context, byte_count: usize) {
+        let (now, limit) =
+            (context.get_run_time(), context.checkpoint.compute_write_limit(&context.settings));
+        context.checkpoint.write_pacer.charge_write(limit, byte_count, now);
+        if context.health.has_backlogged_peer {
+            for member in self.iter_required() {
+                let peer = &mut context.peers[member.peer];
+                peer.write_pacer.charge_write(peer.get_write_limit(), byte_count, now);
+            }
+        }
     }
 
     #[inline]

@@ -17,6 +17,7 @@ use crate::protocol::state::ReplicaState;
 use crate::storage::catalog::{StoreRecord, UNKNOWN_INCARNATION};
 use crate::storage::checkpoint::{Checkpoint, ReplicaUpdate};
 use crate::storage::checkpoint_schedule::Stage;
+use crate::storage::write_limit::WriteLimit;
 use crate::{Notification, Replicator};
 
 /// A longer checkpoint has met a fault, and predicts nothing about the next.
@@ -138,12 +139,14 @@ impl Replicator {
             }
             stage => stage,
         };
-        let was_backlogged = context.checkpoint.is_backlogged(&context.settings);
+        let old_limit = context.checkpoint.compute_write_limit(&context.settings);
         context.checkpoint.release_memory(now, &context.settings);
-        if was_backlogged {
+        if old_limit.is_some() {
             host.record_engine_backlog();
         }
-        if was_backlogged && !context.checkpoint.is_backlogged(&context.settings) {
+        if old_limit.is_some_and(WriteLimit::is_zero)
+            && context.checkpoint.compute_write_limit(&context.settings) != old_limit
+        {
             context.peers.queue_frames_to_all();
             self.request_immediate_tick(false);
         }

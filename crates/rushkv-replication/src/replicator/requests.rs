@@ -157,6 +157,7 @@ impl Replicator {
     pub fn append_entry(&mut self, partition: PartitionId, payload: &[u8]) -> EntryId {
         let (primary, state) =
             self.replicas.find_primary(partition).expect("a served partition has a primary");
+        primary.charge_write(&mut self.context, payload.len());
         primary.append_entry(state, &mut self.context, payload)
     }
 

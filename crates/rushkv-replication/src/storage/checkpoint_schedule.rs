@@ -1,6 +1,7 @@
 //! When a checkpoint is due, and how far the engine may fall behind the log.
 
 use super::checkpoint::Checkpoint;
+use super::write_limit::{WriteLimit, WritePacer};
 use crate::ReplicationSettings;
 use crate::clock::RunTime;
 use rushkv_log::{BatchNumber, LogPosition};
@@ -9,8 +10,8 @@ use rushkv_types::{ClusterId, Duration, ReplicaId};
 
 /// Writes wait while the unapplied entries have this many times [`ReplicationSettings::checkpoint_bytes`].
 const MAX_UNAPPLIED_CHECKPOINTS: u64 = 3;
-/// Memory is released in steps. The local primaries would use up a small one before the other members learn of it.
-const RELEASE_INTERVAL: Duration = Duration::from_millis(300);
+/// Writes have a rate limit while the memory left for entries is below this fraction of a checkpoint.
+const LIMITED_MEMORY_DIVISOR: u64 = 8;
 /// How long the space of a retired replica may stay in use, so that many retirements share one write.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
 /// The least time between two checkpoints for digests. Each checkpoint adds a table to the engine, and writes
@@ -40,6 +41,8 @@ pub(crate) struct CheckpointState {
     pub captured_bytes: u64,
     /// The part of the memory for entries that may not be used yet. See [`Self::release_memory`].
     pub withheld_bytes: u64,
+    /// Applies [`Self::compute_write_limit`] to the local primaries.
+    pub write_pacer: WritePacer,
     /// The duration of the previous checkpoint, or half of the previous value if that is more.
     pub expected_duration: Duration,
     pub has_changes: bool,
@@ -70,11 +73,13 @@ impl CheckpointState {
         self.logged_bytes + self.captured_bytes
     }
 
-    /// Returns whether the engine is so far behind that the partitions of this server must hold new writes.
+    /// Returns a limit if the engine is so far behind that the partitions of this server must slow their writes.
     #[inline]
-    pub fn is_backlogged(&self, settings: &ReplicationSettings) -> bool {
-        self.get_unapplied_bytes() + self.withheld_bytes
-            >= settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS
+    pub fn compute_write_limit(&self, settings: &ReplicationSettings) -> Option<WriteLimit> {
+        let free_bytes = (settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS)
+            .saturating_sub(self.get_unapplied_bytes() + self.withheld_bytes);
+        (free_bytes < settings.checkpoint_bytes / LIMITED_MEMORY_DIVISOR)
+            .then(|| WriteLimit::from_free_memory(free_bytes))
     }
 
     /// Releases the memory that the checkpoint in progress leaves for new entries in step with its expected progress.
@@ -82,8 +87,7 @@ impl CheckpointState {
     pub fn release_memory(&mut self, now: RunTime, settings: &ReplicationSettings) {
         let free_bytes =
             (settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS).saturating_sub(self.captured_bytes);
-        let step_count = (now - self.captured_at).as_millis() / RELEASE_INTERVAL.as_millis();
-        let elapsed = RELEASE_INTERVAL.saturating_mul(step_count as u32);
+        let elapsed = now - self.captured_at;
         self.withheld_bytes = match self.stage {
             Stage::Idle => 0,
             _ => compute_withheld_bytes(free_bytes / 8 * 7, elapsed, self.expected_duration),

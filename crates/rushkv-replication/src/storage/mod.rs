@@ -7,3 +7,4 @@ pub(crate) mod entries;
 pub(crate) mod quarantine;
 pub(crate) mod recovery;
 pub(crate) mod shared_log;
+pub(crate) mod write_limit;
