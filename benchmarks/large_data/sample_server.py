@@ -1,6 +1,6 @@
 """Prints one JSON line per second with the metrics, the resident size, the I/O and the CPU time of one server.
 
-Usage: sample.py PID_FILE METRICS_PORT
+Usage: sample_server.py PID_FILE METRICS_PORT
 """
 
 import json
@@ -41,6 +41,11 @@ if __name__ == "__main__":
     while True:
         time.sleep(1 - time.time() % 1)
         try:
-            print(json.dumps({"time": int(time.time())} | read_sample(Path(pid_path).read_text().strip(), metrics_port)), flush=True)
+            print(
+                json.dumps(
+                    {"time": int(time.time())} | read_sample(Path(pid_path).read_text().strip(), metrics_port)
+                ),
+                flush=True,
+            )
         except OSError:
             continue

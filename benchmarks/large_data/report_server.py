@@ -1,6 +1,6 @@
-"""Prints the output of sample.py as a table with one row per interval.
+"""Prints the output of sample_server.py as a table with one row per interval.
 
-Usage: report.py SAMPLE_FILE INTERVAL_SECONDS [START_TIME [END_TIME]]
+Usage: report_server.py SAMPLE_FILE INTERVAL_SECONDS [START_TIME [END_TIME]]
 """
 
 import json
@@ -17,8 +17,14 @@ def format_latency(increments: Counter[str], kind: str) -> str:
     total_count = increments[f"{kind}:+Inf"]
     if not total_count:
         return "-"
-    bounds = [name.split(":")[1] for name, count in increments.items() if name.startswith(f"{kind}:") and count >= 0.99 * total_count]
-    return f"{min(map(float, bounds)) * 1000:g} ({100 - 100 * increments[f'{kind}:0.005'] / total_count:.2f}%)"
+    bounds = [
+        name.split(":")[1]
+        for name, count in increments.items()
+        if name.startswith(f"{kind}:") and count >= 0.99 * total_count
+    ]
+    return (
+        f"{min(map(float, bounds)) * 1000:g} ({100 - 100 * increments[f'{kind}:0.005'] / total_count:.2f}%)"
+    )
 
 
 def format_row(samples: list[Sample], start_time: float) -> str:
@@ -48,7 +54,9 @@ def format_row(samples: list[Sample], start_time: float) -> str:
 def print_report(path: str, interval_s: str, start_time: str = "0", end_time: str = "inf") -> None:
     samples: list[Sample] = [json.loads(line) for line in Path(path).read_text().splitlines()]
     samples = [sample for sample in samples if float(start_time) <= sample["time"] <= float(end_time)]
-    print("s | GB | growth MB/s | written MB/s | level 0 | MiB | M keys | swept/s | cores | ops/s | read p99 | write p99")
+    print(
+        "s | GB | growth MB/s | written MB/s | level 0 | MiB | M keys | swept/s | cores | ops/s | read p99 | write p99"
+    )
     for index in range(0, len(samples) - 1, int(interval_s)):
         print(format_row(samples[index : index + int(interval_s) + 1], samples[0]["time"]))
 
