@@ -40,6 +40,14 @@ with the data was level within milliseconds. But an admission waits for the fenc
 answer of that primary won the race. A log replica now waits for a working learner unless its backup is healthy, and every handover picks the
 healthiest backup: 0 of 300.
 
+**Two members exchanged the role 152 times in 250 ms.** The backoff merged all failures within 250 ms into one, which suits a flapping peer but
+made every one of those failovers the free first one. Failovers are now counted singly: at most 8 in the same script.
+
+**Disks that stall together.** The preload of `peak-10x.json` on six servers with one device counted 11,870 to 33,000 partition evictions (e7d3e26: 133 to 1,073),
+and none under the load that followed. 0.46% of its log writes took over 20 ms, on all servers at once, and the last to finish was evicted or handed over.
+The timeouts of the network already followed the median link, but those of disks did not. They now follow the median peak, and a server reports the age of
+its pending write, so that the first stall counts too.
+
 **Idle pairs.** Pairwise beacons grow with the number of peers, so an idle pair now exchanges nothing. The manager already gets a
 heartbeat from every server, and names the silent ones in its replies. The failover of an idle primary takes 150 to 550 ms, or
 starts as soon as a client tries a backup.

@@ -43,3 +43,16 @@ Seed numbers refer to the generator at the time. The plans that matter are in `c
 
 Simulated, 12 servers: the loss of two members costs 378 ms, of which 250 ms is the wait for a backup to return.
 Real measurements are in outage-measurements.md.
+
+## A full log replica stopped all writes
+
+With writes of 1 MiB and the least memory, the bound of 7.5 MiB was reached at once, and the partition held all writes for 11.7 s while its copy was stalled.
+The audit had first been changed to pause its large writes, which an independent review rejected: nothing bounds that hold.
+
+| Option | Verdict |
+|---|---|
+| Keep the tail on disk only | It raises the bound but does not remove it. The snapshot's last step and a takeover would both have to read it back in jobs, with a new stored form. Not built |
+| Pace all writes | A large write then holds the short ones behind it for its whole share of the time |
+| **From half of the bound, long writes wait, and short ones are paced to a twentieth of the free space per second** | Short writes slow down exponentially and do not stop. Long writes can still wait for the whole copy |
+
+Simulated, with the copy withheld for 15 s, back-to-back writes of 2 kB each took under 200 ms.

@@ -216,7 +216,7 @@ impl Server {
         let is_large = request.frames.len() >= LARGE_TRANSFER_BYTES
             && !header.has_passed_long_queue
             && request.is_write();
-        if is_large && self.waiting.has_queue(Wait::LongQueue(*partition)) {
+        if is_large && self.must_queue_large_write(*partition) {
             return Some(Wait::LongQueue(*partition));
         }
         let mut reply = std::mem::take(&mut self.reply_buffer);

@@ -4,7 +4,7 @@
 //! at a time, in the order of their arrival. Before each, the short requests that have arrived meanwhile run. A
 //! short request thus waits for one long request, however many are queued. See `journal/long-requests.md`.
 
-use rushkv_types::Duration;
+use rushkv_types::{Duration, PartitionId};
 
 use crate::Server;
 use crate::waiting::Wait;
@@ -16,6 +16,10 @@ pub(crate) const NATIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const YIELD_TIMEOUT_DIVISOR: u32 = 4;
 
 impl Server {
+    pub(crate) fn must_queue_large_write(&self, partition: PartitionId) -> bool {
+        self.waiting.has_queue(Wait::LongQueue(partition)) || self.replicator.is_log_space_reserved(partition)
+    }
+
     /// Starts the first queued long request of each partition in which no other request precedes it.
     #[inline]
     pub(crate) fn start_long_requests(&mut self) {
@@ -30,7 +34,8 @@ impl Server {
             let is_blocked = self.waiting.has_held_request(Wait::Route(partition), idle_since)
                 || is_yielding && self.waiting.has_active_request(partition, idle_since);
             // A read needs no write capacity, so it passes the writes that wait for it.
-            let allows_write = !self.waiting.has_held_request(Wait::WriteCapacity(partition), idle_since);
+            let allows_write = !self.waiting.has_held_request(Wait::WriteCapacity(partition), idle_since)
+                && !self.replicator.is_log_space_reserved(partition);
             if is_blocked || !self.waiting.start_long_request(partition, allows_write, self.now) {
                 self.long_queue_idle_times.insert(partition, idle_since);
             }

@@ -126,10 +126,12 @@ impl NodeFuzzer {
         {
             cluster.nodes[machine] = None;
         }
-        world
-            .probe_hits
-            .iter()
-            .any(|hit| matches!(hit.name, "replication_invalid_frame" | "manager_frame_invalid"))
+        world.probe_hits.iter().any(|hit| {
+            matches!(
+                hit.name,
+                "replication_invalid_frame" | "replication_unknown_message_ignored" | "manager_frame_invalid"
+            )
+        })
     }
 
     /// Edits one sector of a copy of a node's disk, and runs the node's recovery on it. An odd first byte selects

@@ -1,4 +1,7 @@
 //! The envelope of every frame between nodes: a version byte, a kind byte and a postcard body.
+//!
+//! A release can extend the protocol without a new version, and so without a restart of all nodes. A receiver ignores a frame of
+//! an unknown kind, and whatever follows the last value that it knows.
 
 use serde::{Deserialize, Serialize};
 

@@ -4,9 +4,6 @@ use rushkv_types::Duration;
 
 use crate::clock::RunTime;
 
-/// Failures within this time of a counted one are the same failure.
-const MERGE_PERIOD: Duration = Duration::from_millis(250);
-
 /// How a [`Backoff`] grows and decays.
 pub(crate) struct BackoffRule {
     /// The number of failures that cause no delay.
@@ -15,6 +12,8 @@ pub(crate) struct BackoffRule {
     pub step_count: u32,
     /// One failure is forgotten per period of this length without a failure.
     pub decay_period: Duration,
+    /// Failures within this time of a counted one are the same failure.
+    pub merge_period: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,7 +24,7 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     pub fn record_failure(&mut self, rule: &BackoffRule, now: RunTime) {
-        if self.failure_count == 0 || now - self.failed_at >= MERGE_PERIOD {
+        if self.failure_count == 0 || now - self.failed_at >= rule.merge_period {
             let failure_count = (self.count_failures(rule, now) + 1).min(rule.free_count + rule.step_count);
             *self = Self { failure_count, failed_at: now };
         }
@@ -49,7 +48,12 @@ mod tests {
 
     #[test]
     fn delay_doubles_up_to_its_bound_and_decays() {
-        let rule = BackoffRule { free_count: 1, step_count: 3, decay_period: Duration::from_secs(4) };
+        let rule = BackoffRule {
+            free_count: 1,
+            step_count: 3,
+            decay_period: Duration::from_secs(4),
+            merge_period: Duration::from_millis(250),
+        };
         let (mut backoff, mut now) = (Backoff::default(), RunTime::default());
         let first_delay = Duration::from_millis(100);
         for expected_ms in [0, 100, 200, 400, 400] {

@@ -10,8 +10,12 @@ use crate::clock::RunTime;
 /// An outlier takes this many times as long as the median of its kind.
 const OUTLIER_FACTOR: u32 = 4;
 /// From its third failure, a resource counts as flapping for 1 to 16 times the takeover delay.
-const FLAP_RULE: BackoffRule =
-    BackoffRule { free_count: 2, step_count: 5, decay_period: Duration::from_secs(8) };
+const FLAP_RULE: BackoffRule = BackoffRule {
+    free_count: 2,
+    step_count: 5,
+    decay_period: Duration::from_secs(8),
+    merge_period: Duration::from_millis(250),
+};
 
 /// The state of a resource, from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -41,7 +41,7 @@ pub(crate) struct SelfReport {
     pub write_limit: Option<WriteLimit>,
     /// The disk has only its reserve left, so writes that add data must be refused.
     pub is_disk_full: bool,
-    /// The latest and the largest recent latency of log writes, rounded up, or 0 before the first write.
+    /// The latest (or pending) and the largest recent latency of log writes, rounded up, or 0 before the first write.
     pub disk_latency_ms: u8,
     pub disk_peak_ms: u8,
 }

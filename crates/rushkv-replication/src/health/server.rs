@@ -22,6 +22,8 @@ pub(crate) struct ServerHealth {
 
     /// The timeout of a peer that has shown no latency of its own.
     pub common_timeout: Duration,
+    /// The same for a log write of any server.
+    pub common_disk_timeout: Duration,
     pub noise_backoff: Backoff,
     pub manager: HealthRecord,
     /// When a partition last needed a reconfiguration.

@@ -11,8 +11,12 @@ use crate::health::window::MAX_WORKING_LATENCY;
 
 /// Each peer that fails only briefly adds to the timeout of all peers: an eighth of it at first, and at most as much again.
 /// A peer's own peak cannot anticipate a network or a hypervisor that stalls a different machine each time.
-const NOISE_RULE: BackoffRule =
-    BackoffRule { free_count: 0, step_count: 4, decay_period: Duration::from_secs(20) };
+const NOISE_RULE: BackoffRule = BackoffRule {
+    free_count: 0,
+    step_count: 4,
+    decay_period: Duration::from_secs(20),
+    merge_period: Duration::from_millis(250),
+};
 /// A backlog of requests on either side multiplies the timeout of a peer. The timeout still follows the measured latency,
 /// because every failover saturates its successors for a moment; see `journal/outage-measurements.md`.
 const SATURATED_TIMEOUT_FACTOR: u32 = 2;
@@ -45,7 +49,9 @@ impl Context {
             is_saturated: self.health.saturation.is_saturated(now),
             write_limit: self.checkpoint.compute_write_limit(&self.settings),
             is_disk_full: self.checkpoint.is_disk_full(),
-            disk_latency_ms: disk.get_latest().map_or(0, round_up_milliseconds),
+            disk_latency_ms: disk
+                .get_latest()
+                .map_or(0, |latest| round_up_milliseconds(latest.max(disk.get_pending_duration(now)))),
             disk_peak_ms: round_up_milliseconds(disk.get_peak(now)),
         }
     }
@@ -98,9 +104,18 @@ impl Context {
     fn update_fitness(&mut self) -> bool {
         let now = self.get_run_time();
         let reports = self.peers.iter_linked().filter(|peer| peer.is_current).map(|peer| peer.monitor.report);
+        // Disks that share a device stall together, and replacing one of them gains nothing.
+        let peaks_ms = reports
+            .clone()
+            .chain([self.build_self_report()])
+            .map(|report| report.disk_peak_ms.max(report.disk_latency_ms));
+        let median_peak =
+            compute_median(peaks_ms.map(|milliseconds| Duration::from_millis(milliseconds.into())));
+        self.health.common_disk_timeout = median_peak * 2;
         let latencies_ms =
             reports.map(|report| report.disk_latency_ms).filter(|&milliseconds| milliseconds > 0);
-        let timeout = (self.get_max_timeout() * 2).min(MAX_STALL_TIMEOUT);
+        let timeout =
+            (self.get_max_timeout().max(self.health.common_disk_timeout) * 2).min(MAX_STALL_TIMEOUT);
         // Without a comparison, only a disk that counts as stalled is slow.
         let harmless_floor = if latencies_ms.clone().next().is_some() { Duration::ZERO } else { timeout };
         let latencies = latencies_ms.map(|milliseconds| Duration::from_millis(milliseconds.into()));

@@ -16,8 +16,12 @@ use crate::settings::TICK_INTERVAL;
 use crate::snapshot::incoming::IncomingCopy;
 
 /// Two members that cannot reach each other would otherwise exchange the role too fast for either to find a third.
-pub(crate) const FAILOVER_RULE: BackoffRule =
-    BackoffRule { free_count: 1, step_count: 5, decay_period: Duration::from_secs(4) };
+pub(crate) const FAILOVER_RULE: BackoffRule = BackoffRule {
+    free_count: 1,
+    step_count: 5,
+    decay_period: Duration::from_secs(4),
+    merge_period: Duration::ZERO,
+};
 
 #[derive(Default)]
 pub(crate) struct Follower {
@@ -128,7 +132,7 @@ impl Follower {
             durable_version: matched_version.min(state.durable_version),
             commit_version: state.commit_version,
             log_start: state.log_start.map(|_| state.applied_version),
-            is_log_full: state.is_log_full(context),
+            free_log_bytes: state.compute_free_log_bytes(context),
         };
         state.send_message(context, self.primary, Message::Acknowledge(acknowledgement));
     }

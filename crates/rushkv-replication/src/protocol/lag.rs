@@ -29,7 +29,8 @@ impl Primary {
                 let monitor = &context.peers[index].monitor;
                 let disk_peak = Duration::from_millis(monitor.report.disk_peak_ms.into());
                 let disk_timeout = context.compute_timeout(disk_peak, monitor.report.is_saturated);
-                let mut timeout = monitor.timeout.max(disk_timeout) * 5 / 4;
+                let mut timeout =
+                    monitor.timeout.max(disk_timeout).max(context.health.common_disk_timeout) * 5 / 4;
                 // A follower that has not answered this primary yet may be waiting for its map.
                 if lowest_version == Version::NONE {
                     timeout += context.settings.timeouts.get_first_contact_timeout();
@@ -42,8 +43,11 @@ impl Primary {
                 }
             }
             None => {
-                let timeout =
-                    context.compute_timeout(context.health.disk.window.get_peak(now), false) * 3 / 2;
+                let timeout = context
+                    .compute_timeout(context.health.disk.window.get_peak(now), false)
+                    .max(context.health.common_disk_timeout)
+                    * 3
+                    / 2;
                 if now - lag.since >= timeout
                     && let Some((batch, _)) = context.log.get_oldest_unsynced()
                 {

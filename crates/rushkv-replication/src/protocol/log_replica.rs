@@ -7,7 +7,8 @@
 //! fence, replicates its log to any store whose own log reaches it, admits that store and hands over to it. Without
 //! such a store, the log replicas take turns as the primary, and one whose log starts earlier is preferred.
 
-use rushkv_types::{EntryId, Epoch, ReplicaId, StoreId};
+use rushkv_types::storage::is_continued_payload;
+use rushkv_types::{Duration, EntryId, Epoch, ReplicaId, StoreId};
 
 use super::context::Context;
 use super::follower::Follower;
@@ -15,19 +16,27 @@ use super::messages::Message;
 use super::primary::Primary;
 use super::progress::{Progress, Stream};
 use super::state::ReplicaState;
+use crate::clock::RunTime;
 use crate::health::classifier::Health;
+use crate::settings::TICK_INTERVAL;
 use crate::storage::catalog::LogStart;
 use crate::storage::shared_log::LogRecord;
+
+/// Writes are admitted at the rate that would use up the free space of a log replica within this time.
+const LOG_SPACE_LIFETIME: Duration = Duration::from_secs(20);
+const MAX_PACING_DELAY: Duration = Duration::from_secs(1);
 
 impl ReplicaState {
     pub fn is_log_replica(&self) -> bool {
         self.log_start.is_some() || self.is_attaching
     }
 
-    /// Returns whether this log replica has reached the bound on its entries.
-    pub fn is_log_full(&self, context: &Context) -> bool {
-        self.log_start.is_some()
-            && self.log.get_bytes_after(self.applied_version) >= context.settings.get_max_log_replica_bytes()
+    /// Returns [`super::messages::Acknowledgement::free_log_bytes`].
+    #[inline]
+    pub fn compute_free_log_bytes(&self, context: &Context) -> Option<u64> {
+        let max_bytes = self.log_start.map(|_| context.settings.get_max_log_replica_bytes())?;
+        Some(max_bytes.saturating_sub(self.log.get_bytes_after(self.applied_version)))
+            .filter(|&free| free < max_bytes / 2)
     }
 
     /// Turns this log replica into a full one, whose engine keys under `id` hold the entries up to `applied`.
@@ -86,11 +95,28 @@ impl Progress {
 }
 
 impl Primary {
+    /// Returns whether the log replicas among the members can take another write now.
+    #[inline]
+    pub fn has_log_space(&self, now: RunTime) -> bool {
+        self.free_log_bytes
+            .is_none_or(|free_bytes| free_bytes > 0 && self.paced_until <= now + TICK_INTERVAL * 2)
+    }
+
+    /// Delays the next write by the share of a log replica's free space that `payload` takes, so that writes slow down
+    /// instead of stopping. A write of several entries holds the others already.
+    #[inline]
+    pub fn pace_writes(&mut self, payload: &[u8], now: RunTime) {
+        if let Some(free_bytes) = self.free_log_bytes.filter(|_| !is_continued_payload(payload)) {
+            let delay = LOG_SPACE_LIFETIME.mul_f64(payload.len() as f64 / free_bytes.max(1) as f64);
+            self.paced_until = self.paced_until.max(now) + delay.min(MAX_PACING_DELAY);
+        }
+    }
+
     /// Starts a log replica, or asks the manager for a store that can be one, if no member has worked for a while.
     pub fn review_log_replicas(&mut self, state: &ReplicaState, context: &mut Context, best_health: Health) {
-        let (now, is_full) =
-            (context.get_run_time(), self.iter_required().any(|member| member.acknowledged.is_log_full));
-        self.has_full_log_replica = is_full;
+        let now = context.get_run_time();
+        self.free_log_bytes =
+            self.iter_required().filter_map(|member| member.acknowledged.free_log_bytes).min();
         let is_progressing = state.commit_version > self.recent_commit_version
             || state.commit_version == state.log.get_last().version;
         let is_working = best_health == Health::Healthy

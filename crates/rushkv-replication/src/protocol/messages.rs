@@ -81,8 +81,8 @@ pub(crate) struct Acknowledgement {
     pub commit_version: Version,
     /// On a log replica, the version that its snapshot must reach.
     pub log_start: Option<Version>,
-    /// The log replica has reached the bound on its entries.
-    pub is_log_full: bool,
+    /// What a log replica may still store, once that is less than half of its bound.
+    pub free_log_bytes: Option<u64>,
 }
 
 /// Where a follower's log ends. Sent to a new primary, and when a message does not connect to the log.

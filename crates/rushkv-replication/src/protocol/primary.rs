@@ -53,8 +53,9 @@ pub(crate) struct Primary {
     pub has_held_write: bool,
     /// New writes wait until this time, because a successor has been proposed.
     pub paused_until: RunTime,
-    /// A required log replica accepts no more entries.
-    pub has_full_log_replica: bool,
+    /// The least [`super::messages::Acknowledgement::free_log_bytes`] of a required follower, and the next write that it allows.
+    pub free_log_bytes: Option<u64>,
+    pub paced_until: RunTime,
     pub lag: Option<Lag>,
     /// Since when no required follower has been healthy, and none has let the partition serve.
     pub blocked_since: Option<RunTime>,
@@ -89,7 +90,7 @@ impl Primary {
             && self.is_within_write_limits(context)
             && !context.log.file.is_out_of_space()
             && context.health.failure.is_none()
-            && !self.has_full_log_replica
+            && self.has_log_space(context.get_run_time())
             && context.get_run_time() >= self.paused_until
     }
 
@@ -125,6 +126,7 @@ impl Primary {
     ) -> EntryId {
         let entry = state.append_entry(context, state.primary_epoch, payload);
         self.write_count += 1;
+        self.pace_writes(payload, context.get_run_time());
         self.followers.iter_mut().for_each(|follower| follower.send_entries(state, context));
         state.request_tick(context);
         entry

@@ -116,7 +116,7 @@ impl Progress {
         // A log replica exists only to end an outage.
         let is_exempt = self.next_version == log.get_last().version || known.log_start.is_some();
         if in_flight_bytes >= CATCH_UP_WINDOW_BYTES
-            || known.is_log_full
+            || known.free_log_bytes == Some(0)
             || (!is_exempt && context.catch_up_budget == 0)
         {
             return false;
@@ -161,7 +161,7 @@ impl Progress {
             if (received.matched_version, received.log_start.is_none())
                 > (known.matched_version, known.log_start.is_none())
             {
-                (known.log_start, known.is_log_full) = (received.log_start, received.is_log_full);
+                (known.log_start, known.free_log_bytes) = (received.log_start, received.free_log_bytes);
             }
             known.matched_version = known.matched_version.max(received.matched_version);
             known.durable_version = known.durable_version.max(received.durable_version);

@@ -218,7 +218,11 @@ impl Replicator {
             self.request_immediate_tick(true);
         }
         while !body.is_empty() {
-            let Envelope { partition, primary_epoch, message } = take_value(&mut body)?;
+            let Ok(Envelope { partition, primary_epoch, message }) = take_value(&mut body) else {
+                // A later release may append messages that this one does not know.
+                self.context.count_event("replication_unknown_message_ignored");
+                break;
+            };
             match self.replicas.get_mut(partition) {
                 Some(replica) if replica.state.primary_epoch == primary_epoch => {
                     if !replica.check_message(&mut self.context, &message) {

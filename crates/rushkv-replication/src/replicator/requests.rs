@@ -140,6 +140,13 @@ impl Replicator {
         None
     }
 
+    /// Returns whether a log replica of `partition` keeps its remaining space for short writes.
+    #[inline]
+    pub fn is_log_space_reserved(&self, partition: PartitionId) -> bool {
+        let primary = self.replicas.get(partition).and_then(Replica::as_primary);
+        primary.is_some_and(|primary| primary.free_log_bytes.is_some())
+    }
+
     /// Returns a member of a served partition whose disk has no room for new data.
     #[inline]
     pub fn find_full_member(&mut self, partition: PartitionId) -> Option<StoreId> {

@@ -1,14 +1,14 @@
 //! Partitions that lose two members, and serve before a copy has finished.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_sim::driver::Endpoint;
+use rushkv_sim::driver::{Endpoint, SECOND};
 use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
 use rushkv_types::PartitionId;
 use rushkv_types::frame::{FrameKind, split_frame};
 
 use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script};
 
-/// No other frame of these scripts is as long as a chunk.
+/// No other frame of these scripts is about as long as a chunk.
 const CHUNK_BYTES: usize = 4_000;
 
 fn adjust_plan(plan: &mut Plan) {
@@ -29,7 +29,9 @@ fn withhold_snapshots(script: &mut Script) {
     script.execute_command("SET {s}:old 1");
     script.run_for(1_500);
     script.simulation.world.network.frame_filter = Some(Box::new(|_, frame| {
-        if frame.len() > CHUNK_BYTES && matches!(split_frame(frame), Ok((FrameKind::Peer, _))) {
+        if (CHUNK_BYTES..5 * CHUNK_BYTES).contains(&frame.len())
+            && matches!(split_frame(frame), Ok((FrameKind::Peer, _)))
+        {
             frame.clear();
         }
     }));
@@ -189,6 +191,28 @@ fn log_replica_survives_a_power_loss_and_counts_as_the_second_log() {
             assert!(script.get_replica(log_replica).is_log_replica);
         }
         release_snapshots(script);
+    });
+}
+
+#[test]
+fn log_replica_slows_short_writes_down_and_keeps_its_space_from_large_ones() {
+    run_adjusted_script(adjust_plan, |script| {
+        admit_log_replica(script, 30_000);
+        let large_command = format!("SET {{s}}:large0 {}", "y".repeat(300_000));
+        (0..4).for_each(|_| drop(script.execute_command(&large_command)));
+        let (short_command, end_time) =
+            (format!("SET {{s}}:large1 {}", "z".repeat(2_100)), script.simulation.world.now + 15 * SECOND);
+        let mut large_write = None;
+        while script.simulation.world.now < end_time {
+            let write = script.submit_command(&short_command);
+            assert!(script.wait_until(|script| script.is_finished(write)) < 200);
+            if end_time < script.simulation.world.now + 3 * SECOND {
+                large_write.get_or_insert_with(|| script.submit_command(&large_command));
+            }
+        }
+        assert!(!script.is_finished(large_write.unwrap()));
+        release_snapshots(script);
+        assert_eq!(script.wait_for_reply(large_write.unwrap()), "OK");
     });
 }
 

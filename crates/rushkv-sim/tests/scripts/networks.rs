@@ -186,3 +186,31 @@ fn two_members_that_hear_only_each_other_do_not_remove_the_third() {
         );
     }
 }
+
+#[test]
+fn nodes_ignore_what_a_later_release_appends_to_their_frames() {
+    run_script(|script| {
+        script.simulation.world.network.frame_filter =
+            Some(Box::new(|_, frame| frame.extend([0, 1, 100, 7])));
+        let primary = script.get_primary();
+        script.inject_fault(&[primary, MANAGERS[0]], FaultKind::Freeze, 2_000);
+        script.execute_command("SET {s}:a 1");
+        assert_ne!(script.get_primary(), primary);
+        assert_eq!(script.count_probe("replication_invalid_frame"), 0);
+        assert!(script.count_probe("replication_unknown_message_ignored") > 0);
+    });
+}
+
+#[test]
+fn two_members_that_cannot_reach_each_other_exchange_the_role_slowly() {
+    run_script(|script| {
+        script.run_load(5_000);
+        let [primary, first, second] = script.get_members();
+        script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+        script.wait_until(|script| script.get_primary() != primary);
+        script.cut_link(&[first], &[second], 600);
+        script.run_for(1_500);
+        let failover_count = script.count_probe("replication_failover_proposed");
+        assert!(failover_count <= 8, "{failover_count} failovers");
+    });
+}
