@@ -8,9 +8,9 @@ use std::time::Duration;
 use rushkv_resp::{Reply, ReplyFramer, encode_request, parse_reply};
 use rushkv_types::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::task::JoinSet;
 
 use super::config::{ClientConfig, Stream};
+use super::race::race_attempts;
 use crate::CLUSTER_COMMAND;
 
 /// The delay before [`Connection::open_any`] also tries the next address.
@@ -72,25 +72,16 @@ impl Connection {
     /// Connects to whichever configured address answers first, so that a frozen server costs no timeout.
     pub async fn open_any(config: &ClientConfig) -> io::Result<Self> {
         config.discover_cluster().await?;
-        let mut attempts = JoinSet::new();
         let shared_config = Arc::new(config.clone());
-        for (address, index) in config.settings.addresses.iter().cloned().zip(0..) {
-            let config = shared_config.clone();
-            attempts.spawn(async move {
-                if index > 0 {
-                    tokio::time::sleep(CONNECT_STAGGER * index).await;
-                }
-                Self::open_checked(&address, &config).await
-            });
-        }
-        let mut last_error = io::Error::new(ErrorKind::InvalidInput, "no server address is configured");
-        while let Some(result) = attempts.join_next().await {
-            match result? {
-                Err(error) if error.kind() != ErrorKind::PermissionDenied => last_error = error,
-                result => return result,
-            }
-        }
-        Err(last_error)
+        let attempts = config.settings.addresses.iter().map(|address| {
+            let (address, config) = (address.clone(), shared_config.clone());
+            async move { Self::open_checked(&address, &config).await }
+        });
+        race_attempts(attempts, CONNECT_STAGGER, |_, error| error.kind() == ErrorKind::PermissionDenied)
+            .await
+            .unwrap_or_else(|| {
+                Err(io::Error::new(ErrorKind::InvalidInput, "no server address is configured"))
+            })
     }
 
     /// Returns the server's address.

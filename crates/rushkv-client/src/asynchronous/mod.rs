@@ -6,10 +6,12 @@ mod config;
 mod connection;
 mod discovery;
 mod driver;
+mod race;
 
 pub use client::{BatchSender, Client, PendingCall, RawResponse};
 pub use commands::{Error, Response, Transaction};
 pub use config::{ClientConfig, ClientOptions, get_server_name};
 pub use connection::{Connection, ConnectionPool};
 pub use driver::draw_client_seed;
+pub use race::race_attempts;
 pub use rushkv_resp::Reply;

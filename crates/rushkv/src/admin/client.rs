@@ -4,11 +4,10 @@ use std::io::{Error, ErrorKind};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use rushkv_client::{ClientConfig, Connection, ConnectionPool};
+use rushkv_client::{ClientConfig, Connection, ConnectionPool, race_attempts};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_resp::Reply;
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// It covers several elections, and the time after which managers without a leader say so.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -63,27 +62,14 @@ impl AdminClient {
     /// Returns the state of the cluster. `duration` limits the wait for a server, and then for the managers.
     pub async fn fetch_status_within(&self, duration: Duration) -> anyhow::Result<ClusterStatus> {
         // The first server may be cut off from the managers, so the others are asked too if it is late.
-        let mut attempts = JoinSet::new();
-        for index in 1..self.config.settings.addresses.len() {
+        let attempts = (0..self.config.settings.addresses.len()).map(|index| {
             let mut client = self.clone();
             client.config.settings.addresses.rotate_left(index);
-            attempts.spawn(async move {
-                sleep(duration / 10 * index as u32).await;
-                client.forward_status_request(duration).await
-            });
-        }
-        let first_success = async {
-            while let Some(result) = attempts.join_next().await {
-                if let Ok(Ok(status)) = result {
-                    return Some(status);
-                }
-            }
-            None
-        };
-        tokio::select! {
-            result = self.forward_status_request(duration) => result,
-            Some(status) = first_success => Ok(status),
-        }
+            async move { client.forward_status_request(duration).await }
+        });
+        race_attempts(attempts, duration / 10, |index, _| index == 0)
+            .await
+            .context("no server address is configured")?
     }
 
     /// Asks the managers for the status through the first server that answers.
