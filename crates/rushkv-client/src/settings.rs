@@ -53,6 +53,16 @@ pub struct ClientSettings {
     pub max_call_count: usize,
     /// The largest total size of the requests of unfinished calls.
     pub max_request_bytes: usize,
+    /// Whether a late read also goes to a backup.
+    pub hedges_reads: bool,
+    /// Whether reads of a hot slot go to its backups while that is faster.
+    pub spreads_hot_keys: bool,
+    /// Whether identical reads that have not been sent share one request.
+    pub shares_reads: bool,
+    /// Reads go to a member in this zone, if there is one.
+    // It is off by default, because a backup's confirmation still crosses zones and adds a round trip. Set it where the
+    // bytes of replies between zones are expensive. See `journal/hedging.md`.
+    pub zone: Option<String>,
 }
 
 impl ClientSettings {
@@ -69,6 +79,10 @@ impl ClientSettings {
             max_queue_delay: Duration::from_millis(250),
             max_call_count: 1 << 19,
             max_request_bytes: 256 << 20,
+            hedges_reads: true,
+            spreads_hot_keys: true,
+            shares_reads: true,
+            zone: None,
         }
     }
 }

@@ -103,6 +103,14 @@ impl CommandSpec {
         self.access == Access::Write
     }
 
+    /// Returns true for a read that never blocks, and whose reply depends only on the data and the time.
+    pub fn is_repeatable_read(&self) -> bool {
+        self.access == Access::Read
+            && self.timeout.is_none()
+            && !self.is_script
+            && !matches!(self.name, "hrandfield" | "srandmember" | "zrandmember" | "randomkey")
+    }
+
     /// Returns true if the command needs the admin role.
     #[inline]
     pub fn is_admin(&self) -> bool {

@@ -53,7 +53,13 @@ impl Client {
     /// Returns a client with its own connections, for blocking commands. On this one they would look like the late
     /// replies of an overloaded server, and use up the calls that a server holds during a failover.
     pub fn get_waiting_client(&self) -> &Client {
-        self.waiting_client.get_or_init(|| Self::new(self.driver.config.clone()))
+        self.waiting_client.get_or_init(|| {
+            let mut config = self.driver.config.clone();
+            // Only a primary blocks.
+            let settings = &mut config.settings;
+            (settings.hedges_reads, settings.spreads_hot_keys, settings.zone) = (false, false, None);
+            Self::new(config)
+        })
     }
 
     /// Starts a call that is already encoded. Dropping the future does not cancel the call.
@@ -74,7 +80,7 @@ impl Client {
         result.map_err(|(responder, error)| send_response(responder, Err(error))).ok()?
     }
 
-    /// Returns the counts of rare events.
+    /// Returns the counts of events.
     pub fn get_counters(&self) -> ClientCounters {
         self.driver.lock_core().get_counters()
     }

@@ -43,6 +43,34 @@ impl ClientOptions {
     }
 }
 
+/// The command-line options that select the members which answer reads.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Reads")]
+pub struct ReadOptions {
+    /// Read at a member in this zone, if there is one. It saves bytes between zones, but no round trip.
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
+    /// Never send a late read to a backup.
+    #[arg(long)]
+    no_hedging: bool,
+    /// Never spread the reads of a hot key over its backups.
+    #[arg(long)]
+    no_spreading: bool,
+    /// Send each read, even if an identical one is about to be sent.
+    #[arg(long)]
+    no_sharing: bool,
+}
+
+impl ReadOptions {
+    /// Overwrites the corresponding fields of `settings`.
+    pub fn apply_options(&self, settings: &mut ClientSettings) {
+        settings.zone.clone_from(&self.zone);
+        settings.hedges_reads = !self.no_hedging;
+        settings.spreads_hot_keys = !self.no_spreading;
+        settings.shares_reads = !self.no_sharing;
+    }
+}
+
 /// Everything needed to connect to a cluster.
 #[derive(Clone, Debug)]
 pub struct ClientConfig {

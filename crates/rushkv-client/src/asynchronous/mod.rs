@@ -10,7 +10,7 @@ mod race;
 
 pub use client::{BatchSender, Client, PendingCall, RawResponse};
 pub use commands::{Error, Response, Transaction};
-pub use config::{ClientConfig, ClientOptions, get_server_name};
+pub use config::{ClientConfig, ClientOptions, ReadOptions, get_server_name};
 pub use connection::{Connection, ConnectionPool};
 pub use driver::draw_client_seed;
 pub use race::race_attempts;

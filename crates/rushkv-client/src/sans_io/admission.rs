@@ -117,6 +117,12 @@ impl AdmissionControl {
         self.previous_reply_count.max(self.period.reply_count)
     }
 
+    /// Returns whether the replies of the last period took over `max_queue_delay` on average.
+    #[inline]
+    pub fn is_late(&self) -> bool {
+        self.late_period_count > 0
+    }
+
     /// Records the final reply to a call that was submitted `latency` ago. `client_count` is as in [`Backlog`].
     #[inline]
     pub fn record_reply(

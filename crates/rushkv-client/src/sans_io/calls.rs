@@ -4,7 +4,7 @@
 //! slab index with a generation that changes at each attempt, which invalidates late replies and leftover
 //! queue entries without a search.
 
-use rushkv_resp::native::{Batch, Envelope, Tag};
+use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
 use rushkv_types::{Epoch, Instant, Slot, Version};
 
 use super::{Request, ServerIndex};
@@ -33,6 +33,14 @@ pub(super) enum Phase {
     BackingOff,
 }
 
+/// A read's second attempt, which runs beside the first under the same tag.
+#[derive(Clone, Copy)]
+pub(super) struct Hedge {
+    pub server: ServerIndex,
+    /// The generation of the connection to `server`.
+    pub generation: u32,
+}
+
 /// The state of one call, apart from the caller's token.
 #[derive(Default)]
 pub(super) struct CallState {
@@ -59,9 +67,25 @@ pub(super) struct CallState {
     pub submission_index: u64,
     /// Assigned when a write is first routed.
     pub envelope: Option<Envelope>,
+    /// Differs from [`ReadMode::Primary`] while `server` is a backup.
+    pub read_mode: ReadMode,
+    pub hedge: Option<Hedge>,
+    pub was_hedged: bool,
+    /// Whether the call was sent to `server` because its slot is hot.
+    pub is_spread: bool,
+    /// Whether no backup can answer the call.
+    pub needs_primary: bool,
+    /// The `flush_count` of the link to `server` when the call was appended to its output.
+    pub flush_count: u64,
 }
 
 impl CallState {
+    /// Returns whether this is a read that waits for one server, and that another member could answer.
+    #[inline]
+    pub fn needs_hedge(&self) -> bool {
+        !self.needs_primary && self.hedge.is_none() && matches!(self.phase, Phase::Sent(_) | Phase::Queued)
+    }
+
     /// Returns the sort key in a server's queue. Small calls do not wait for a backlog of large ones, and cannot
     /// starve them.
     #[inline]
@@ -73,6 +97,8 @@ impl CallState {
 struct Entry<Token> {
     call: CallState,
     token: Option<Token>,
+    /// The tokens of the identical reads that share the call.
+    sharing_tokens: Vec<Token>,
     generation: u32,
     previous: CallIndex,
     next: CallIndex,
@@ -83,6 +109,9 @@ pub(super) struct CallTable<Token> {
     free_indexes: Vec<CallIndex>,
     oldest: CallIndex,
     newest: CallIndex,
+    /// The oldest call that has not been checked for lateness.
+    unchecked: CallIndex,
+    sharing_count: usize,
     request_bytes: usize,
     submission_count: u64,
 }
@@ -94,13 +123,15 @@ impl<Token> CallTable<Token> {
             free_indexes: Vec::new(),
             oldest: NO_CALL,
             newest: NO_CALL,
+            unchecked: NO_CALL,
+            sharing_count: 0,
             request_bytes: 0,
             submission_count: 0,
         }
     }
 
     pub fn get_call_count(&self) -> usize {
-        self.entries.len() - self.free_indexes.len()
+        self.entries.len() - self.free_indexes.len() + self.sharing_count
     }
 
     pub fn get_request_bytes(&self) -> usize {
@@ -109,8 +140,15 @@ impl<Token> CallTable<Token> {
 
     pub fn insert_call(&mut self, request: &Request<'_>, deadline: Instant, token: Token) -> CallIndex {
         let index = self.free_indexes.pop().unwrap_or_else(|| {
-            let call = CallState::default();
-            self.entries.push(Entry { call, token: None, generation: 0, previous: NO_CALL, next: NO_CALL });
+            let (call, sharing_tokens) = Default::default();
+            self.entries.push(Entry {
+                call,
+                token: None,
+                sharing_tokens,
+                generation: 0,
+                previous: NO_CALL,
+                next: NO_CALL,
+            });
             (self.entries.len() - 1) as CallIndex
         });
         let entry = &mut self.entries[index as usize];
@@ -127,6 +165,7 @@ impl<Token> CallTable<Token> {
             is_write: request.is_write,
             is_transaction: request.is_transaction,
             is_resp3: request.is_resp3,
+            needs_primary: request.is_write || !request.watches.as_bytes().is_empty(),
             deadline,
             submission_index: self.submission_count,
             ..CallState::default()
@@ -138,13 +177,49 @@ impl<Token> CallTable<Token> {
             newest => self.entries[newest as usize].next = index,
         }
         self.newest = index;
+        if self.unchecked == NO_CALL {
+            self.unchecked = index;
+        }
         index
     }
 
-    pub fn remove_call(&mut self, index: CallIndex) -> Token {
+    /// Adds a read that finishes with the one at `index`.
+    pub fn share_call(&mut self, index: CallIndex, token: Token) {
+        self.entries[index as usize].sharing_tokens.push(token);
+        self.sharing_count += 1;
+    }
+
+    pub fn count_sharing_reads(&self, index: CallIndex) -> usize {
+        self.entries[index as usize].sharing_tokens.len()
+    }
+
+    /// Returns the oldest read that backups can answer, and that [`Self::mark_checked`] has not been given.
+    #[inline]
+    pub fn find_unchecked_read(&mut self) -> Option<CallIndex> {
+        while self.entries.get(self.unchecked as usize)?.call.needs_primary {
+            self.unchecked = self.entries[self.unchecked as usize].next;
+        }
+        Some(self.unchecked)
+    }
+
+    /// Returns false, and does nothing, unless `index` is the result of [`Self::find_unchecked_read`].
+    #[inline]
+    pub fn mark_checked(&mut self, index: CallIndex) -> bool {
+        let is_unchecked = self.unchecked == index;
+        if is_unchecked {
+            self.unchecked = self.entries[index as usize].next;
+        }
+        is_unchecked
+    }
+
+    /// Returns the call's token, and those of the reads that share it.
+    pub fn remove_call(&mut self, index: CallIndex) -> (Token, Vec<Token>) {
+        self.mark_checked(index);
         self.renew_tag(index);
         let entry = &mut self.entries[index as usize];
         let token = entry.token.take().expect("call is removed twice");
+        let sharing_tokens = std::mem::take(&mut entry.sharing_tokens);
+        self.sharing_count -= sharing_tokens.len();
         self.request_bytes -= entry.call.request.len();
         entry.call.request.clear();
         if entry.call.request.capacity() > RETAINED_BUFFER_BYTES {
@@ -160,7 +235,7 @@ impl<Token> CallTable<Token> {
             _ => self.entries[next as usize].previous = previous,
         }
         self.free_indexes.push(index);
-        token
+        (token, sharing_tokens)
     }
 
     pub fn get_call(&self, index: CallIndex) -> &CallState {

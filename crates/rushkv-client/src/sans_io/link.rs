@@ -47,6 +47,16 @@ pub(super) struct Link {
     pub is_dirty: bool,
     /// Whether the transport refused bytes and has not yet reported that it accepts more.
     pub is_blocked: bool,
+    /// Whether the server has sent nothing since a read became late.
+    pub is_silent: bool,
+    /// Whether the server is in the client's zone.
+    pub is_in_zone: bool,
+    /// Whether a read would have used the connection, which did not exist.
+    is_requested: bool,
+    /// The time until which the server gets only the reads of its own partitions.
+    pub avoided_until: Instant,
+    /// Increases whenever bytes of the output may leave the client.
+    pub flush_count: u64,
     pub primary_count: u32,
     /// The number of calls that await a reply on the current connection.
     pub sent_count: u32,
@@ -83,6 +93,40 @@ impl Link {
             && self.is_window_open()
     }
 
+    /// Returns whether the server can take a hedge or a spread read without delay.
+    #[inline]
+    pub fn accepts_extra_read(&self, now: Instant) -> bool {
+        !self.is_silent
+            && now >= self.avoided_until
+            && self.queue.is_empty()
+            && self.can_send()
+            && !self.admission.is_late()
+    }
+
+    /// Asks for a connection although no call is queued. Returns whether the link needs a flush for that.
+    #[inline]
+    pub fn request_connection(&mut self) -> bool {
+        self.state == LinkState::Disconnected && !std::mem::replace(&mut self.is_requested, true)
+    }
+
+    /// Returns whether the server has just become silent, which appends a ping. A first handshake takes several round
+    /// trips, and is no silence.
+    pub fn check_silence(&mut self, now: Instant, delay: Duration) -> bool {
+        let is_new = !self.is_silent
+            && now - self.last_progress_at >= delay
+            && (self.state == LinkState::Ready || self.failure_count > 0);
+        self.is_silent |= is_new;
+        if is_new && self.state == LinkState::Ready && self.probe_started_at.is_none() {
+            self.start_probe(now);
+        }
+        is_new
+    }
+
+    fn start_probe(&mut self, now: Instant) {
+        self.write_ping();
+        (self.last_ping_at, self.probe_started_at) = (now, Some(now));
+    }
+
     fn is_window_open(&self) -> bool {
         self.window.is_open(self.sent_count, self.admission.get_recent_reply_count())
     }
@@ -100,11 +144,12 @@ impl Link {
     }
 
     pub fn needs_connection(&self) -> bool {
-        self.state == LinkState::Disconnected && (self.is_subscribed || !self.queue.is_empty())
+        self.state == LinkState::Disconnected
+            && (self.is_subscribed || self.is_requested || !self.queue.is_empty())
     }
 
     pub fn start_handshake(&mut self, now: Instant, settings: &ClientSettings) {
-        self.state = LinkState::Identifying;
+        (self.state, self.is_requested) = (LinkState::Identifying, false);
         self.probe_started_at = Some(now);
         rushkv_resp::encode_request(&mut self.output, &[CLUSTER_COMMAND]);
         if let Some(credentials) = &settings.credentials {
@@ -118,7 +163,7 @@ impl Link {
         self.failure_count = 0;
         self.last_ping_at = now;
         if self.is_subscribed {
-            native::write_subscribe(&mut self.output);
+            native::write_subscribe_members(&mut self.output);
         }
     }
 
@@ -126,7 +171,7 @@ impl Link {
     pub fn record_progress(&mut self, now: Instant) {
         self.last_progress_at = now;
         if self.state == LinkState::Ready {
-            self.probe_started_at = None;
+            (self.probe_started_at, self.is_silent) = (None, false);
         }
     }
 
@@ -139,6 +184,7 @@ impl Link {
     pub fn reset_connection(&mut self, now: Instant, random: &mut Random) {
         self.state = LinkState::Disconnected;
         self.generation = self.generation.wrapping_add(1);
+        self.flush_count += 1;
         (self.pacer, self.window) = Default::default();
         (self.input, self.output, self.output_offset) = (Vec::new(), Vec::new(), 0);
         (self.is_blocked, self.sent_count, self.probe_started_at) = (false, 0, None);
@@ -161,6 +207,7 @@ impl Link {
             return;
         }
         let connection = self.get_connection_id(server);
+        self.flush_count += 1;
         self.output_offset += transport.write_connection(connection, &self.output[self.output_offset..]);
         self.is_blocked = self.output_offset < self.output.len();
         // Moving the unsent bytes only once they are the smaller part keeps a large request linear.
@@ -179,8 +226,7 @@ impl Link {
         if !is_due || self.state != LinkState::Ready || self.probe_started_at.is_some() {
             return false;
         }
-        self.write_ping();
-        (self.last_ping_at, self.probe_started_at) = (now, Some(now));
+        self.start_probe(now);
         true
     }
 

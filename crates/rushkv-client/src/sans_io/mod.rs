@@ -19,6 +19,11 @@
 //! answers a repetition from its stored reply. The expiry time is frozen as soon as one attempt may have
 //! been applied, because the stored reply is guaranteed to exist only until that time.
 //!
+//! # Reads
+//!
+//! Identical unsent reads share one call (`sharing`). A read goes to a backup if its slot is hot or the backup is nearer
+//! (`members`), and to a second member if it is late (`hedging`). Every member's reply is linearizable.
+//!
 //! # Ordering
 //!
 //! Calls that are unfinished at the same time take effect in any order, even for one key: a retry can
@@ -27,24 +32,34 @@
 
 mod admission;
 mod calls;
+mod hedge_policy;
+mod hedging;
+mod hot_slots;
 mod link;
+mod members;
 mod pacing;
 mod receive;
 mod sessions;
+mod sharing;
 mod timers;
 mod window;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use rushkv_resp::native::{self, Batch, Call, Envelope, Tag, Watches};
+use rushkv_resp::native::{self, Batch, Call, Envelope, ReadMode, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Address, Duration, Epoch, Instant, Random, Slot, WallTime, get_partition};
 
 use self::admission::{Backlog, PeakCapacity};
-use self::calls::{CallIndex, CallTable, Phase};
+use self::calls::{CallIndex, CallState, CallTable, Phase};
+use self::hedge_policy::HedgePolicy;
+use self::hedging::HedgeSchedule;
+use self::hot_slots::HotSlots;
 use self::link::Link;
+use self::members::KnownBackups;
 use self::sessions::{ClusterClock, SessionSlots};
+use self::sharing::RecentReads;
 use crate::{CallError, Cause, ClientSettings};
 
 /// Identifies a server address within one client. See [`ClientCore::get_server_address`].
@@ -107,13 +122,35 @@ pub struct CallReply<'a> {
 /// The result that a completion callback receives with the call's token.
 pub type CallResult<'a> = Result<CallReply<'a>, CallError>;
 
-/// Counts of the client's rare events.
+/// Counts of the client's events.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClientCounters {
     /// Attempts after the first.
     pub retry_count: u64,
     /// Calls that were refused with [`Cause::Overloaded`].
     pub shed_count: u64,
+    /// Reads that were sent to another member because theirs was late or silent.
+    pub hedge_count: u64,
+    /// Calls that a backup answered.
+    pub backup_reply_count: u64,
+    /// Attempts that a backup declined.
+    pub decline_count: u64,
+    /// Reads that shared the request of an identical one.
+    pub shared_count: u64,
+}
+
+impl ClientCounters {
+    /// Returns the name, the description and the value of each count, for reports.
+    pub fn list_counts(&self) -> [(&'static str, &'static str, u64); 6] {
+        [
+            ("retries", "Attempts of calls after their first.", self.retry_count),
+            ("shed_calls", "Calls that were refused because their server is overloaded.", self.shed_count),
+            ("hedges", "Reads that went to another member because theirs was late.", self.hedge_count),
+            ("backup_replies", "Calls that a backup answered.", self.backup_reply_count),
+            ("declines", "Reads that a backup declined.", self.decline_count),
+            ("shared_reads", "Reads that shared the request of an identical one.", self.shared_count),
+        ]
+    }
 }
 
 #[derive(Clone, Default)]
@@ -138,6 +175,12 @@ pub struct ClientCore<Token> {
     calls: CallTable<Token>,
     /// Empty until the first routes arrive.
     partitions: Vec<PartitionState>,
+    /// Empty until the first members arrive.
+    backups: Vec<KnownBackups>,
+    recent_reads: RecentReads,
+    hot_slots: HotSlots,
+    hedge_policy: HedgePolicy,
+    hedge_schedule: HedgeSchedule,
     links: Vec<Link>,
     peak_capacity: PeakCapacity,
     server_indexes: BTreeMap<Address, ServerIndex>,
@@ -168,6 +211,11 @@ impl<Token> ClientCore<Token> {
             clock: ClusterClock::default(),
             calls: CallTable::new(),
             partitions: Vec::new(),
+            backups: Vec::new(),
+            recent_reads: RecentReads::new(),
+            hot_slots: HotSlots::new(),
+            hedge_policy: HedgePolicy::new(),
+            hedge_schedule: HedgeSchedule::default(),
             links: Vec::new(),
             peak_capacity: PeakCapacity::default(),
             server_indexes: BTreeMap::new(),
@@ -219,13 +267,24 @@ impl<Token> ClientCore<Token> {
         {
             return Err((token, CallError::NotApplied(Cause::QueueFull)));
         }
+        let hash = self.settings.shares_reads.then(|| RecentReads::compute_hash(&request)).flatten();
+        if let Some(index) = hash.and_then(|hash| self.find_shareable_read(now, &request, hash)) {
+            self.counters.shared_count += 1;
+            self.calls.share_call(index, token);
+            return Ok(None);
+        }
         if !self.admit_call(now, request.slot) {
             self.counters.shed_count += 1;
             return Err((token, CallError::NotApplied(Cause::Overloaded)));
         }
         let index = self.calls.insert_call(&request, now + self.settings.call_timeout, token);
         self.next_tick_at = self.next_tick_at.min(now + timers::BUSY_TICK_INTERVAL);
-        self.route_call(index);
+        if self.calls.get_call(index).needs_primary || !self.try_backup_read(now, index) {
+            self.route_call(index);
+        }
+        if let Some(hash) = hash {
+            self.recent_reads.record_read(hash, self.calls.get_tag(index));
+        }
         Ok(self.calls.get_call(index).envelope)
     }
 
@@ -255,7 +314,7 @@ impl<Token> ClientCore<Token> {
         if self.last_obstacle.is_empty() { "no server has sent a route" } else { &self.last_obstacle }
     }
 
-    /// Returns the counts of rare events.
+    /// Returns the counts of events.
     pub fn get_counters(&self) -> ClientCounters {
         self.counters
     }
@@ -278,6 +337,11 @@ impl<Token> ClientCore<Token> {
 
     fn get_partition_index(&self, slot: Slot) -> usize {
         get_partition(slot, self.partitions.len() as u32).to_index()
+    }
+
+    #[inline]
+    fn get_submission_time(&self, call: &CallState) -> Instant {
+        Instant::ZERO + (call.deadline - (Instant::ZERO + self.settings.call_timeout))
     }
 
     fn count_unserved_calls(&self) -> u64 {
@@ -327,7 +391,6 @@ impl<Token> ClientCore<Token> {
 
     /// Appends a queued call to the output of its server.
     fn encode_call(&mut self, index: CallIndex) {
-        let tag = self.calls.get_tag(index);
         let call = self.calls.get_call_mut(index);
         if let Some(envelope) = call.envelope.as_mut().filter(|_| !call.is_uncertain) {
             let expiry = call.deadline + self.settings.expiry_margin;
@@ -338,14 +401,22 @@ impl<Token> ClientCore<Token> {
                 .estimate_wall_time(expiry, call.was_expired)
                 .max(partition.time_floor.saturating_add(lifetime_ms));
         }
-        let link = &mut self.links[call.server as usize];
-        call.phase = Phase::Sent(link.generation);
+        let (server, read_mode) = (call.server, call.read_mode);
+        let link = &self.links[server as usize];
+        (call.phase, call.flush_count) = (Phase::Sent(link.generation), link.flush_count);
+        self.write_attempt(index, server, read_mode);
+    }
+
+    #[inline]
+    fn write_attempt(&mut self, index: CallIndex, server: ServerIndex, read_mode: ReadMode) {
+        let (tag, call) = (self.calls.get_tag(index), self.calls.get_call(index));
+        let link = &mut self.links[server as usize];
         link.sent_count += 1;
         link.window.record_call();
-        link.pacer.record_call(tag, call.is_write);
+        link.pacer.record_call(tag, !call.is_write && read_mode == ReadMode::Primary);
         let (watches, commands) = call.request.split_at(call.watch_bytes as usize);
         let frame = Call {
-            read_mode: native::ReadMode::Primary,
+            read_mode,
             tag,
             envelope: call.envelope,
             is_resp3: call.is_resp3,
@@ -358,7 +429,7 @@ impl<Token> ClientCore<Token> {
         native::write_call(&mut link.output, &frame);
     }
 
-    /// Ends the call's current attempt. `is_settled` states that the attempt cannot take effect any more.
+    /// Ends the call's current attempt, and its hedge. `is_settled` states that the attempt cannot take effect any more.
     fn end_attempt(&mut self, index: CallIndex, is_settled: bool) {
         let call = self.calls.get_call_mut(index);
         if let Phase::Sent(generation) = call.phase {
@@ -366,7 +437,8 @@ impl<Token> ClientCore<Token> {
             link.sent_count -= u32::from(link.generation == generation);
             call.is_uncertain |= call.is_write && !is_settled;
         }
-        call.phase = Phase::Unrouted;
+        (call.phase, call.read_mode) = (Phase::Unrouted, ReadMode::Primary);
+        self.end_hedge(index);
         self.calls.renew_tag(index);
     }
 
@@ -409,14 +481,25 @@ impl<Token> ClientCore<Token> {
         &mut self.partitions[partition_index].next_retry_times[usize::from(call.is_write)]
     }
 
-    /// Removes a call that has no attempt in progress, and frees its session slot.
-    fn release_call(&mut self, index: CallIndex) -> Token {
+    /// Removes a call that has no attempt in progress, frees its session slot, and reports its `result`.
+    #[inline]
+    fn complete_call(
+        &mut self,
+        index: CallIndex,
+        result: CallResult<'_>,
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) {
         let call = self.calls.get_call(index);
         if let Some(envelope) = call.envelope {
             let partition_index = self.get_partition_index(call.slot);
             self.partitions[partition_index].session_slots.release_slot(envelope.session_slot);
         }
-        self.calls.remove_call(index)
+        let (token, sharing_tokens) = self.calls.remove_call(index);
+        for token in sharing_tokens {
+            // Only the first read has logged the deletion of an expired key, if any has.
+            complete(token, result.clone().map(|reply| CallReply { version: 0, ..reply }));
+        }
+        complete(token, result);
     }
 
     fn fail_call(
@@ -428,7 +511,7 @@ impl<Token> ClientCore<Token> {
         self.end_attempt(index, false);
         let is_uncertain = self.calls.get_call(index).is_uncertain;
         let error = if is_uncertain { CallError::Uncertain(cause) } else { CallError::NotApplied(cause) };
-        complete(self.release_call(index), Err(error));
+        self.complete_call(index, Err(error), complete);
     }
 }
 

@@ -27,11 +27,12 @@ pub(super) struct SendPacer {
 }
 
 impl SendPacer {
-    /// Records a call that was appended to the output. Writes are not timed, since they wait for a commit.
+    /// Records a call that was appended to the output. Only a read at its primary `is_timed`, since other calls
+    /// wait for further servers.
     #[inline]
-    pub fn record_call(&mut self, tag: Tag, is_write: bool) {
+    pub fn record_call(&mut self, tag: Tag, is_timed: bool) {
         self.unflushed_count += 1;
-        if !is_write && self.sample.is_none() {
+        if is_timed && self.sample.is_none() {
             self.sample = Some((tag, None));
         }
     }
@@ -73,13 +74,13 @@ mod tests {
     fn measure_spacing(pacer: &mut SendPacer, round_trip_ms: u64, count: u32) -> Duration {
         let now = Instant::ZERO + Duration::from_secs(1);
         for _ in 0..count {
-            pacer.record_call(Tag::default(), false);
+            pacer.record_call(Tag::default(), true);
             pacer.record_flush(now);
             pacer.record_answer(Tag::default(), now + Duration::from_millis(round_trip_ms));
         }
-        pacer.record_call(Tag::default(), true);
+        pacer.record_call(Tag::default(), false);
         pacer.record_flush(now);
-        pacer.record_call(Tag::default(), true);
+        pacer.record_call(Tag::default(), false);
         assert_eq!(pacer.get_flush_time(1), Instant::ZERO, "a call with none in flight must not wait");
         pacer.get_flush_time(2) - now
     }

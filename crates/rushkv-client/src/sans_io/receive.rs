@@ -1,6 +1,6 @@
 //! Connection events: the handshake, replies, redirects and routes.
 
-use rushkv_resp::native::{self, Route, ServerFrame, Tag};
+use rushkv_resp::native::{self, DeclineReason, ReadMode, Route, ServerFrame, Tag};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Epoch, Instant, Version, get_partition};
 
@@ -123,7 +123,14 @@ impl<Token> ClientCore<Token> {
                 ServerFrame::Routes { partition_count, routes } => {
                     self.handle_routes(partition_count, &routes)?
                 }
-                ServerFrame::Members(_) | ServerFrame::Decline { .. } => {}
+                ServerFrame::Members(partitions) => self.handle_members(&partitions),
+                ServerFrame::Decline { tag, reason } => {
+                    self.links[server as usize].pacer.record_answer(tag, now);
+                    let attempt = self.find_attempt(server, tag).filter(|&(_, is_optional)| is_optional);
+                    if let Some((index, _)) = attempt {
+                        self.handle_decline(now, server, index, reason);
+                    }
+                }
                 ServerFrame::Pong(wall_time) => {
                     self.links[server as usize].window.record_pong();
                     self.clock.record_sample(now, server, wall_time);
@@ -169,11 +176,15 @@ impl<Token> ClientCore<Token> {
         Err(text)
     }
 
-    /// Returns the call whose current attempt went to `server` under `tag`.
-    fn find_sent_call(&self, server: ServerIndex, tag: Tag) -> Option<CallIndex> {
+    /// Returns the call whose current attempt or hedge went to `server` under `tag`, and whether `server` may decline it.
+    #[inline]
+    fn find_attempt(&self, server: ServerIndex, tag: Tag) -> Option<(CallIndex, bool)> {
         let index = self.calls.find_call(tag)?;
         let call = self.calls.get_call(index);
-        (matches!(call.phase, Phase::Sent(_)) && call.server == server).then_some(index)
+        if matches!(call.phase, Phase::Sent(_)) && call.server == server {
+            return Some((index, call.read_mode != ReadMode::Primary));
+        }
+        call.hedge.is_some_and(|hedge| hedge.server == server).then_some((index, true))
     }
 
     fn handle_reply(
@@ -185,9 +196,19 @@ impl<Token> ClientCore<Token> {
         reply: &[u8],
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) {
-        let Some(index) = self.find_sent_call(server, tag) else { return };
+        let Some((index, is_optional)) = self.find_attempt(server, tag) else { return };
         // An error with a version is the logged result of the command. One without is a refusal.
         let refusal_code = get_error_code(reply).filter(|_| version == Version::NONE);
+        if is_optional && refusal_code.is_some() {
+            // An error may be due to the backup alone, so the primary's answer counts.
+            let reason = if is_retryable_error(reply) {
+                DeclineReason::Overloaded
+            } else {
+                DeclineReason::NeedsPrimary
+            };
+            return self.handle_decline(now, server, index, reason);
+        }
+        let has_hedge_won = self.calls.get_call(index).hedge.map(|hedge| hedge.server == server);
         self.end_attempt(index, refusal_code != Some(b"UNCERTAIN"));
         if let Some(code) = refusal_code {
             let call = self.calls.get_call_mut(index);
@@ -207,16 +228,29 @@ impl<Token> ClientCore<Token> {
                 return self.fail_call(index, Cause::Refused(get_error_text(reply)), complete);
             }
         }
-        *self.get_next_retry_time(index) = None;
-        let latency = now + self.settings.call_timeout - self.calls.get_call(index).deadline;
+        let call = self.calls.get_call(index);
+        let latency = now - self.get_submission_time(call);
+        if !call.is_write {
+            self.hedge_policy.record_reply(now, latency, has_hedge_won);
+            self.hot_slots.record_reply(now, call.slot, call.is_spread, latency);
+        }
+        if is_optional && server != self.partitions[self.get_partition_index(call.slot)].server {
+            self.counters.backup_reply_count += 1;
+        } else {
+            *self.get_next_retry_time(index) = None;
+        }
         let (client_count, max_delay) = (self.count_unserved_calls(), self.settings.max_queue_delay);
         let admission = &mut self.links[server as usize].admission;
         admission.record_reply(now, latency, client_count, &mut self.peak_capacity, max_delay);
-        complete(self.release_call(index), Ok(CallReply { bytes: reply, version: version.0, server }));
+        self.complete_call(index, Ok(CallReply { bytes: reply, version: version.0, server }), complete);
     }
 
     fn handle_redirect(&mut self, now: Instant, server: ServerIndex, tag: Tag, route: Route<'_>) {
-        let Some(index) = self.find_sent_call(server, tag) else { return };
+        let Some((index, is_optional)) = self.find_attempt(server, tag) else { return };
+        if is_optional {
+            self.adopt_route(route);
+            return self.handle_decline(now, server, index, DeclineReason::NeedsPrimary);
+        }
         self.get_next_retry_time(index).get_or_insert(now);
         self.adopt_route(route);
         self.end_attempt(index, true);
@@ -250,7 +284,7 @@ impl<Token> ClientCore<Token> {
         let link = &mut self.links[server as usize];
         link.primary_count += 1;
         // A server that was just appointed is up, whatever earlier connection attempts found.
-        link.reconnect_at = Instant::ZERO;
+        (link.reconnect_at, link.is_silent) = (Instant::ZERO, false);
         self.needs_reroute = true;
     }
 }

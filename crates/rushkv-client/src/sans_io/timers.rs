@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use rushkv_resp::native;
+use rushkv_resp::native::{self, ReadMode};
 use rushkv_types::{Duration, Instant};
 
 use super::calls::Phase;
@@ -40,6 +40,7 @@ impl<Token> ClientCore<Token> {
                 self.resume_call(now, index);
             }
         }
+        let next_hedge_at = self.hedge_late_reads(now);
         for connection in self.connections_to_close.drain(..) {
             transport.close_connection(connection);
         }
@@ -55,7 +56,11 @@ impl<Token> ClientCore<Token> {
         }
         let next_flush_at = self.flush_timers.peek().map_or(Instant::NEVER, |timer| timer.0.0);
         let next_retry_at = self.retry_timers.peek().map_or(Instant::NEVER, |timer| timer.0.0);
-        self.next_tick_at.min(next_retry_at).min(next_flush_at).min(self.get_oldest_deadline())
+        self.next_tick_at
+            .min(next_retry_at)
+            .min(next_flush_at)
+            .min(next_hedge_at)
+            .min(self.get_oldest_deadline())
     }
 
     fn get_oldest_deadline(&self) -> Instant {
@@ -84,7 +89,7 @@ impl<Token> ClientCore<Token> {
                 match self.calls.find_call(tag) {
                     Some(index) if self.calls.get_call(index).is_uncertain => uncertain_entries.push(entry),
                     Some(index) => {
-                        self.counters.shed_count += 1;
+                        self.counters.shed_count += 1 + self.calls.count_sharing_reads(index) as u64;
                         self.fail_call(index, Cause::Overloaded, complete);
                     }
                     None => {}
@@ -101,7 +106,10 @@ impl<Token> ClientCore<Token> {
             cursor = self.calls.get_next_call(index);
             let call = self.calls.get_call(index);
             let Some(partition) = self.partitions.get(self.get_partition_index(call.slot)) else { return };
-            let has_moved = partition.server != call.server;
+            let has_moved = match call.read_mode {
+                ReadMode::Primary => partition.server != call.server,
+                ReadMode::Spread | ReadMode::Hedge => partition.epoch != call.route_epoch,
+            };
             match call.phase {
                 Phase::Sent(generation) => {
                     if has_moved || generation != self.links[call.server as usize].generation {
@@ -112,7 +120,7 @@ impl<Token> ClientCore<Token> {
                 Phase::Queued if !has_moved => {}
                 Phase::BackingOff if partition.epoch == call.route_epoch => {}
                 Phase::Unrouted | Phase::Queued | Phase::BackingOff => {
-                    self.calls.renew_tag(index);
+                    self.end_attempt(index, true);
                     self.route_call(index);
                 }
             }
@@ -173,7 +181,7 @@ impl<Token> ClientCore<Token> {
         let link = &mut self.links[server as usize];
         link.is_subscribed = true;
         if link.state == LinkState::Ready {
-            native::write_subscribe(&mut link.output);
+            native::write_subscribe_members(&mut link.output);
         }
         self.subscriptions.push(server);
         self.mark_dirty(server);

@@ -1,9 +1,12 @@
 //! A model cluster on virtual time. Each partition holds one counter: a write increments it, a read returns it.
+//! The two servers after a partition's primary are its backups, and server `i` is in zone `i % 3`.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rushkv_client::{CallError, CallResult, ClientCore, ClientSettings, Request, Transport};
-use rushkv_resp::native::{self, Call, ClientFrame, Envelope, Route};
+use rushkv_resp::native::{
+    self, Call, ClientFrame, DeclineReason, Endpoint, Envelope, Members, ReadMode, Route,
+};
 use rushkv_resp::peek_request;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{
@@ -15,6 +18,7 @@ use crate::pipelines::StringStore;
 pub const SERVER_COUNT: usize = 6;
 pub const PARTITION_COUNT: u32 = 6;
 const ADDRESSES: [&str; SERVER_COUNT] = ["s0:1", "s1:1", "s2:1", "s3:1", "s4:1", "s5:1"];
+const ZONES: [&str; 3] = ["z0", "z1", "z2"];
 const INITIAL_WALL_TIME: WallTime = 1_000_000_000;
 
 /// The behavior of one server. The default is a healthy one.
@@ -36,6 +40,10 @@ pub struct Server {
     pub cluster: rushkv_types::ClusterId,
     pub handshake_error: Option<&'static str>,
     pub call_error: Option<&'static str>,
+    /// Its answer to every read as a backup.
+    pub decline_reason: Option<DeclineReason>,
+    /// The milliseconds for which its output is in transit.
+    pub delay_ms: u64,
     pub routes: Vec<(Epoch, usize)>,
     pub connect_count: usize,
     pub call_count: usize,
@@ -49,6 +57,8 @@ struct Connection {
     is_silently_dead: bool,
     is_blocked: bool,
     input: Vec<u8>,
+    /// Output, with the time at which it joins `output`.
+    delayed_output: VecDeque<(Instant, Vec<u8>)>,
     output: VecDeque<u8>,
 }
 
@@ -127,7 +137,11 @@ impl Cluster {
 
     /// Creates a cluster whose client has its subscriptions, and a connection to every server.
     pub fn start_connected() -> Self {
-        let mut cluster = Self::new(1, |_| {});
+        Self::start_configured(|_| {})
+    }
+
+    pub fn start_configured(configure: impl FnOnce(&mut ClientSettings)) -> Self {
+        let mut cluster = Self::new(1, configure);
         (0..PARTITION_COUNT).for_each(|partition| _ = cluster.submit_call(partition, false));
         cluster.advance_time(100);
         cluster
@@ -135,10 +149,13 @@ impl Cluster {
 
     /// Submits a call whose command is its own index, and returns that index.
     pub fn submit_call(&mut self, partition: u32, is_write: bool) -> usize {
-        let (index, slot) =
-            (self.results.len(), get_slot_range(PartitionId(partition), PARTITION_COUNT).start);
-        let commands = format!("{partition} {index}");
-        let request = Request { slot, is_write, commands: commands.as_bytes(), ..Request::default() };
+        let slot = get_slot_range(PartitionId(partition), PARTITION_COUNT).start;
+        let commands = format!("{partition} {}", self.results.len());
+        self.submit_request(Request { slot, is_write, commands: commands.as_bytes(), ..Request::default() })
+    }
+
+    pub fn submit_request(&mut self, request: Request<'_>) -> usize {
+        let index = self.results.len();
         let rejection = self.client.submit_call(self.now, request, index).err();
         self.results.push(rejection.map(|(_, error)| Err(error)));
         index
@@ -236,7 +253,11 @@ impl Cluster {
             }
         }
         connection.input.drain(..offset);
-        connection.output.extend(output);
+        let delay = Duration::from_millis(self.servers[server_index].delay_ms);
+        connection.delayed_output.push_back((self.now + delay, output));
+        while let Some((_, bytes)) = connection.delayed_output.pop_front_if(|(time, _)| *time <= self.now) {
+            connection.output.extend(bytes);
+        }
     }
 
     fn get_wall_time(&self) -> WallTime {
@@ -244,7 +265,7 @@ impl Cluster {
     }
 
     fn execute_call(&mut self, server_index: usize, call: Call<'_>, output: &mut Vec<u8>) {
-        let partition = match peek_request(call.commands).filter(|_| call.batch.is_some()) {
+        let partition = match peek_request(call.commands).filter(|_| call.commands[0] == b'*') {
             Some((key, _)) => get_partition(compute_slot(key), PARTITION_COUNT).to_index(),
             None => usize::from(call.commands[0] - b'0'),
         };
@@ -255,7 +276,12 @@ impl Cluster {
             return;
         }
         let (epoch, primary_index) = server.routes[partition];
-        if primary_index != server_index {
+        if primary_index != server_index && call.read_mode != ReadMode::Primary {
+            let is_backup = list_backups(state.primary_index).contains(&server_index);
+            if let Some(reason) = server.decline_reason.or((!is_backup).then_some(DeclineReason::NotBackup)) {
+                return native::write_decline(output, call.tag, reason);
+            }
+        } else if primary_index != server_index {
             let route =
                 Route { partition: PartitionId(partition as u32), epoch, address: ADDRESSES[primary_index] };
             return native::write_redirect(output, call.tag, route);
@@ -296,6 +322,10 @@ impl Cluster {
     }
 }
 
+fn list_backups(primary_index: usize) -> [usize; 2] {
+    [1, 2].map(|offset| (primary_index + offset) % SERVER_COUNT)
+}
+
 fn encode_routes(server: &Server) -> Vec<u8> {
     let build_route = |(&(epoch, index), partition): (&(Epoch, usize), u32)| Route {
         partition: PartitionId(partition),
@@ -304,6 +334,14 @@ fn encode_routes(server: &Server) -> Vec<u8> {
     };
     let mut frame = Vec::new();
     native::write_routes(&mut frame, PARTITION_COUNT, server.routes.iter().zip(0..).map(build_route));
+    let build_endpoint = |index: usize| Endpoint { address: ADDRESSES[index], zone: ZONES[index % 3] };
+    let build_members = |(&(epoch, index), partition): (&(Epoch, usize), u32)| Members {
+        partition: PartitionId(partition),
+        epoch,
+        primary: build_endpoint(index),
+        backups: list_backups(index).map(build_endpoint).to_vec(),
+    };
+    native::write_members(&mut frame, server.routes.iter().zip(0..).map(build_members));
     frame
 }
 

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod pipelines;
+mod reads;
 
 use rushkv_client::{CallError, Cause};
 use rushkv_types::{Duration, Random};
@@ -134,7 +135,7 @@ fn calls_for_a_dead_server_wait_without_retries_and_fail_as_not_applied() {
 #[test]
 fn unanswered_write_is_uncertain_and_unanswered_read_is_not() {
     let mut cluster = Cluster::start_connected();
-    cluster.servers[3].is_frozen = true;
+    cluster.servers[3..].iter_mut().for_each(|server| server.is_frozen = true);
     let (write, read) = (cluster.submit_call(3, true), cluster.submit_call(3, false));
     cluster.advance_time(15_001);
     assert!(matches!(cluster.results[write], Some(Err(CallError::Uncertain(Cause::TimedOut(_))))));

@@ -119,6 +119,13 @@ impl Clients {
                 let addresses = servers.clone().map(|server| world.machines[server].client_address.clone());
                 let mut settings = ClientSettings::new(addresses.collect());
                 settings.call_timeout = Duration::from_millis(timeout_ms);
+                if is_auditor {
+                    // Scripts observe the primary through the auditor, request by request.
+                    (settings.hedges_reads, settings.spreads_hot_keys, settings.shares_reads) =
+                        (false, false, false);
+                } else if index % 2 == 1 {
+                    settings.zone = Some("zone-0".to_owned());
+                }
                 if let Some(margin_ms) = plan.load.expiry_margin_ms.filter(|_| !is_auditor) {
                     settings.expiry_margin = Duration::from_millis(margin_ms);
                 }

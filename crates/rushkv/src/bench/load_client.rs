@@ -1,7 +1,7 @@
 //! The interface that lets one worker drive the native client or the stock client.
 
 use rushkv_check::workload::Operation;
-use rushkv_client::{CallError, CallResult, ClientCore, Request, ServerIndex, Transport};
+use rushkv_client::{CallError, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport};
 use rushkv_types::Instant;
 use rushkv_types::driver::ConnectionId;
 
@@ -42,7 +42,7 @@ pub trait LoadClient: Send {
     ) -> Instant;
     fn get_call_count(&self) -> usize;
     fn get_server_address(&self, server: ServerIndex) -> &str;
-    fn get_retry_count(&self) -> u64;
+    fn get_counters(&self) -> ClientCounters;
     fn get_last_obstacle(&self) -> &str;
 
     /// Returns the number of partitions for which outages are measured, or `None` until the client is ready.
@@ -94,8 +94,8 @@ impl LoadClient for ClientCore<Token> {
         ClientCore::get_server_address(self, server)
     }
 
-    fn get_retry_count(&self) -> u64 {
-        self.get_counters().retry_count
+    fn get_counters(&self) -> ClientCounters {
+        ClientCore::get_counters(self)
     }
 
     fn get_last_obstacle(&self) -> &str {

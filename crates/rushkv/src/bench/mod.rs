@@ -20,7 +20,7 @@ use std::thread;
 use anyhow::{Context, ensure};
 use rushkv_chaos::{Recorder, RecorderSettings};
 use rushkv_check::workload::{Generator, KEY_PREFIX, Preloader, Workload};
-use rushkv_client::{ClientConfig, ClientCore, ClientOptions, ClientSettings, draw_client_seed};
+use rushkv_client::{ClientConfig, ClientCore, ClientOptions, ClientSettings, ReadOptions, draw_client_seed};
 use rushkv_types::{Duration, Instant, WallTime};
 
 use self::load_client::LoadClient;
@@ -87,6 +87,8 @@ pub struct BenchArguments {
     trace: Option<PathBuf>,
     #[command(flatten)]
     report: ReportOptions,
+    #[command(flatten)]
+    reads: ReadOptions,
     #[command(flatten, next_help_heading = "Plain Redis protocol")]
     stock: StockOptions,
     #[command(flatten, next_help_heading = "Several load machines")]
@@ -167,8 +169,10 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
         if arguments.stock.is_pipelined() { RATE_PER_THREAD } else { UNPIPELINED_RATE_PER_THREAD };
     let default_thread_count =
         (rate.div_ceil(rate_per_thread) as usize).min(thread::available_parallelism()?.get());
+    let mut config = arguments.client.load_config()?;
+    arguments.reads.apply_options(&mut config.settings);
     let run = Run {
-        config: arguments.client.load_config()?,
+        config,
         duration: arguments.duration.unwrap_or(Duration::from_secs(workload.duration_s)),
         thread_count: arguments.threads.map_or(default_thread_count, NonZeroUsize::get),
         clock: Clock::start(),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::parse_seconds;
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// Further distinct error texts are counted, but not listed.
 const MAX_ERROR_TEXT_COUNT: usize = 6;
 
@@ -66,7 +66,8 @@ pub struct RunResult {
     pub measurement: Measurement,
     /// The time from the scheduled send time to the submission of each request.
     pub scheduling_lag: LatencyHistogram,
-    pub retry_count: u64,
+    /// The client's counts of events, including the warm-up.
+    pub client_counts: BTreeMap<String, u64>,
     /// Includes the warm-up.
     wrong_count: u64,
     errors: BTreeMap<String, u64>,
@@ -83,6 +84,7 @@ struct JsonReport<'a> {
     summary: Summary,
     wrong_count: u64,
     retry_count: u64,
+    client_counts: &'a BTreeMap<String, u64>,
     scheduling_lag: Percentiles,
     errors: &'a BTreeMap<String, u64>,
     history: Option<&'a CheckReport>,
@@ -137,7 +139,9 @@ impl RunResult {
             merged.measurement.merge_measurement(result.measurement).map_err(|error| anyhow!(error))?;
             merged.scheduling_lag.merge_histogram(&result.scheduling_lag);
             merged.machine_indexes.extend(result.machine_indexes);
-            merged.retry_count += result.retry_count;
+            for (name, count) in result.client_counts {
+                *merged.client_counts.entry(name).or_default() += count;
+            }
             merged.wrong_count += result.wrong_count;
             for (text, count) in result.errors {
                 merged.count_error_text(text, count);
@@ -193,7 +197,8 @@ impl RunResult {
                 start_time_ms: self.measurement.start_time,
                 summary,
                 wrong_count: self.wrong_count,
-                retry_count: self.retry_count,
+                retry_count: self.client_counts.get("retries").copied().unwrap_or(0),
+                client_counts: &self.client_counts,
                 scheduling_lag: self.scheduling_lag.compute_percentiles(),
                 errors: &self.errors,
                 history: check.as_ref(),
@@ -230,8 +235,10 @@ impl RunResult {
     }
 
     fn build_notes(&self, check: Option<&CheckReport>) -> Vec<String> {
+        let format_count = |(name, count): (&String, _)| format!(", {}: {count}", name.replace('_', " "));
+        let client_counts: String = self.client_counts.iter().map(format_count).collect();
         let mut notes = vec![
-            format!("wrong replies: {}, retries: {}", self.wrong_count, self.retry_count),
+            format!("wrong replies: {}{client_counts}", self.wrong_count),
             format!("scheduling lag of the generator: {}", self.scheduling_lag.compute_percentiles()),
         ];
         notes.extend(self.errors.iter().map(|(text, count)| format!("{count} times: {text}")));

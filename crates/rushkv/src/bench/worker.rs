@@ -145,7 +145,7 @@ impl<'a, C: LoadClient> Worker<'a, C> {
             counters,
         };
         let load_end = schedule.end + COOL_DOWN;
-        let initial_retry_count = self.client.get_retry_count();
+        let initial_counts = self.client.get_counters().list_counts();
         let (mut next_arrival, mut next_batch) =
             (schedule.start + generator.draw_interarrival(), Instant::ZERO);
         while next_arrival < load_end || self.client.get_call_count() > 0 {
@@ -173,7 +173,11 @@ impl<'a, C: LoadClient> Worker<'a, C> {
         result.measurement =
             recorder.finish_measurement(|server| self.client.get_server_address(server).to_owned());
         result.measurement.start_time = convert_to_wall_time(schedule.measurement_start);
-        result.retry_count = self.client.get_retry_count() - initial_retry_count;
+        for ((name, _, count), initial) in
+            self.client.get_counters().list_counts().into_iter().zip(initial_counts)
+        {
+            result.client_counts.insert(name.to_owned(), count - initial.2);
+        }
         Ok(result)
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use rushkv_client::{Client, ClientConfig, Connection, Credentials};
+use rushkv_client::{Client, ClientConfig, ClientCounters, Connection, Credentials};
 use rushkv_runtime::generate_random_bytes;
 use rushkv_server::PasswordHash;
 
@@ -75,11 +75,11 @@ impl Backends {
         }
     }
 
-    /// Returns the attempts after the first of all current clients.
-    pub fn count_retries(&self) -> u64 {
+    /// Returns the counters of all current clients.
+    pub fn list_counters(&self) -> Vec<ClientCounters> {
         let users = self.users.borrow();
         let clients = users.values().map(|backend| &backend.client).chain(&self.default_client);
-        clients.map(|client| client.get_counters().retry_count).sum()
+        clients.map(Client::get_counters).collect()
     }
 
     fn find_client(&self, user: &str, password: &str) -> Option<(Client, Instant)> {

@@ -79,7 +79,7 @@ impl MemoryBudget {
             used_bytes: self.used_bytes.get(),
             limit_bytes: self.limit_bytes,
             eviction_count: self.eviction_count.get(),
-            retry_count: backends.count_retries(),
+            client_counters: backends.list_counters(),
             has_routes: backends
                 .get_default_client()
                 .is_none_or(|client| client.get_partition_count().is_some()),

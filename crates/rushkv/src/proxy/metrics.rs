@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use rushkv_client::CallError;
+use rushkv_client::{CallError, ClientCounters};
 use rushkv_commands::{CommandSpec, get_commands};
 use rushkv_metrics::{Report, RequestHistograms, RequestKind};
 
@@ -23,7 +23,7 @@ pub struct ThreadState {
     pub used_bytes: usize,
     pub limit_bytes: usize,
     pub eviction_count: u64,
-    pub retry_count: u64,
+    pub client_counters: Vec<ClientCounters>,
     /// False while the client of unauthenticated connections has not reached the cluster.
     pub has_routes: bool,
 }
@@ -74,8 +74,11 @@ impl SharedMetrics {
             "Connections that were closed to free memory.",
             eviction_count,
         );
-        let retry_count = threads.iter().map(|thread| thread.retry_count).sum();
-        report.add_counter("proxy_retries", "Attempts of calls after their first.", retry_count);
+        for (index, (name, help, _)) in ClientCounters::default().list_counts().into_iter().enumerate() {
+            let clients = threads.iter().flat_map(|thread| &thread.client_counters);
+            let count = clients.map(|counters| counters.list_counts()[index].2).sum();
+            report.add_counter(&format!("proxy_{name}"), help, count);
+        }
         for (outcome, count) in ["not_applied", "uncertain"].into_iter().zip(&self.failure_counts) {
             let help = "Commands and transactions that got no reply from the cluster.";
             report.add_labeled_counter("proxy_failures", help, &[("outcome", outcome)], count.load(Relaxed));

@@ -25,7 +25,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use rushkv_client::{CallError, Client, Request};
+use rushkv_client::{CallError, Client, ReadOptions, Request};
 use rushkv_commands::CommandError;
 use rushkv_resp::Reply;
 use rushkv_runtime::{
@@ -79,6 +79,8 @@ pub struct ProxyOptions {
     /// Serve /metrics, /health and /ready over HTTP at this address, without authentication.
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<String>,
+    #[command(flatten)]
+    reads: ReadOptions,
 }
 
 /// The parameters that all threads share.
@@ -108,8 +110,10 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
         options.thread_memory,
         MIN_THREAD_MEMORY_BYTES >> 20
     );
+    let mut frontend = options.frontend.load_frontend()?;
+    options.reads.apply_options(&mut frontend.cluster.settings);
     let settings = ProxySettings {
-        frontend: options.frontend.load_frontend()?,
+        frontend,
         allows_non_atomic: options.allow_non_atomic,
         thread_memory_bytes: options.thread_memory as usize,
     };

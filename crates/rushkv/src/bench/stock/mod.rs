@@ -12,7 +12,7 @@ mod topology;
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 
-use rushkv_client::{CallError, Cause, ClientSettings, ServerIndex, Transport};
+use rushkv_client::{CallError, Cause, ClientCounters, ClientSettings, ServerIndex, Transport};
 use rushkv_resp::encode_request;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant};
@@ -342,8 +342,8 @@ impl LoadClient for StockClient {
         &self.server_addresses[server as usize]
     }
 
-    fn get_retry_count(&self) -> u64 {
-        self.retry_count
+    fn get_counters(&self) -> ClientCounters {
+        ClientCounters { retry_count: self.retry_count, ..ClientCounters::default() }
     }
 
     fn get_last_obstacle(&self) -> &str {
