@@ -142,7 +142,7 @@ class Harness:
         command += ["--workload", arguments.workload, "--rate", arguments.rate, "--duration", 86_400]
         thread_count = max(2, arguments.rate // 100_000)
         command += ["--seed", time.time_ns(), "--threads", thread_count, "--trace", trace_path]
-        with run_process(command, arguments.load_cpus) as process:
+        with run_process([*command, *arguments.bench_options.split()], arguments.load_cpus) as process:
             time.sleep(arguments.warmup)
             yield
             if process.poll() is not None:

@@ -7,6 +7,7 @@ docs/outages.md defines the scenarios and the figures.
 import argparse
 import json
 import os
+import random
 import signal
 import statistics
 import sys
@@ -15,6 +16,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -94,6 +96,36 @@ def measure_primary_freeze(harness: Harness) -> Figures:
             figures["successors"] = count_successors(before, harness.fetch_status(), victim)
         figures["rejoin_s"] = harness.wait_for_status(is_replicated, "readmission")
     return figures
+
+
+def measure_untouched_reads(harness: Harness) -> Figures:
+    """A primary freezes, while a second client reads keys that nobody writes."""
+    workload = REPOSITORY / "workloads/untouched.json"
+    run_load(harness, 1000, 0, "--preload", workload=workload)
+    with ThreadPoolExecutor() as executor:
+        probe = executor.submit(run_load, harness, 5000, 1, "--preloaded", "--warmup", 2, workload=workload)
+        time.sleep(2.2)
+        figures = measure_primary_freeze(harness)
+    return figures | {"untouched_read_ms": probe.result()["reads"]["max_ms"]}
+
+
+def measure_pauses(harness: Harness, is_rotating: bool) -> Figures:
+    """One server in ten pauses for 20 to 100 ms of every second. A second load of `--rate` gives the percentiles."""
+    victim_count, duration_s = max(1, len(harness.cluster.servers) // 10), harness.arguments.duration or 20
+    victims: list[Node] = []
+    with ThreadPoolExecutor() as executor, harness.observe_cluster() as figures:
+        probe = executor.submit(run_load, harness, harness.arguments.rate, duration_s, "--warmup", 2)
+        time.sleep(2)
+        for _ in range(duration_s):
+            if is_rotating or not victims:
+                victims = [harness.select_victim() for _ in range(victim_count)]
+            for victim in victims:
+                pause_s = random.uniform(0.02, 0.1)
+                with harness.freeze_node(victim):
+                    time.sleep(pause_s)
+                time.sleep(1 / victim_count - pause_s)
+        reads = probe.result()["reads"]
+    return figures | {"read_p99_ms": reads["p99_ms"], "read_p999_ms": reads["p999_ms"]}
 
 
 def measure_primary_kill(harness: Harness) -> Figures:
@@ -266,8 +298,18 @@ def measure_zone_loss(harness: Harness) -> Figures:
     return figures
 
 
-def run_load(harness: Harness, rate: int, duration_s: int, *options: object) -> dict[str, Any]:
-    options += ("--workload", harness.arguments.workload, "--rate", rate, "--duration", duration_s)
+def run_load(
+    harness: Harness, rate: int, duration_s: int, *options: object, workload: Path | None = None
+) -> dict[str, Any]:
+    options += (
+        "--workload",
+        workload or harness.arguments.workload,
+        "--rate",
+        rate,
+        "--duration",
+        duration_s,
+    )
+    options += (*harness.arguments.bench_options.split(),)
     return run_bench(harness.arguments, harness.cluster, [*options, "--seed", time.time_ns()])
 
 
@@ -391,6 +433,9 @@ SCENARIOS = {
     "backup-freeze": Scenario(measure_backup_freeze, 20),
     "backup-disk-stall": Scenario(measure_backup_disk_stall, 20),
     "primary-freeze": Scenario(measure_primary_freeze, 20),
+    "untouched-reads": Scenario(measure_untouched_reads, 20),
+    "pausing-server": Scenario(partial(measure_pauses, is_rotating=False), 3),
+    "rotating-pauses": Scenario(partial(measure_pauses, is_rotating=True), 3),
     "primary-kill": Scenario(measure_primary_kill, 20),
     "primary-disk-stall": Scenario(measure_primary_disk_stall, 20),
     "no-fault": Scenario(measure_no_fault, 20),
@@ -428,6 +473,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--warmup", type=int, default=3, help="seconds of load before the first trial")
     parser.add_argument("--log-directory", type=Path, help="receives the nodes' logs and the trace")
     parser.add_argument("--dev-options", default="", help="more options for `rushkv dev`")
+    parser.add_argument("--bench-options", default="", help="more options for `rushkv bench`")
     return parser.parse_args()
 
 
@@ -442,7 +488,9 @@ def format_result(name: str, trials: list[Figures]) -> str:
     worst = {
         figure: (min if figure in MINIMIZED_FIGURES else max)(values) for figure, values in columns.items()
     }
-    medians = {figure: statistics.median(columns[figure]) for figure in ("read_ms", "write_ms", "stall_ms")}
+    medians = {
+        figure: statistics.median(values) for figure, values in columns.items() if figure.endswith("ms")
+    }
     return f"{name}, worst of {len(trials)}: {format_figures(worst)}; median: {format_figures(medians)}"
 
 

@@ -6,6 +6,7 @@ Valkey needs `valkey-server` and `valkey-cli` on PATH. `valkey-durable` syncs ea
 
 import argparse
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 
 from clusters import (
@@ -33,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--servers", type=int, default=6, help="RushKV servers, or Valkey primaries")
     parser.add_argument("--memory", default="4GiB", help="the memory of each RushKV server")
     parser.add_argument("--workload", default=str(REPOSITORY / "workloads/peak.json"))
+    parser.add_argument("--background-workload", help="runs unmeasured beside each rate, at its own")
     parser.add_argument(
         "--rates", nargs="+", default=["850000"], metavar="RATE[:SECONDS]", help="operations per second"
     )
@@ -57,12 +59,20 @@ def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int, dur
     if arguments.system == "valkey-durable" and "--connections" not in options:
         options += ["--connections", DURABLE_CONNECTION_COUNT]
     start_time, start_cpu_seconds = time.monotonic(), read_cpu_seconds(cluster.nodes)
-    result = run_bench(arguments, cluster, options)
+    with ThreadPoolExecutor() as executor:
+        measured_run = executor.submit(run_bench, arguments, cluster, options)
+        if arguments.background_workload:
+            total_s = arguments.warmup + duration_s
+            run_bench(
+                arguments, cluster, ["--workload", arguments.background_workload, "--duration", total_s]
+            )
+        result = measured_run.result()
     core_count = (read_cpu_seconds(cluster.nodes) - start_cpu_seconds) / (time.monotonic() - start_time)
     line = f"{arguments.system} {result['achieved_ops_per_s']:.0f}/{rate} ops/s, {core_count:.1f} cores"
     for kind in ("reads", "writes"):
         line += ", {kind} {p50_ms:.2f}/{p99_ms:.2f}/{p999_ms:.1f}".format(kind=kind, **result[kind])
     line += f", lag p99 {result['scheduling_lag']['p99_ms']:.2f}"
+    line += "".join(f", {count} {name}" for name, count in result.get("client_counts", {}).items() if count)
     if isinstance(cluster, DevCluster):
         counters = cluster.fetch_status()["counters"]
         line += ", {evictions} evictions, {failovers} failovers, {role_swaps} swaps".format(**counters)
