@@ -1,6 +1,5 @@
 //! A server's view of its own health.
 
-use super::backoff::Backoff;
 use super::classifier::HealthRecord;
 use super::disk::DiskMonitor;
 use super::saturation::SaturationDetector;
@@ -24,7 +23,6 @@ pub(crate) struct ServerHealth {
     pub common_timeout: Duration,
     /// The same for a log write of any server.
     pub common_disk_timeout: Duration,
-    pub noise_backoff: Backoff,
     pub manager: HealthRecord,
     /// When a partition last needed a reconfiguration.
     pub needed_manager_at: Option<RunTime>,

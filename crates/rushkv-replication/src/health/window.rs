@@ -2,6 +2,7 @@
 
 use rushkv_types::Duration;
 
+use super::tail::LatencyTail;
 use crate::clock::RunTime;
 
 /// The floor is the minimum over one to two periods of at least this length and this many samples.
@@ -24,18 +25,23 @@ pub(crate) struct LatencyWindow {
     sample_count: u32,
     peak: Duration,
     peak_recorded_at: RunTime,
+    tail: LatencyTail,
 }
 
 impl LatencyWindow {
     #[inline]
     pub fn record_sample(&mut self, latency: Duration, now: RunTime) {
         self.record_floor_sample(latency, now);
-        if latency >= self.get_peak(now) && latency <= MAX_WORKING_LATENCY {
+        if latency > MAX_WORKING_LATENCY {
+            return;
+        }
+        self.tail.record_sample(latency, now);
+        if latency >= self.get_peak(now) {
             (self.peak, self.peak_recorded_at) = (latency, now);
         }
     }
 
-    /// Records a `latency` that must not raise the peak unless it lasts.
+    /// Records a `latency` that must not raise the peak or the tail unless it lasts.
     #[inline]
     pub fn record_floor_sample(&mut self, latency: Duration, now: RunTime) {
         let is_period_over =
@@ -70,6 +76,12 @@ impl LatencyWindow {
         let exponent = (now - self.peak_recorded_at).as_secs() / PEAK_HALF_LIFE.as_secs();
         let peak = if exponent == 0 { self.peak } else { self.peak / (1 << exponent.min(31)) };
         peak.max(self.get_floor())
+    }
+
+    /// Returns the latency that the working resource has reached repeatedly.
+    #[inline]
+    pub fn get_tail(&self, now: RunTime) -> Duration {
+        self.tail.get_latency(now).max(self.get_floor())
     }
 
     /// Returns the age of the oldest request that has no answer.

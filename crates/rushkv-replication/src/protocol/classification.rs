@@ -3,20 +3,12 @@
 use rushkv_types::Duration;
 
 use super::context::Context;
-use crate::health::backoff::BackoffRule;
 use crate::health::classifier::{Baseline, Health, classify_resource, compute_max_floor, compute_median};
 use crate::health::disk::HARMLESS_DISK_LATENCY;
-use crate::health::peer::SelfReport;
+use crate::health::peer::{PeerMonitor, SelfReport};
 use crate::health::window::MAX_WORKING_LATENCY;
+use crate::settings::Timeouts;
 
-/// Each peer that fails only briefly adds to the timeout of all peers: an eighth of it at first, and at most as much again.
-/// A peer's own peak cannot anticipate a network or a hypervisor that stalls a different machine each time.
-const NOISE_RULE: BackoffRule = BackoffRule {
-    free_count: 0,
-    step_count: 4,
-    decay_period: Duration::from_secs(20),
-    merge_period: Duration::from_millis(250),
-};
 /// A backlog of requests on either side multiplies the timeout of a peer. The timeout still follows the measured latency,
 /// because every failover saturates its successors for a moment; see `journal/outage-measurements.md`.
 const SATURATED_TIMEOUT_FACTOR: u32 = 2;
@@ -27,6 +19,16 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn round_up_milliseconds(latency: Duration) -> u8 {
     u8::try_from(latency.as_millis() + 1).unwrap_or(u8::MAX)
+}
+
+/// Returns the timeout for a network whose median link has the latencies `floor` and `tail`. Rare stalls are several
+/// times as long as the tail, and probes and needless changes cost round trips, so the timeout grows fast as long as that
+/// keeps a failover short.
+fn compute_common_timeout(floor: Duration, tail: Duration, timeouts: &Timeouts) -> Duration {
+    let limit = (timeouts.min_failure_timeout * 5 / 3).min(timeouts.max_failure_timeout);
+    (tail * 3 + floor * 10)
+        .clamp(timeouts.min_failure_timeout, limit)
+        .max((tail * 2).min(MAX_WORKING_LATENCY))
 }
 
 impl Context {
@@ -56,12 +58,28 @@ impl Context {
         }
     }
 
-    /// Returns the timeout of a resource whose recent latency peaked at `peak`.
+    /// Returns the timeout of a disk whose recent latency peaked at `peak`.
     pub fn compute_timeout(&self, peak: Duration, is_peer_saturated: bool) -> Duration {
         let is_saturated = is_peer_saturated || self.health.saturation.is_saturated(self.get_run_time());
         let factor = if is_saturated { SATURATED_TIMEOUT_FACTOR } else { 1 };
         (peak * 3 / 2).min(self.settings.timeouts.max_failure_timeout).max(self.health.common_timeout)
             * factor
+    }
+
+    /// Returns the time for which a peer may leave a probe unanswered. The tail lags behind the start of an overload, so
+    /// saturation raises the bounds and counts the peak. Multiplying the tail would count the same delays twice.
+    fn compute_peer_timeout(&self, monitor: &PeerMonitor) -> Duration {
+        let (now, timeouts) = (self.get_run_time(), &self.settings.timeouts);
+        let (latency, factor) = match monitor.report.is_saturated || self.health.saturation.is_saturated(now)
+        {
+            true => {
+                (monitor.window.get_peak(now).max(monitor.window.get_tail(now)), SATURATED_TIMEOUT_FACTOR)
+            }
+            false => (monitor.window.get_tail(now), 1),
+        };
+        (latency * 3 / 2)
+            .clamp(timeouts.min_failure_timeout * factor, timeouts.max_failure_timeout * factor)
+            .max(self.health.common_timeout)
     }
 
     /// Returns the upper bound of the timeouts on a fast network.
@@ -77,17 +95,17 @@ impl Context {
         self.update_fitness() | self.update_peer_health(max_floor)
     }
 
-    /// Derives the common timeout from the links to the manager and the peers, and returns their largest normal floor.
+    /// Derives the common timeout and the log's pause from the links, and returns their largest normal floor.
     fn update_common_timeout(&mut self) -> Duration {
         let (now, timeouts) = (self.get_run_time(), &self.settings.timeouts);
         let peers = self.peers.iter_linked().filter(|peer| peer.is_current).map(|peer| &peer.monitor.window);
         let windows = peers.chain([&self.manager.window]).filter(|window| window.is_current(now));
-        let network_timeout = compute_median(windows.clone().map(|window| window.get_peak(now))) * 2;
-        let noise =
-            self.health.noise_backoff.compute_delay(&NOISE_RULE, timeouts.min_failure_timeout / 8, now);
-        let base_timeout = (timeouts.min_failure_timeout + noise).min(timeouts.max_failure_timeout);
-        self.health.common_timeout = base_timeout.max(network_timeout.min(MAX_WORKING_LATENCY));
-        compute_max_floor(windows.map(|window| window.get_floor()), timeouts.max_failure_timeout)
+        let tail = compute_median(windows.clone().map(|window| window.get_tail(now)));
+        let floors = windows.map(|window| window.get_floor());
+        let floor = compute_median(floors.clone());
+        self.health.common_timeout = compute_common_timeout(floor, tail, timeouts);
+        self.log.pacer.update_pause(floor, self.health.disk.window.get_floor());
+        compute_max_floor(floors, timeouts.max_failure_timeout)
     }
 
     fn update_manager_health(&mut self) {
@@ -156,7 +174,7 @@ impl Context {
         for position in 0..self.peers.linked.len() {
             let index = self.peers.linked[position];
             let monitor = &self.peers[index].monitor;
-            let timeout = self.compute_timeout(monitor.window.get_peak(now), monitor.report.is_saturated);
+            let timeout = self.compute_peer_timeout(monitor);
             // A peer that has not been measured may have to receive its map, and to connect.
             let allowance = match monitor.window.get_latest() {
                 Some(_) => Duration::ZERO,
@@ -183,7 +201,6 @@ impl Context {
             // No permitted timeout would have outlasted a longer failure.
             if failure_duration.is_some_and(|duration| duration + timeout <= timeouts.max_failure_timeout) {
                 self.count_event("replication_peer_failed_briefly");
-                self.health.noise_backoff.record_failure(&NOISE_RULE, now);
             }
         }
         self.health.has_watched_peer = watched_count > 0;

@@ -173,6 +173,11 @@ impl Follower {
             return;
         }
         context.watch_peer(self.primary);
+        // A failover would otherwise wait for the connection to the other backups, with its handshakes.
+        for &backup in configuration.backups.iter().skip(1).filter(|_| position == Some(0)) {
+            let peer = context.peers.ensure_peer(backup, &context.map);
+            context.peers.queue_frame(peer);
+        }
         // Messages that arrived before the map were ignored, so the primary is prompted to repeat them.
         match self.matched_version {
             Some(_) => self.send_acknowledgement(state, context),

@@ -7,4 +7,5 @@ pub(crate) mod entries;
 pub(crate) mod quarantine;
 pub(crate) mod recovery;
 pub(crate) mod shared_log;
+pub(crate) mod sync_pacing;
 pub(crate) mod write_limit;

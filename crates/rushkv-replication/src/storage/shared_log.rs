@@ -7,6 +7,7 @@ use rushkv_types::frame::append_value;
 use rushkv_types::{Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::sync_pacing::SyncPacer;
 use crate::clock::RunTime;
 
 /// The header of a log record. The format version is in the catalog's store record.
@@ -38,6 +39,7 @@ pub(crate) struct SyncMark {
 
 pub(crate) struct SharedLog {
     pub file: Log,
+    pub pacer: SyncPacer,
     marks: VecDeque<(BatchNumber, SyncMark)>,
     /// Each unsynced batch, with the time of its first record.
     batches: VecDeque<(BatchNumber, RunTime)>,
@@ -52,6 +54,7 @@ impl SharedLog {
     pub fn new(file: Log) -> Self {
         Self {
             file,
+            pacer: SyncPacer::default(),
             marks: VecDeque::new(),
             batches: VecDeque::new(),
             last_generation: 0,

@@ -26,3 +26,4 @@ mod reconciliation;
 mod restart;
 mod rollback;
 mod sessions;
+mod stalls;

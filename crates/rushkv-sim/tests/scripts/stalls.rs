@@ -1,0 +1,66 @@
+//! Machines that stall now and then, and the timeouts that follow from that.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use rushkv_sim::driver::{Endpoint, LinkEffect};
+use rushkv_sim::plan::FaultKind;
+use rushkv_types::Member;
+use rushkv_types::frame::{FrameKind, split_frame, take_value};
+
+use crate::harness::{Script, run_script};
+
+/// Holds all frames for `duration_ms`, and then runs for 300 ms.
+fn stall_network(script: &mut Script, duration_ms: u64) {
+    let machines: Vec<Endpoint> = (0..script.simulation.world.machines.len()).collect();
+    script.impair_link(&machines, &machines, LinkEffect::Hold, duration_ms);
+    script.run_for(duration_ms + 300);
+}
+
+#[test]
+fn single_stall_does_not_lengthen_the_next_failover() {
+    run_script(|script| {
+        script.set_load_enabled(true);
+        script.run_for(1_000);
+        stall_network(script, 80);
+        script.wait_until(|script| script.list_members().len() == 3);
+        let primary = script.get_primary();
+        script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
+        let outage_ms = script
+            .wait_until(|script| script.get_primary() != primary && script.has_lease(script.get_primary()));
+        assert!(outage_ms <= 60, "the failover took {outage_ms} ms");
+    });
+}
+
+#[test]
+fn recurring_stalls_raise_the_timeout_above_a_stall_of_twice_their_length() {
+    run_script(|script| {
+        script.set_load_enabled(true);
+        let epoch = script.get_configuration().epoch;
+        (0..12).for_each(|_| stall_network(script, 18));
+        stall_network(script, 36);
+        assert_eq!(script.get_configuration().epoch, epoch);
+        assert_eq!(script.count_probe("replication_peer_failed_briefly"), 0);
+    });
+}
+
+#[test]
+fn first_backup_contacts_the_second_before_any_failover() {
+    run_script(|script| {
+        let [_, _, second_backup] = script.get_members();
+        script.evict_backup(second_backup, 300);
+        let first_backup = script.get_configuration().backups[0];
+        let has_frame = Rc::new(Cell::new(false));
+        let flag = has_frame.clone();
+        script.simulation.world.network.frame_filter = Some(Box::new(move |destination, frame| {
+            if let Ok((FrameKind::Peer, mut body)) = split_frame(frame)
+                && destination == second_backup
+                && take_value::<Member>(&mut body).is_ok_and(|sender| sender == first_backup)
+            {
+                flag.set(true);
+            }
+        }));
+        script.wait_until(|script| script.list_members().len() == 3);
+        assert!(script.wait_until(|_| has_frame.get()) <= 10);
+    });
+}
