@@ -1,63 +1,111 @@
-"""Summarizes one fleet run as Markdown tables, and optionally plots it.
+"""Checks and summarizes one fleet run, and optionally plots it.
 
-Usage: report.py TIMELINE_CSV MARKERS_FILE SAMPLE_LOG... [--plot SVG_FILE]
+Usage: report.py RUSHKV MARKERS_FILE OUTPUT_DIRECTORY... [--plot SVG_FILE]
 
-TIMELINE_CSV comes from `rushkv bench merge --timeline`, and each SAMPLE_LOG from `sample.py`. A line
-`UNIX_SECONDS text` in MARKERS_FILE starts a phase, which lasts until the next line.
+MARKERS_FILE comes from `machine print-plan`. Each line starts a trial, which lasts until the next line. Each
+OUTPUT_DIRECTORY is that of one machine. The exit status is 1 after a failed request, a wrong reply or a violation.
 """
 
 import argparse
 import csv
+import gzip
 import html
 import json
 import math
-from collections import defaultdict
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Any
+
+from floor import print_percentiles
 
 Row = dict[str, float]
 Marker = tuple[float, str]
 
 PLOT_WIDTH, PLOT_LEFT, PLOT_TOP, PANEL_HEIGHT = 900, 70, 130, 200
 PLOT_SERIES = {"write_outage_ms": "#e69f00", "read_outage_ms": "#d55e00", "read_p99_ms": "#0072b2"}
-EVENT_COLUMNS = ["eviction", "failover", "handover", "role_swap"]
+# The measured clock offsets must stay below this bound.
+CLOCK_ERROR_SECONDS = 0.05
+COST_NAMES = ["packets", "log_write", "turn", "server_cores", "machine_cores"]
 
 
-def summarize_phase(label: str, intervals: list[Row], samples: list[Row]) -> dict[str, str]:
-    """Returns the table cells of one phase."""
-    totals: Row = defaultdict(float)
-    manager_cores = 0.0
+def merge_results(rushkv: Path, paths: list[Path]) -> tuple[dict[str, Any], list[Row]]:
+    """Returns the report of `rushkv bench merge` for the compressed results at `paths`, and its timeline."""
+    with tempfile.TemporaryDirectory() as directory:
+        files = [Path(directory, f"{index}.json") for index in range(len(paths))]
+        for path, file in zip(paths, files, strict=True):
+            file.write_bytes(gzip.decompress(path.read_bytes()))
+        timeline = Path(directory, "timeline.csv")
+        options = [
+            "--json",
+            f"--timeline={timeline}",
+            f"--clock-error={CLOCK_ERROR_SECONDS}",
+            "--expiry-tolerance=0.2",
+        ]
+        result = subprocess.run(
+            [rushkv, "bench", "merge", *options, *files], stdout=subprocess.PIPE, check=False
+        )
+        if not result.stdout:
+            sys.exit(f"cannot merge {len(paths)} results such as {paths[0]}")
+        report = json.loads(result.stdout.splitlines()[-1]) | {"has_passed": result.returncode == 0}
+        return report, [
+            {name: float(value) for name, value in row.items()} | {"time": int(row["time_ms"]) / 1000}
+            for row in csv.DictReader(timeline.read_text().splitlines())
+        ]
+
+
+def print_load(name: str, report: dict[str, Any], samples: list[Row]) -> bool:
+    """Prints the figures of one load, and returns whether every request succeeded and passed the checks."""
+    start = report["start_time_ms"] / 1000
+    totals: Counter[str] = Counter()
+    sample_count = 0
     for sample in samples:
-        manager_cores = max(manager_cores, sample.get("manager_cores", 0))
-        for name, value in sample.items():
-            totals[name] += value
-    duration = len({sample["time"] for sample in samples}) or 1
-    cells = {
-        "Phase": label,
-        "Ops/s": f"{sum(row['ops_per_s'] for row in intervals) / len(intervals):,.0f}",
-        "Read outage, ms": f"{max(row['read_outage_ms'] for row in intervals):,.0f}",
-        "Write outage, ms": f"{max(row['write_outage_ms'] for row in intervals):,.0f}",
-        "Server cores": f"{totals['server_cores'] / duration:.1f}",
-        "Peak manager cores": f"{manager_cores:.2f}",
-    }
-    for event in EVENT_COLUMNS:
-        cells[f"Proposed {event.replace('_', ' ')}s"] = f"{totals[f'replication_{event}_proposed']:,.0f}"
-    return cells
+        if start + 1 <= sample["time"] <= start + report["duration_s"] and "server_cores" in sample:
+            totals.update(sample)
+            sample_count += 1
+    print(f"{name}: {report['achieved_ops_per_s']:,.0f} ops/s for {report['duration_s']:.0f} s")
+    for kind in ("reads", "writes"):
+        figures = report[kind]
+        print(
+            f"  {kind}: p50 {figures['p50_ms']:.1f}, p99 {figures['p99_ms']:.1f}, p99.9 {figures['p999_ms']:.1f}, "
+            f"max {figures['max_ms']:.0f} ms; of {figures['count']:,}, {figures['over_5ms_count']:,} over 5 ms "
+            f"and {figures['failed_count']:,} failed"
+        )
+    costs = (f"{name} {totals[name] / max(sample_count, 1):,.2f}" for name in COST_NAMES)
+    print(f"  per second and server machine: {', '.join(costs)}")
+    proposals = (
+        f"{kind} {totals[f'replication_{kind}_proposed']}" for kind in ("failover", "eviction", "handover")
+    )
+    print(f"  proposals: {', '.join(proposals)}")
+    print(
+        f"  wrong replies: {report['wrong_count']}; errors: {report['errors']}; history: {report['history']}"
+    )
+    return bool(report["has_passed"]) and not report["errors"]
 
 
-def print_table(intervals: list[Row], markers: list[Marker], samples: list[Row]) -> None:
-    """Prints one row per phase. An interval belongs to the phase in which it ends."""
+def print_trials(intervals: list[Row], markers: list[Marker], samples: list[Row]) -> None:
+    """Prints one Markdown row per label. An outage belongs to the trial in which its interval ends."""
     step = intervals[1]["time"] - intervals[0]["time"]
     end_times = [time for time, _ in markers[1:]] + [intervals[-1]["time"] + step]
-    rows = [
-        summarize_phase(
-            label,
-            [row for row in intervals if start < row["time"] + step <= end],
-            [row for row in samples if start < row["time"] <= end],
-        )
-        for (start, label), end in zip(markers, end_times, strict=True)
-    ]
-    for cells in [list(rows[0]), ["---"] * len(rows[0]), *(list(row.values()) for row in rows)]:
-        print(f"| {' | '.join(cells)} |")
+    trials: dict[str, list[tuple[float, float, float]]] = defaultdict(list)
+    for (start, label), end in zip(markers, end_times, strict=True):
+        rows = [row for row in intervals if start < row["time"] + step <= end]
+        read_ms, write_ms = (max(row[f"{kind}_outage_ms"] for row in rows) for kind in ("read", "write"))
+        cores = max(row.get("manager_cores", 0) for row in samples if start < row["time"] <= end)
+        trials[label].append((read_ms, write_ms, cores))
+    print(
+        "\n| Fault | Trials | Read outage, ms: median | Worst | Write: median | Worst | Peak manager cores |"
+    )
+    print("|---|---|---|---|---|---|---|")
+    for label, results in trials.items():
+        reads, writes, all_cores = zip(*results, strict=True)
+        cells = [
+            f"{select(values):,.0f}" for values in (reads, writes) for select in (statistics.median, max)
+        ]
+        print(f"| {label} | {len(results)} | {' | '.join(cells)} | {max(all_cores):.2f} |")
 
 
 def render_plot(intervals: list[Row], markers: list[Marker]) -> str:
@@ -96,24 +144,40 @@ def render_plot(intervals: list[Row], markers: list[Marker]) -> str:
     return "\n".join([*parts, "</svg>\n"])
 
 
+def read_samples(path: Path) -> list[Row]:
+    """Returns the lines of `sample.py` at `path`, except any that a power loss has cut short."""
+    return [
+        json.loads(line) for line in path.read_text().splitlines() if line.count("{") == line.count("}") == 1
+    ]
+
+
 def run_report() -> None:
     """Runs the command line."""
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("timeline", type=Path)
+    parser.add_argument("rushkv", type=Path)
     parser.add_argument("markers", type=Path)
-    parser.add_argument("samples", type=Path, nargs="+")
+    parser.add_argument("directories", type=Path, nargs="+")
     parser.add_argument("--plot", type=Path)
     arguments = parser.parse_args()
-    intervals = [
-        {name: float(value) for name, value in row.items()} | {"time": int(row["time_ms"]) / 1000}
-        for row in csv.DictReader(arguments.timeline.read_text().splitlines())
-    ]
-    marker_fields = [line.split(" ", 1) for line in arguments.markers.read_text().splitlines()]
-    markers = [(intervals[0]["time"], "No fault")] + [(float(time), label) for time, label in marker_fields]
-    samples = [json.loads(line) for path in arguments.samples for line in path.read_text().splitlines()]
-    print_table(intervals, markers, samples)
-    if arguments.plot:
-        arguments.plot.write_text(render_plot(intervals, markers))
+
+    def find_files(name: str) -> list[Path]:
+        return [path for directory in arguments.directories for path in directory.glob(name)]
+
+    samples = [sample for path in find_files("sample.log") for sample in read_samples(path)]
+    has_passed = print_load("quiet", merge_results(arguments.rushkv, find_files("quiet.json.gz"))[0], samples)
+    print_percentiles([str(path) for path in find_files("floor.json")])
+    marker_fields = [line.split("\t") for line in arguments.markers.read_text().splitlines()]
+    if marker_fields:
+        report, intervals = merge_results(arguments.rushkv, find_files("faults.json.gz"))
+        has_passed &= print_load("faults", report, samples)
+        markers = sorted((float(fields[0]), fields[1]) for fields in marker_fields)
+        print_trials(intervals, markers, samples)
+        if arguments.plot:
+            first_times = {label: time for time, label in reversed(markers)}
+            arguments.plot.write_text(
+                render_plot(intervals, [(time, label) for label, time in first_times.items()])
+            )
+    sys.exit(0 if has_passed else 1)
 
 
 if __name__ == "__main__":

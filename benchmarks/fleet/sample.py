@@ -1,6 +1,6 @@
 """Prints one JSON line per second with this machine's CPU use and the events of its nodes.
 
-Usage: sample.py PID_DIRECTORY [NAME=METRICS_PORT ...]
+Usage: sample.py PID_DIRECTORY NETWORK_INTERFACE [NAME=METRICS_PORT ...]
 
 CPU use is in cores, and events are increments since the previous line, summed over the nodes.
 """
@@ -16,19 +16,20 @@ from pathlib import Path
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 COUNTER_PATTERN = re.compile(
-    r'^rushkv_(?:events_total\{event="(\w+)"\}|(reads|writes)_total) (\d+)', re.MULTILINE
+    r'^rushkv_(?:events_total\{event="(\w+)"\}|(reads|writes|log_write|turn|pause)_(?:total|\w*seconds_count)) (\d+)',
+    re.MULTILINE,
 )
 
 
-def read_machine_counters() -> dict[str, int]:
-    """Returns the busy clock ticks of all cores, and the number of TCP segments sent."""
+def read_machine_counters(interface: str) -> dict[str, int]:
+    """Returns the busy clock ticks of all cores, the packets sent on `interface`, and the TCP retransmissions."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     lines = Path("/proc/net/snmp").read_text().splitlines()
     names, values = (line.split() for line in lines if line.startswith("Tcp:"))
     counters = dict(zip(names[1:], map(int, values[1:]), strict=True))
     return {
+        "packets": int(Path(f"/sys/class/net/{interface}/statistics/tx_packets").read_text()),
         "machine_ticks": sum(ticks) - ticks[3] - ticks[4],
-        "segments": counters["OutSegs"],
         "retransmissions": counters["RetransSegs"],
     }
 
@@ -42,13 +43,13 @@ def read_node_counters(pid: int, role: str, port: str) -> dict[str, int]:
     return counters | {f"{role}_ticks": int(fields[13]) + int(fields[14])}
 
 
-def print_samples(pid_directory: Path, ports: dict[str, str]) -> None:
+def print_samples(pid_directory: Path, interface: str, ports: dict[str, str]) -> None:
     """Samples the machine, and each node of `ports` that runs, until the process is killed."""
-    previous = {0: read_machine_counters()}
+    previous = {0: read_machine_counters(interface)}
     while True:
         time.sleep(1 - time.time() % 1)
         sample_time = int(time.time())
-        current = {0: read_machine_counters()}
+        current = {0: read_machine_counters(interface)}
         for name, port in ports.items():
             try:
                 pid = int((pid_directory / f"{name}.pid").read_text())
@@ -67,4 +68,4 @@ def print_samples(pid_directory: Path, ports: dict[str, str]) -> None:
 
 
 if __name__ == "__main__":
-    print_samples(Path(sys.argv[1]), dict(argument.split("=") for argument in sys.argv[2:]))
+    print_samples(Path(sys.argv[1]), sys.argv[2], dict(argument.split("=") for argument in sys.argv[3:]))
