@@ -241,7 +241,9 @@ impl Recorder {
             } else {
                 let addresses = &mut config.settings.addresses;
                 *addresses = vec![addresses[index as usize % addresses.len()].clone()];
-                Sender::Probe(StockClient::new(config, None, stream))
+                let mut client = StockClient::new(config, None, stream);
+                client.is_read_only = random.draw_chance(1, 2);
+                Sender::Probe(client)
             };
             let id = first_client_id + index;
             let worker = Worker {

@@ -16,6 +16,8 @@ pub(crate) struct StockClient {
     config: ClientConfig,
     slot_map: SlotMap,
     follows_redirects: bool,
+    /// Whether each connection starts with `READONLY`, so that backups answer its reads.
+    pub is_read_only: bool,
     connections: HashMap<String, Connection>,
     random: Random,
 }
@@ -24,7 +26,7 @@ impl StockClient {
     /// Without a `slot_map`, the client ignores `MOVED` and uses only the addresses in `config`.
     pub fn new(config: ClientConfig, slot_map: Option<SlotMap>, random: Random) -> Self {
         let (follows_redirects, slot_map) = (slot_map.is_some(), slot_map.unwrap_or_default());
-        Self { config, slot_map, follows_redirects, connections: HashMap::new(), random }
+        Self { config, slot_map, follows_redirects, is_read_only: false, connections: HashMap::new(), random }
     }
 
     /// Sends `requests`, which share a slot, to one server as a pipeline. Only a single request may watch a
@@ -66,7 +68,13 @@ impl StockClient {
     ) -> io::Result<Vec<Reply>> {
         let mut connection = match self.connections.remove(address) {
             Some(connection) => connection,
-            None => Connection::open(address, &self.config).await?,
+            None => {
+                let mut connection = Connection::open(address, &self.config).await?;
+                if self.is_read_only {
+                    exchange_commands(&mut connection, &["READONLY"]).await?;
+                }
+                connection
+            }
         };
         if let Some((key, version)) = requests[0].get_watch()
             && let Some(refusal) = watch_key(&mut connection, key, version).await?

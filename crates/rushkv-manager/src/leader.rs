@@ -10,6 +10,7 @@ use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, Store
 use crate::ManagerSettings;
 use crate::admin::{ClusterStatus, PendingRequests, ServiceTimes, build_status};
 use crate::commit_reports::CommitReports;
+use crate::confirmations::{ConfirmationRequest, Confirmations};
 use crate::consensus::Consensus;
 use crate::health_reports::HealthReports;
 use crate::liveness::Liveness;
@@ -54,6 +55,7 @@ pub struct Leader {
     pub liveness: Liveness,
     pub requests: PendingRequests,
     commit_reports: CommitReports,
+    confirmations: Confirmations,
     service_times: ServiceTimes,
     health_reports: HealthReports,
     publisher: Publisher,
@@ -102,6 +104,7 @@ impl Leader {
             liveness: Liveness::new(settings, now),
             requests: PendingRequests::default(),
             commit_reports: CommitReports::default(),
+            confirmations: Confirmations::default(),
             service_times: ServiceTimes::default(),
             health_reports: HealthReports::default(),
             publisher: Publisher::default(),
@@ -169,6 +172,9 @@ impl Leader {
                 }
             }
             ManagerRequest::Propose(proposals) => self.handle_proposals(host, consensus, sender, proposals),
+            ManagerRequest::Confirmation { round } => {
+                self.confirmations.add_request(ConfirmationRequest { member: sender, reply_address, round })
+            }
             ManagerRequest::Release { .. } | ManagerRequest::SurveyReport(_) => {}
             ManagerRequest::Admin { request_id, body } => {
                 self.handle_admin_request(host, consensus, request_id, reply_address, body, now);
@@ -212,6 +218,7 @@ impl Leader {
         {
             self.next_transfer_at = now + self.absence_timeout;
         }
+        self.confirmations.start_read(consensus);
         for command in self.commit_reports.take_commands(now) {
             consensus.propose_command(host, &command);
         }
@@ -238,7 +245,14 @@ impl Leader {
         if effects.has_unannounced_primary {
             self.publisher.request_sweep();
         }
+        // A confirmation counts once its server has the map, so the map precedes it.
+        let confirmed_requests = self.confirmations.take_confirmed_requests(consensus);
+        confirmed_requests.iter().for_each(|request| self.publisher.prioritize_store(request.member.store));
         let deadline = self.publisher.send_deltas(host, state, &self.address, now);
+        for ConfirmationRequest { member, reply_address, round } in confirmed_requests {
+            let reply = ManagerReply::Confirmation { member, round, revision: state.map.revision };
+            self.send_reply(host, state, &reply_address, reply);
+        }
         effects.faulty_stores.iter().for_each(|store| self.liveness.record_fault(*store, now));
         effects.evicted_stores.iter().for_each(|store| self.liveness.record_eviction(*store, now));
         effects.event_names.iter().for_each(|name| host.count_event(name));

@@ -10,6 +10,7 @@
 //! | `leader` | Server messages, handled by the leader of one term |
 //! | `publisher` | Map deltas to servers |
 //! | `commit_reports` | Batches the primaries' committed entries into the commit floors |
+//! | `confirmations` | Linearizable reads of the map's revision, which confirm client reads at servers |
 //! | `liveness`, `load`, `reach` | Soft state from heartbeats |
 //! | `supervisor`, `recovery` | The background job that places, recovers and plans partitions |
 //! | `rebuild` | The state of a new group, from the servers' maps and logs |
@@ -20,6 +21,7 @@
 mod accusations;
 pub mod admin;
 mod commit_reports;
+mod confirmations;
 mod consensus;
 mod health_reports;
 mod leader;

@@ -11,8 +11,45 @@ pub enum Route {
     Serve,
     /// Keep it until [`Notification::RouteChanged`] or [`Notification::MapChanged`].
     Hold,
+    /// Like [`Self::Hold`], for a read at a serving primary. It lacks only a confirmation.
+    AwaitConfirmation,
     /// Send the client to this store, which is never the local one.
     Redirect(StoreId),
+}
+
+/// What to do with a read at a server that does not serve its partition as the primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackupRoute {
+    /// Answer it from the backup's cache.
+    Serve,
+    /// The same, unless one of [`crate::Replicator::iter_uncommitted_payloads`] touches it. Then hold it.
+    ServeUntouched,
+    /// Keep it until [`Notification::RouteChanged`].
+    AwaitConfirmation,
+    /// The server is no full member.
+    NotMember,
+}
+
+/// The time at which a request had arrived.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Arrival {
+    /// A later reading of the clock.
+    pub time: Instant,
+    /// The number of the turn. Its frames, and those of later turns, are sent after the arrival.
+    pub round: u64,
+}
+
+/// The committed entries of a replica that its engine may lack.
+#[derive(Debug)]
+pub struct CommittedEntries {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The replica whose engine keys hold the data.
+    pub replica: ReplicaId,
+    /// The engine holds at least the entries up to this version.
+    pub applied_version: Version,
+    /// The later entries. Some payloads are empty.
+    pub entries: EntryRange,
 }
 
 /// The fate of an entry that this server appended before it was demoted.
@@ -40,30 +77,28 @@ pub struct Verification {
 /// A change that the server must process, in order, before it executes another request.
 #[derive(Debug)]
 pub enum Notification {
-    /// This server has reconciled the partition as its primary.
-    Promoted {
+    /// This server has reconciled the partition as its primary. A backup's cache has all the entries, and stays in use.
+    Promoted(CommittedEntries),
+    /// A partition that is not promoted needs a backup's cache.
+    BackupOpened(CommittedEntries),
+    /// The next entry of a backup's cache has committed.
+    BackupCommitted {
         /// The partition.
         partition: PartitionId,
-        /// The replica whose engine keys hold the data.
-        replica: ReplicaId,
-        /// The engine holds at least the entries up to this version.
-        applied_version: Version,
-        /// All later entries. They are committed. Some payloads are empty.
-        entries: EntryRange,
+        /// The version of the entry.
+        version: Version,
+        /// Its payload.
+        payload: Vec<u8>,
     },
+    /// A backup's cache must be dropped.
+    BackupClosed(PartitionId),
     /// A promoted partition is about to pass to a backup. Call [`crate::Replicator::send_succession_hint`].
     SuccessorChosen(PartitionId),
-    /// This server is likely to be promoted soon. Prepare, and call [`crate::Replicator::confirm_preparation`].
+    /// This server is about to be promoted. Fill the backup's cache, and call [`crate::Replicator::confirm_preparation`].
     PromotionExpected {
         /// The partition.
         partition: PartitionId,
-        /// The replica whose engine keys hold the data.
-        replica: ReplicaId,
-        /// The engine holds at least the entries up to this version.
-        applied_version: Version,
-        /// The later entries that are committed.
-        entries: EntryRange,
-        /// What the primary's server has sent, or nothing if the primary is silent.
+        /// What the primary's server has sent.
         hint: Vec<u8>,
     },
     /// A promoted partition committed all entries up to `version`.
@@ -73,7 +108,7 @@ pub enum Notification {
         /// The new commit point.
         version: Version,
     },
-    /// The engine durably holds a promoted partition's entries up to `version`.
+    /// The engine durably holds the entries up to `version` of a partition that is promoted or has a backup's cache.
     Persisted {
         /// The partition.
         partition: PartitionId,
@@ -145,6 +180,8 @@ pub struct ReplicaStatus {
     pub is_reconciled: bool,
     /// The latest arrival time of a read that this process has answered from the replica.
     pub last_read_arrival: Instant,
-    /// The reads that this process has answered from the replica.
+    /// The reads that this process has answered from the replica as its primary.
     pub read_count: u64,
+    /// The latest arrival time of a read that it has answered otherwise, and the last entry that the answer considered.
+    pub last_backup_read: Option<(Instant, EntryId)>,
 }

@@ -31,7 +31,10 @@ mod start_pacing;
 mod storage;
 mod wall_clock;
 
-pub use api::{Notification, ReplicaRole, ReplicaStatus, Route, Verification, WriteOutcome};
+pub use api::{
+    Arrival, BackupRoute, CommittedEntries, Notification, ReplicaRole, ReplicaStatus, Route, Verification,
+    WriteOutcome,
+};
 pub use protocol::digest::COMPARISON_TIMEOUT;
 pub use protocol::lease::MAX_LEASE;
 pub use replicator::Replicator;

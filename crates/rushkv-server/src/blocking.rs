@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::{BlockingMode, Command, RequestBody};
+use rushkv_replication::Arrival;
 use rushkv_types::{Duration, Instant, PartitionId, Slot};
 
 use crate::Server;
@@ -92,7 +93,7 @@ impl WaitingRequests {
         clients: &Clients,
         slot: Slot,
         body: RequestBody<'_>,
-        now: Instant,
+        now: Arrival,
     ) {
         if self.blocked.by_key.contains_key(&slot) {
             body.get_commands().iter().filter(|command| command.is_write()).for_each(|&command| {
@@ -103,7 +104,7 @@ impl WaitingRequests {
 
     /// A script may change any key of its slot.
     #[cold]
-    fn wake_command_keys(&mut self, clients: &Clients, slot: Slot, command: Command<'_>, now: Instant) {
+    fn wake_command_keys(&mut self, clients: &Clients, slot: Slot, command: Command<'_>, now: Arrival) {
         let script_keys: Vec<_> = match command.get_script_command().and(self.blocked.by_key.get(&slot)) {
             Some(slot_keys) => slot_keys.keys().cloned().collect(),
             None => Vec::new(),
@@ -125,9 +126,9 @@ impl WaitingRequests {
     }
 
     /// The time spent blocked does not count against the hold timeout.
-    fn wake_blocked_request(&mut self, order: BlockingOrder, now: Instant) {
+    fn wake_blocked_request(&mut self, order: BlockingOrder, now: Arrival) {
         let mut request = self.blocked.remove_request(order);
-        (request.held_since, request.progressed_at, request.header.ready_at) = (now, now, now);
+        (request.held_since, request.progressed_at, request.header.ready_at) = (now.time, now.time, now);
         self.runnable.push_back(request);
     }
 }
@@ -160,7 +161,7 @@ impl Server {
     /// Wakes the blocked requests of `partition`, which has been demoted.
     pub(crate) fn wake_blocked_partition(&mut self, partition: PartitionId) {
         for order in self.waiting.blocked.list_requests(|header| header.partition == partition) {
-            self.waiting.wake_blocked_request(order, self.now);
+            self.waiting.wake_blocked_request(order, self.replicator.get_arrival(self.now));
         }
     }
 
@@ -169,7 +170,7 @@ impl Server {
         while let Some(&(due_at, order)) = self.waiting.blocked.by_due_time.first()
             && due_at <= self.now
         {
-            self.waiting.wake_blocked_request(order, self.now);
+            self.waiting.wake_blocked_request(order, self.replicator.get_arrival(self.now));
         }
     }
 }

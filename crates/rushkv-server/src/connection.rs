@@ -92,7 +92,6 @@ pub(crate) struct Connection {
     /// Whether the connection has subscribed to the members of all partitions.
     pub receives_members: bool,
     /// Whether the client has sent READONLY, so that a backup may answer its reads.
-    #[allow(dead_code, reason = "reads at backups will use it")]
     pub is_read_only: bool,
     pub identity: Identity,
     pub barrier: Barrier,

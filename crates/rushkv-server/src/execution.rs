@@ -133,7 +133,9 @@ impl Server {
         slot: Slot,
         submission: Submission<'_>,
     ) {
-        let origin = Origin { late_at: self.compute_late_time(&submission), ..submission.origin };
+        let (late_at, read_mode) =
+            (self.compute_late_time(&submission), self.choose_read_mode(&submission, partition));
+        let origin = Origin { late_at, read_mode, ..submission.origin };
         let Submission { operation, protocol, envelope, watches, frames, commands, .. } = submission;
         let header = RequestHeader {
             origin,
@@ -143,7 +145,7 @@ impl Server {
             protocol,
             envelope,
             received_at: self.now,
-            ready_at: self.now,
+            ready_at: self.replicator.get_arrival(self.now),
             ticket: None,
             has_passed_long_queue: false,
         };
@@ -203,10 +205,18 @@ impl Server {
         {
             return wait;
         }
-        match self.replicator.get_route(*partition, header.ready_at, request.is_write()) {
+        let is_write = request.is_write() || header.operation == Operation::Clear;
+        let route = self.replicator.get_route(*partition, header.ready_at, is_write);
+        if matches!(route, Route::Hold | Route::Redirect(_))
+            && let Break(wait) = self.attempt_backup_read(host, request, sees_pending)
+        {
+            return wait;
+        }
+        match route {
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
+            Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
             Route::Redirect(_) => {
                 self.redirect_request(host, header.origin, *partition, header.slot);
                 return None;
@@ -222,24 +232,15 @@ impl Server {
         let mut reply = std::mem::take(&mut self.reply_buffer);
         let uncommitted_count = self.uncommitted.get_reply_count();
         let wait = match header.operation {
-            Operation::Command => self.execute_body(
-                host,
-                request,
-                RequestBody::Command(request.commands[0]),
-                sees_pending,
-                &mut reply,
-            ),
+            Operation::Command | Operation::Batch(_) => {
+                self.execute_body(host, request, request.get_body(&[]), sees_pending, &mut reply)
+            }
             Operation::Transaction(partition_version) => {
                 let watches =
                     Watches::parse_watches(request.watches).expect("the watches have been validated");
                 let watches: Vec<_> =
                     watches.map(|(key, key_version)| Watch { key, key_version, partition_version }).collect();
-                let body = RequestBody::Transaction { commands: request.commands, watches: &watches };
-                self.execute_body(host, request, body, sees_pending, &mut reply)
-            }
-            Operation::Batch(batch) => {
-                let body = RequestBody::Batch(request.commands, batch);
-                self.execute_body(host, request, body, sees_pending, &mut reply)
+                self.execute_body(host, request, request.get_body(&watches), sees_pending, &mut reply)
             }
             Operation::CountKeys => self.count_keys(host, header, &mut reply),
             Operation::Clear => self.clear_partition(request),
@@ -256,10 +257,7 @@ impl Server {
                 None
             }
         };
-        if reply.capacity() <= MAX_RETAINED_REPLY_BYTES {
-            reply.clear();
-            self.reply_buffer = reply;
-        }
+        self.recycle_reply_buffer(reply);
         // A request that waits for a commit enters the slow log with its reply.
         if wait.is_none() && self.uncommitted.get_reply_count() == uncommitted_count {
             self.log_answered_request(request);
@@ -267,6 +265,14 @@ impl Server {
         match wait {
             Some(Wait::WriteCapacity(partition)) if is_large => Some(Wait::LongQueue(partition)),
             wait => wait,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn recycle_reply_buffer(&mut self, mut reply: Vec<u8>) {
+        if reply.capacity() <= MAX_RETAINED_REPLY_BYTES {
+            reply.clear();
+            self.reply_buffer = reply;
         }
     }
 
@@ -316,7 +322,12 @@ impl Server {
                     let entry = self.replicator.append_entry(partition, payload);
                     self.now = host.read_clock();
                     self.counters.writes += 1;
-                    self.waiting.wake_blocked_requests(&self.clients, header.slot, body, self.now);
+                    self.waiting.wake_blocked_requests(
+                        &self.clients,
+                        header.slot,
+                        body,
+                        self.replicator.get_arrival(self.now),
+                    );
                     self.await_commit(original, Dependency::OwnEntry(entry), entry.version, reply);
                     return None;
                 }
@@ -328,11 +339,23 @@ impl Server {
             }
         };
         if !self.confirm_read(host, header) {
-            return Some(Wait::Route(partition));
+            return Some(Wait::Confirmation(partition));
         }
         if reply.is_empty() {
             return Some(Wait::Keys);
         }
+        self.deliver_read(host, original, commit_dependency, reply)
+    }
+
+    /// Sends the `reply` of a confirmed read, once `commit_dependency` has committed, unless it must wait for memory.
+    #[inline]
+    pub(crate) fn deliver_read(
+        &mut self,
+        host: &mut dyn Host,
+        original @ Request { header, .. }: &Request<'_>,
+        commit_dependency: Option<Version>,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
         let uncharged_bytes = self.turn.reply_bytes;
         self.turn.reply_bytes += reply.len();
         if reply.len() >= LARGE_TRANSFER_BYTES && !self.clients.has_spare_memory_after(uncharged_bytes) {
@@ -367,7 +390,7 @@ impl Server {
     }
 
     #[inline]
-    fn create_call(&self, partition: PartitionId) -> Call {
+    pub(crate) fn create_call(&self, partition: PartitionId) -> Call {
         let wall_time = self.replicator.get_wall_time(self.now);
         let latest_wall_time = self.replicator.get_latest_wall_time(self.now);
         Call {

@@ -270,8 +270,11 @@ impl Server {
         match frame {
             ClientFrame::Call(call) => {
                 self.counters.commands += 1;
-                let origin =
-                    Origin { destination: Destination::Tag(call.tag), ..Origin::new_ordered(caller.id) };
+                let origin = Origin {
+                    destination: Destination::Tag(call.tag),
+                    read_mode: call.read_mode,
+                    ..Origin::new_ordered(caller.id)
+                };
                 let execute = |commands: &[Command<'_>]| {
                     self.execute_call(host, caller.identity, origin, &call, commands)
                 };

@@ -9,6 +9,7 @@
 //!    Commands without keys are answered by `local`.
 //! 2. `execution` asks the replicator for the route, and runs the request against the store. A read is
 //!    answered if the lease covers the time of its arrival. A write is appended to the log.
+//!    `backup_reads` answers confirmed reads at other members.
 //! 3. A request that cannot run yet is copied and parked in `waiting`. A reply that depends on an
 //!    uncommitted entry is kept in `commits`.
 //! 4. `replies` puts the reply into the connection's queue, and `clients` writes each connection once per turn.
@@ -19,6 +20,7 @@
 //! - The requests of one RESP connection take effect in order within a partition, and are answered in order.
 //! - A turn executes a bounded number of requests, so client load cannot starve probes and acknowledgements.
 
+mod backup_reads;
 mod blocking;
 mod clients;
 mod commits;

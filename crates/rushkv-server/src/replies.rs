@@ -79,6 +79,9 @@ impl Server {
         partition: PartitionId,
         reason: &str,
     ) {
+        if self.decline_read(host, origin, native::DeclineReason::Overloaded) {
+            return;
+        }
         self.counters.refusals += 1;
         let code = self.choose_error_code(host, origin, "TRYAGAIN");
         self.send_error(

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use rushkv_commands::{Command, CommandError, SharedBuffer, resolve_command};
-use rushkv_resp::native::{Batch, Envelope, Tag};
+use rushkv_commands::{Command, CommandError, RequestBody, SharedBuffer, Watch, resolve_command};
+use rushkv_replication::Arrival;
+use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
 use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
 use rushkv_store::Ticket;
 use rushkv_types::driver::ConnectionId;
@@ -36,12 +37,20 @@ pub(crate) struct Origin {
     pub timing: Option<RequestTiming>,
     /// The time from which the request is a late write. See [`crate::late_writes`].
     pub late_at: Instant,
+    /// Whether the client accepts the answer of a backup, and the request was sent to one.
+    pub read_mode: ReadMode,
 }
 
 impl Origin {
     /// Returns the origin of the RESP request that is being executed.
     pub(crate) fn new_ordered(connection: ConnectionId) -> Self {
-        Self { connection, destination: Destination::Next, timing: None, late_at: Instant::NEVER }
+        Self {
+            connection,
+            destination: Destination::Next,
+            timing: None,
+            late_at: Instant::NEVER,
+            read_mode: ReadMode::Primary,
+        }
     }
 
     /// Returns whether the request must take effect after the earlier ones of its connection and partition.
@@ -79,7 +88,7 @@ pub(crate) struct RequestHeader {
     pub envelope: Option<Envelope>,
     pub received_at: Instant,
     /// The time that the lease must cover: the receipt, or the end of the latest period in which the request was blocked.
-    pub ready_at: Instant,
+    pub ready_at: Arrival,
     /// The load that the previous attempt waited for.
     pub ticket: Option<Ticket>,
     /// The request has passed the queue of [`crate::long_requests`].
@@ -99,7 +108,17 @@ pub(crate) struct Request<'a> {
     pub buffer: Option<&'a SharedBuffer>,
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    /// Returns the body of a command, a transaction with `watches`, or a batch.
+    #[inline]
+    pub(crate) fn get_body(&self, watches: &'a [Watch<'a>]) -> RequestBody<'a> {
+        match self.header.operation {
+            Operation::Transaction(_) => RequestBody::Transaction { commands: self.commands, watches },
+            Operation::Batch(batch) => RequestBody::Batch(self.commands, batch),
+            _ => RequestBody::Command(self.commands[0]),
+        }
+    }
+
     pub(crate) fn is_write(&self) -> bool {
         self.commands.iter().any(|command| command.is_write())
     }

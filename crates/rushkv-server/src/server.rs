@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::{ScriptEngine, SharedBuffer};
-use rushkv_replication::{EntryRange, Notification, Replicator};
+use rushkv_replication::{CommittedEntries, EntryRange, Notification, Replicator};
 use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
 use rushkv_types::driver::{Event, Host, JobOutput, Node};
 use rushkv_types::frame::{FrameKind, split_frame};
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, Random, ReplicaId, TurnShare, Version};
+use rushkv_types::{Duration, Instant, PartitionId, Random, TurnShare};
 
 use crate::clients::Clients;
 use crate::commits::UncommittedReplies;
@@ -275,9 +275,8 @@ impl Server {
                 self.store.mark_persisted(partition, version);
                 self.waiting.wake_partition(partition);
             }
-            Notification::Promoted { partition, replica, applied_version, entries } => {
-                let entries = create_unapplied_entries(replica, applied_version, entries);
-                self.store.promote_partition(host, partition, entries);
+            Notification::Promoted(entries @ CommittedEntries { partition, .. }) => {
+                self.store.promote_partition(host, partition, create_unapplied_entries(entries));
                 self.promoted_partitions.insert(partition);
                 self.monitor.reconfigurations.record_promotion(partition, self.now);
                 self.waiting.wake_partition(partition);
@@ -285,9 +284,17 @@ impl Server {
             Notification::SuccessorChosen(partition) => {
                 self.replicator.send_succession_hint(partition, &self.store.list_cached_keys(partition));
             }
-            Notification::PromotionExpected { partition, replica, applied_version, entries, hint } => {
-                let entries = create_unapplied_entries(replica, applied_version, entries);
-                self.store.prepare_standby(host, partition, entries, hint);
+            Notification::PromotionExpected { partition, hint } => self.store.load_keys(partition, hint),
+            Notification::BackupOpened(entries @ CommittedEntries { partition, .. }) => {
+                self.store.open_backup(host, partition, create_unapplied_entries(entries));
+                self.waiting.wake_partition(partition);
+            }
+            Notification::BackupCommitted { partition, version, payload } => {
+                self.store.commit_backup_entry(partition, version, payload)
+            }
+            Notification::BackupClosed(partition) => {
+                self.store.demote_partition(partition);
+                self.waiting.wake_partition(partition);
             }
             Notification::Demoted(partition) => {
                 self.departures.partitions.insert(partition);
@@ -321,7 +328,7 @@ impl Server {
             StoreEvent::Ready(ticket) => self.resume_loaded_request(host, ticket),
             StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
             StoreEvent::KeysExpired(partition) => self.delete_expired_keys(partition),
-            StoreEvent::StandbyReady(partition) => self.replicator.confirm_preparation(partition),
+            StoreEvent::KeysLoaded(partition) => self.replicator.confirm_preparation(partition),
             StoreEvent::Failed(error) => self.replicator.fail_store(error),
         }
     }
@@ -515,9 +522,7 @@ impl Node for Server {
 }
 
 fn create_unapplied_entries(
-    replica: ReplicaId,
-    applied_version: Version,
-    entries: EntryRange,
+    CommittedEntries { replica, applied_version, entries, .. }: CommittedEntries,
 ) -> UnappliedEntries {
     let last_version = entries.get_last_version();
     UnappliedEntries { replica, applied_version, last_version, payloads: create_payload_source(entries) }

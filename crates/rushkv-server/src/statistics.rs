@@ -13,6 +13,10 @@ pub struct ServerCounters {
     pub commands: u64,
     /// Requests answered without a log entry.
     pub reads: u64,
+    /// The part of `reads` that was answered from a backup's cache.
+    pub backup_reads: u64,
+    /// Spread reads and hedges that were left to the primary.
+    pub declined_reads: u64,
     /// Requests that made a log entry.
     pub writes: u64,
     /// `MOVED` replies and native redirects.
@@ -80,6 +84,12 @@ impl ServerStatistics {
             ),
             counter("commands", "Commands and native calls.", counters.commands),
             counter("reads", "Requests answered without a log entry.", counters.reads),
+            counter("backup_reads", "Reads answered as a backup, or during a fence.", counters.backup_reads),
+            counter(
+                "declined_reads",
+                "Spread reads and hedges left to the primary.",
+                counters.declined_reads,
+            ),
             counter("writes", "Requests that made a log entry.", counters.writes),
             counter("redirects", "Requests sent to another primary.", counters.redirects),
             counter("refusals", "Requests refused with TRYAGAIN.", counters.refusals),
@@ -103,6 +113,11 @@ impl ServerStatistics {
             gauge("client_buffer_bytes", "Memory of client connections.", self.client_buffer_bytes as u64),
             gauge("parked_requests", "Requests that wait to be executed.", self.parked_request_count as u64),
             gauge("primaries", "Partitions of which this server is the primary.", self.primary_count as u64),
+            gauge(
+                "backup_caches",
+                "Partitions that this server caches as a backup.",
+                store.backup_count as u64,
+            ),
             gauge("replicas", "Partitions of which this server has a replica.", self.replica_count as u64),
             gauge("keys", "Keys in partitions of which this server is the primary.", self.key_count),
             gauge("map_revision", "Revision of this server's cluster map.", self.map_revision),

@@ -12,10 +12,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hashbrown::hash_map::Entry;
 use rushkv_resp::limits::MAX_VALUE_BYTES;
+use rushkv_resp::native::{DeclineReason, ReadMode};
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, PartitionId, Version};
 
+use crate::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::blocking::BlockedRequests;
 use crate::connection::Barrier;
 use crate::long_requests::NATIVE_QUEUE_TIMEOUT;
@@ -27,6 +29,8 @@ use crate::{HashMap, Server, ServerSettings, create_hash_map};
 pub(crate) enum Wait {
     /// The partition is reconfiguring, or its lease has lapsed.
     Route(PartitionId),
+    /// The read needs a lease or a confirmation. It does not wait behind the writes that these would not release.
+    Confirmation(PartitionId),
     /// The partition accepts no more writes for now.
     WriteCapacity(PartitionId),
     /// The request is long. See [`crate::long_requests`].
@@ -47,7 +51,7 @@ impl Wait {
     /// Returns the reason that a refusal gives, as a predicate of "partition 7".
     fn describe_reason(self) -> &'static str {
         match self {
-            Self::Route(_) => "is reconfiguring",
+            Self::Route(_) | Self::Confirmation(_) => "is reconfiguring",
             Self::WriteCapacity(_) => {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
@@ -163,6 +167,7 @@ impl WaitingRequests {
     /// Retries the requests that wait for `partition`.
     #[inline]
     pub(crate) fn wake_partition(&mut self, partition: PartitionId) {
+        self.wake_queue(Wait::Confirmation(partition));
         self.wake_queue(Wait::Route(partition));
         self.wake_queue(Wait::WriteCapacity(partition));
     }
@@ -324,6 +329,11 @@ fn get_timeout(settings: &ServerSettings, wait: Wait, request: &ParkedRequest) -
     match (wait, request.header.origin.destination) {
         // The native client would retry at once, and the request would only lose its position.
         (Wait::LongQueue(_), Destination::Tag(_)) => NATIVE_QUEUE_TIMEOUT,
+        (Wait::Confirmation(_), Destination::Tag(_))
+            if request.header.origin.read_mode != ReadMode::Primary =>
+        {
+            NATIVE_READ_TIMEOUT
+        }
         _ => settings.hold_timeout,
     }
 }
@@ -335,7 +345,7 @@ impl Server {
             (request.header.origin, request.header.partition, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
         let is_held = match wait {
-            Wait::Route(_) => !self.replicator.is_serving(partition),
+            Wait::Route(_) | Wait::Confirmation(_) => !self.replicator.is_serving(partition),
             Wait::WriteCapacity(_) | Wait::Keys => true,
             Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
             _ => false,
@@ -471,7 +481,9 @@ impl Server {
         if let Wait::Load(ticket) = wait {
             self.store.cancel_request(request.header.partition, ticket);
         }
-        if self.clients.get_connection(request.header.origin.connection).is_some() {
+        if self.clients.get_connection(request.header.origin.connection).is_some()
+            && !self.decline_read(host, request.header.origin, DeclineReason::Overloaded)
+        {
             host.count_event("server_hold_timeout");
             self.refuse_request(
                 host,
@@ -511,7 +523,9 @@ impl Server {
                 removed.extend(ended.into_iter().map(|request| (wait, request)));
             }
             // A client that reads slowly gets its replies late, not errors.
-            if let Wait::Route(partition) | Wait::WriteCapacity(partition) = wait {
+            if let Wait::Route(partition) | Wait::Confirmation(partition) | Wait::WriteCapacity(partition) =
+                wait
+            {
                 while let Some(request) = requests.pop_front_if(|request| is_expired(wait, request)) {
                     removed.push((wait, request));
                 }
@@ -540,7 +554,7 @@ mod tests {
             protocol: rushkv_resp::Protocol::Resp2,
             envelope: None,
             received_at: Instant(arrival),
-            ready_at: Instant(arrival),
+            ready_at: Default::default(),
             ticket: None,
             has_passed_long_queue: false,
         };

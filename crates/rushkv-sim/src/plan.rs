@@ -118,6 +118,9 @@ pub struct Load {
     pub native_client_count: usize,
     /// The number of clients that use the Redis Cluster protocol.
     pub stock_client_count: usize,
+    /// The number of those stock clients that send `READONLY`, and read at any server.
+    #[serde(default)]
+    pub read_only_client_count: usize,
     /// The number of further stock clients, which send watched transactions and scans.
     #[serde(default)]
     pub sequential_client_count: usize,
@@ -140,6 +143,13 @@ pub struct Load {
 }
 
 impl Load {
+    /// Returns whether the client at `index` sends `READONLY`.
+    pub fn is_read_only_client(&self, index: usize) -> bool {
+        let end = self.native_client_count + self.stock_client_count;
+        let is_polling_client = index >= self.count_clients() && self.read_only_client_count > 0;
+        is_polling_client || (end.saturating_sub(self.read_only_client_count)..end).contains(&index)
+    }
+
     /// Returns the number of clients of all kinds.
     pub fn count_clients(&self) -> usize {
         self.native_client_count + self.stock_client_count + self.sequential_client_count

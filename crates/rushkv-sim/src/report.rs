@@ -20,6 +20,8 @@ pub enum ViolationKind {
     Durability,
     /// Two servers are able to serve one partition.
     DualPrimary,
+    /// A backup answered a read without an entry that had committed before its arrival.
+    StaleBackupRead,
     /// Two replicas committed different entries at one version.
     Order,
     /// A replica's engine differs from the result of applying the committed entries.

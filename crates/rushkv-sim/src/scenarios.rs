@@ -160,6 +160,7 @@ impl Scenario {
             hardware,
             tuning: Tuning::default(),
             load: Load {
+                read_only_client_count: 0,
                 native_client_count: 2,
                 stock_client_count: 1,
                 sequential_client_count: 0,

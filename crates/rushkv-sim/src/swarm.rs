@@ -267,9 +267,11 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
     let native_client_count = random.draw_between(0, client_count);
     let max_burst_size = choose_value(random, &[1, 1, 3, 7]);
     let request_rate = draw_magnitude(random, 60, 600);
+    let read_only_client_count = choose_value(random, &[0, 1, 2]);
     Load {
         native_client_count: native_client_count as usize,
-        stock_client_count: (client_count - native_client_count) as usize,
+        stock_client_count: (client_count - native_client_count) as usize + read_only_client_count,
+        read_only_client_count,
         sequential_client_count: choose_value(random, &[0, 1, 4, 8]),
         burst_interval_us: 500_000 * client_count * (max_burst_size + 1) / request_rate,
         max_burst_size,

@@ -154,8 +154,8 @@ pub enum StoreEvent {
     KeysScanned(Ticket, KeyPage),
     /// The sweep found expired keys. Call [`crate::Store::delete_expired_keys`] now if the partition can write.
     KeysExpired(PartitionId),
-    /// The cache that [`crate::Store::prepare_standby`] requested has been built.
-    StandbyReady(PartitionId),
+    /// [`crate::Store::load_keys`] has finished.
+    KeysLoaded(PartitionId),
     /// An engine read failed. The store must be taken out of service.
     Failed(StorageError),
 }
@@ -169,6 +169,8 @@ pub struct StoreStatistics {
     pub budget_bytes: usize,
     /// The number of cached objects, including records of absent keys.
     pub object_count: usize,
+    /// The number of partitions that have a backup's cache.
+    pub backup_count: usize,
     /// The number of request attempts that needed no load.
     pub hit_count: u64,
     /// The number of request attempts that started or joined a load.

@@ -1,8 +1,8 @@
 //! The data of a primary: an object cache over the engine, pending writes, and the engine's key layout.
 //!
 //! Storage is write-behind. A write becomes a *payload* in the replicated log. At a checkpoint, every replica
-//! turns its committed payloads into one engine batch with [`apply_payloads`]. Only a primary has a [`Store`]
-//! entry for a partition, and its state is three layers deep:
+//! turns its committed payloads into one engine batch with [`apply_payloads`]. A primary, and a backup that
+//! answers reads, has a [`Store`] entry for a partition, and its state is three layers deep:
 //!
 //! | Layer | Holds | Read by |
 //! |---|---|---|
@@ -50,4 +50,4 @@ pub use api::{
 pub use apply::apply_payloads;
 pub use export::ExportCursor;
 pub use memory_engine::MemoryEngine;
-pub use store::{PREFETCH_KEYS, Store};
+pub use store::{PREFETCH_KEYS, Store, compute_untouched_time};

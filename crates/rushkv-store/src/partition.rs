@@ -1,5 +1,6 @@
-//! One promoted partition: its cache, its pending writes and its waiting requests.
+//! One partition that is promoted or has a backup's cache: its cache, its pending writes and its waiting requests.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -129,6 +130,8 @@ pub(crate) struct Partition {
     pub sweep_cursors: [u64; 2],
     /// The keys that the last step of the sweep found.
     pub expired_keys: Vec<(Keyspace, Vec<u8>)>,
+    /// Present until a backup's cache is promoted.
+    pub backup_joiner: Option<FragmentJoiner>,
 }
 
 impl Partition {
@@ -155,6 +158,7 @@ impl Partition {
             loads: BTreeMap::new(),
             sweep_cursors: [0; 2],
             expired_keys: Vec::new(),
+            backup_joiner: None,
         }
     }
 
@@ -166,6 +170,11 @@ impl Partition {
     #[inline]
     pub fn has_unpersisted_writes(&self) -> bool {
         self.written_version > self.persisted_version
+    }
+
+    #[inline]
+    pub fn is_backup(&self) -> bool {
+        self.backup_joiner.is_some()
     }
 
     /// Returns whether a request that sees pending writes can run.
@@ -267,6 +276,40 @@ impl Partition {
         (self.pending_state, self.is_exclusive_pending) = (state, true);
     }
 
+    /// Adds the write that takes effect with a backup's committed `entry`. A job applies one that exceeds either limit.
+    pub fn stage_backup_entry(
+        &mut self,
+        version: Version,
+        entry: Vec<u8>,
+        max_work_units: u64,
+        max_bytes: usize,
+    ) -> StorageResult<()> {
+        assert_eq!(version, self.committed_version + 1, "a backup's cache skips an entry");
+        let payload =
+            match self.backup_joiner.as_mut().expect("the partition is a backup").push_entry(&entry)? {
+                None => return Ok(()),
+                Some(Cow::Borrowed(_)) => entry,
+                Some(Cow::Owned(joined)) => joined,
+            };
+        let decoded = Payload::decode_payload(&payload)?;
+        let mut work_units = if payload.len() > max_bytes { u64::MAX } else { 0 };
+        let mut mutations = decoded.iter_mutations();
+        while work_units <= max_work_units && mutations.next().transpose()?.is_some() {
+            work_units += WORK_UNITS_PER_COMMITTED_MUTATION;
+        }
+        drop(mutations);
+        let byte_count = payload.len();
+        self.pending_state = decoded.state;
+        self.push_pending_write(PendingWrite {
+            version,
+            payload,
+            key_hashes: [None; 2],
+            byte_count,
+            work_units,
+        });
+        Ok(())
+    }
+
     /// Applies the committed pending writes to the cache, if the partition is open, until they would exceed
     /// `max_work_units`. Returns the remaining ones, which a job must apply before anything else uses the cache.
     #[inline]
@@ -327,17 +370,16 @@ pub(crate) fn read_stored_state(engine: &dyn Engine, replica: ReplicaId) -> Stor
     Ok(stored_state.map(|payload| payload.state).unwrap_or_default())
 }
 
-/// Applies the committed `payloads` after `known_version`. They become partial knowledge, without a read.
+/// Applies the committed `payloads`. They become partial knowledge, without a read.
 pub(crate) fn replay_payloads(
     cache: &mut Cache,
-    known_version: Version,
     payloads: PayloadSource,
     workspace: &mut Workspace,
 ) -> StorageResult<()> {
     let (mut joiner, mut result) = (FragmentJoiner::default(), Ok(()));
     let mut replay_entry = |version, entry: &[u8]| match joiner.push_entry(entry)? {
-        Some(payload) if version > known_version => cache.commit_payload(&payload, version, workspace),
-        _ => Ok(()),
+        Some(payload) => cache.commit_payload(&payload, version, workspace),
+        None => Ok(()),
     };
     payloads(&mut |version, entry| {
         if result.is_ok() {

@@ -59,6 +59,11 @@ pub enum ManagerRequest {
     },
     /// Answers [`ManagerReply::Survey`].
     SurveyReport(Box<SurveyReport>),
+    /// Asks for [`ManagerReply::Confirmation`], on behalf of the reads that arrived before this request was sent.
+    Confirmation {
+        /// Increases with each request of one incarnation.
+        round: u64,
+    },
 }
 
 /// Soft state that a server reports.
@@ -233,6 +238,15 @@ pub enum ManagerReply {
     },
     /// Asks for what a rebuild of the managers' state needs. Its sender is no leader.
     Survey(SurveyRequest),
+    /// The result of a linearizable read of the map's revision.
+    Confirmation {
+        /// The sender of the request.
+        member: Member,
+        /// The request's round.
+        round: u64,
+        /// No later revision had committed when the request arrived.
+        revision: u64,
+    },
 }
 
 /// What a leader tells the servers about the managers.

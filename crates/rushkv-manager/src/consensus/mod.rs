@@ -134,6 +134,18 @@ impl Consensus {
         self.raft.propose_command(host.read_wall_clock(), command)
     }
 
+    /// Starts a linearizable read on the leader, and returns its number.
+    pub fn start_read(&mut self) -> Option<u64> {
+        self.raft.start_term_check()
+    }
+
+    /// Returns the latest read of this term for which [`Self::get_state`] holds everything that had committed at its start.
+    pub fn get_completed_read(&self) -> u64 {
+        let is_applied = self.get_leader_term().is_some()
+            && self.get_applied_index() == self.raft.log.get_hard_state().commit_index;
+        if is_applied { self.raft.get_confirmed_check() } else { 0 }
+    }
+
     /// Processes a frame from another manager. Returns the server's frame if it was forwarded.
     pub fn handle_frame(
         &mut self,

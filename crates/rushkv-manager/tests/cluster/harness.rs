@@ -370,7 +370,9 @@ impl Cluster {
         server.cluster = server.cluster.or(message.cluster);
         match message.reply {
             _ if server.is_stopped || server.is_receive_blocked => {}
-            ManagerReply::Heartbeat { .. } | ManagerReply::StoreInUse { .. } => {}
+            ManagerReply::Heartbeat { .. }
+            | ManagerReply::StoreInUse { .. }
+            | ManagerReply::Confirmation { .. } => {}
             ManagerReply::Release { .. } => panic!("no scripted server asks for a release"),
             ManagerReply::Admin { request_id, body } => {
                 self.admin_replies.entry(request_id).or_insert(serde_json::from_str(&body).unwrap());

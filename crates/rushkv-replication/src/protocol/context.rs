@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 
 use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Storage, StorageError};
-use rushkv_types::{ClusterMap, Instant, Member, PartitionId, Random, ReplicaId};
+use rushkv_types::{ClusterMap, Duration, Instant, Member, PartitionId, Random, ReplicaId};
 
 use super::peers::{PeerIndex, Peers};
 use crate::clock::{Clock, RunTime};
+use crate::cluster::confirmation::ManagerConfirmation;
 use crate::cluster::manager_link::ManagerLink;
 use crate::health::server::ServerHealth;
 use crate::jobs::Completion;
@@ -16,7 +17,10 @@ use crate::snapshot::pacing::CopyScheduler;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
 use crate::storage::checkpoint_schedule::CheckpointState;
 use crate::storage::shared_log::SharedLog;
-use crate::{Notification, ReplicationSettings, mark_damage};
+use crate::{Arrival, Notification, ReplicationSettings, mark_damage};
+
+/// The part of [`Context::get_answer_timeout`] that does not depend on the network.
+const MIN_ANSWER_TIMEOUT: Duration = Duration::from_millis(2);
 
 pub(crate) struct Context {
     pub settings: ReplicationSettings,
@@ -30,6 +34,11 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub log: SharedLog,
     pub manager: ManagerLink,
+    /// The number of the current turn. See [`Arrival::round`].
+    pub round: u64,
+    pub confirmation: ManagerConfirmation,
+    /// The replicas for which the server holds reads that lack a confirmation.
+    pub confirmation_waiters: Vec<PartitionId>,
     pub checkpoint: CheckpointState,
     pub copies: CopyScheduler,
     pub pieces: PieceQueue,
@@ -63,6 +72,9 @@ impl Context {
             peers: Peers::default(),
             log,
             manager: ManagerLink::default(),
+            round: 1,
+            confirmation: ManagerConfirmation::default(),
+            confirmation_waiters: Vec::new(),
             checkpoint: CheckpointState::default(),
             copies: CopyScheduler::default(),
             pieces: PieceQueue::default(),
@@ -95,6 +107,17 @@ impl Context {
     pub fn watch_peer(&mut self, peer: PeerIndex) {
         self.peers[peer].monitor.extend_watch(self.clock.run_time + self.settings.timeouts.idle_timeout);
         self.health.has_watched_peer = true;
+    }
+
+    /// Returns how long a read waits for `peer` before the manager is asked too.
+    pub fn get_answer_timeout(&self, peer: PeerIndex) -> Duration {
+        MIN_ANSWER_TIMEOUT + self.peers[peer].monitor.window.get_floor() * 3
+    }
+
+    /// Returns whether `peer` has left the read of `arrival`, or a probe, unanswered for that long.
+    pub fn is_answer_late(&self, peer: PeerIndex, arrival: Arrival) -> bool {
+        let silence = self.peers[peer].monitor.window.get_pending_duration(self.get_run_time());
+        silence.max(self.clock.now - arrival.time) >= self.get_answer_timeout(peer)
     }
 
     /// Returns an id above all others of this store. The tables of a snapshot then lie beyond all existing ones, and

@@ -42,8 +42,6 @@ pub(crate) struct Follower {
     pub has_held_request: bool,
     pub copy: Option<Box<IncomingCopy>>,
     pub last_copy_attempt: u64,
-    /// When the server last prepared for a promotion.
-    pub prepared_at: Option<RunTime>,
 }
 
 impl Follower {
@@ -58,6 +56,7 @@ impl Follower {
                 self.send_acknowledgement(state, context);
             }
             Message::Probe { previous, .. } => self.send_position(state, context, Some(previous.version)),
+            Message::Commit { entry, round } => self.handle_commit(state, context, entry, round),
             Message::StartLog { base } => self.start_log(state, context, base),
             Message::SnapshotOffer(offer) => self.handle_snapshot_offer(state, context, offer),
             Message::SnapshotChunk(chunk) => self.handle_snapshot_chunk(state, context, &chunk),
@@ -166,7 +165,9 @@ impl Follower {
             context.watch_peer(self.primary);
         }
         if self.expects_failover(context) {
-            self.prepare_failover(state, context);
+            if self.succession_index == Some(0) && state.is_full_member(context) {
+                state.use_cache(context);
+            }
         } else if std::mem::take(&mut self.has_held_request) {
             context.notify_server(Notification::RouteChanged(state.partition));
         }

@@ -67,6 +67,15 @@ pub(crate) enum Message<'a> {
     StartLog {
         base: EntryId,
     },
+    /// Asks for a [`Self::Commit`] with this round.
+    ConfirmationRequest {
+        round: u64,
+    },
+    /// The primary's last committed entry. Unless `round` is 0, its lease covers the arrival of that request.
+    Commit {
+        entry: EntryId,
+        round: u64,
+    },
 }
 
 /// A follower's progress.

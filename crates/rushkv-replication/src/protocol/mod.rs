@@ -5,10 +5,12 @@
 //! | An entry commits when the primary and every required follower have synced it | [`primary`] |
 //! | A new primary serves once its first entry has committed, and not during a fence | [`reconciliation`] |
 //! | A read needs a lease from every required follower, and a fence outlasts the former primary's lease | [`lease`], [`reads`] |
+//! | A read at a backup needs a confirmation by the primary or the manager | [`backup_reads`] |
 //! | A follower truncates its log only where an entry of its primary conflicts with it | [`follower`] |
 //! | Only the primary adds a member, and only one that has every entry that may have committed | [`membership`] |
 //! | A log replica counts for commits and leases, but applies nothing and serves nothing | [`log_replica`] |
 
+mod backup_reads;
 mod classification;
 pub(crate) mod context;
 mod copy_receiver;

@@ -249,8 +249,14 @@ impl Peers {
 
     #[inline]
     pub fn queue_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {
-        append_value(&mut self.peers[index].output, envelope);
+        self.defer_message(index, envelope);
         self.queue_frame(index);
+    }
+
+    /// Adds a message to the next frame to the peer, whenever that is sent.
+    #[inline]
+    pub fn defer_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {
+        append_value(&mut self.peers[index].output, envelope);
     }
 
     pub fn queue_bulk_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {

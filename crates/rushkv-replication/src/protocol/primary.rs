@@ -159,6 +159,9 @@ impl Primary {
                 state.request_review(context);
             }
             Message::SnapshotRequest(request) => self.handle_snapshot_request(state, context, request),
+            Message::ConfirmationRequest { round } => {
+                self.handle_confirmation_request(state, context, index, round)
+            }
             Message::SuccessorReady => self.handle_successor_ready(state, context, peer),
             Message::DigestReply { version, digest } => {
                 self.record_digest(state, context, context.peers[peer].member.store, version, digest);
@@ -181,6 +184,7 @@ impl Primary {
             return self.advance_reconciliation(state, context, version);
         }
         state.set_commit_version(context, version);
+        self.announce_commit(state, context);
         if self.is_serving {
             context.notify_server(Notification::Committed { partition: state.partition, version });
         }

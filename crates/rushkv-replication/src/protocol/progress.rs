@@ -1,6 +1,6 @@
 //! The stream of entries from a primary to one follower.
 
-use rushkv_types::{Duration, Version};
+use rushkv_types::{Duration, Instant, Version};
 
 use super::context::Context;
 use super::messages::{Acknowledgement, Message, Position};
@@ -48,6 +48,10 @@ pub(crate) struct Progress {
     pub active_at: RunTime,
     /// The learner may not delay commits again before this time.
     pub next_join_at: RunTime,
+    /// The follower's requests for a confirmation that the lease does not cover yet, each with its arrival.
+    pub held_rounds: Vec<(u64, Instant)>,
+    /// The follower answers reads, and learns of each commit at once, until this time.
+    pub reading_until: RunTime,
 }
 
 impl Progress {
@@ -61,6 +65,8 @@ impl Progress {
             copy: None,
             active_at: now,
             next_join_at: now,
+            held_rounds: Vec::new(),
+            reading_until: now,
         }
     }
 

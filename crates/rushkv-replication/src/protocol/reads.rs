@@ -2,15 +2,16 @@
 //!
 //! A read is *covered* if it arrived before the end of the lease from every required follower. No other primary had
 //! committed anything at that time, so this primary's committed state is a correct answer at any later time. A read that
-//! is not covered waits for a renewal, which costs one round trip.
+//! is not covered waits for a renewal, which costs one round trip. If a follower is late with it, the manager
+//! confirms the read instead: this server is still the primary, so it has no successor.
 
 use rushkv_types::Instant;
 
 use super::context::Context;
 use super::primary::Primary;
 use super::state::ReplicaState;
-use crate::Notification;
 use crate::health::classifier::Health;
+use crate::{Arrival, Notification};
 
 impl Primary {
     #[inline]
@@ -49,6 +50,29 @@ impl Primary {
         false
     }
 
+    /// Returns whether the lease or the manager shows that no other primary had committed anything at `arrival`. If not,
+    /// the server must hold the read until [`Notification::RouteChanged`].
+    #[inline]
+    pub fn require_confirmation(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        arrival: Arrival,
+    ) -> bool {
+        if self.require_lease(state, context, arrival.time) {
+            return true;
+        }
+        if self.is_serving && context.confirmation.is_confirmed(arrival.round) {
+            context.count_event("replication_lease_replaced_by_manager");
+            return true;
+        }
+        if self.is_serving {
+            let is_late = self.iter_required().any(|follower| context.is_answer_late(follower.peer, arrival));
+            state.await_confirmation(context, is_late.then_some(arrival));
+        }
+        false
+    }
+
     /// Keeps the renewals going, starts one that `arrival` needs, and returns whether `arrival` is covered.
     fn renew_lease(&mut self, context: &mut Context, arrival: Instant) -> bool {
         // A grant that covers only the held requests would make new ones queue behind them.
@@ -73,6 +97,9 @@ impl Primary {
         }
         let is_covered =
             self.held_arrival.take().is_some_and(|arrival| self.require_lease(state, context, arrival));
+        if is_covered {
+            self.confirm_held_rounds(state, context);
+        }
         let has_capacity = self.has_held_write && self.has_write_capacity(state, context);
         self.has_held_write &= !has_capacity;
         if self.has_held_write {

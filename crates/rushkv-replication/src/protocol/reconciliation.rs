@@ -56,12 +56,8 @@ impl Primary {
         state.set_commit_version(context, synced_version);
         (self.is_reconciled, self.is_serving) = (true, state.log_start.is_none());
         if self.is_serving {
-            context.notify_server(Notification::Promoted {
-                partition: state.partition,
-                replica: state.id,
-                applied_version: state.applied_version,
-                entries: state.log.get_range(state.applied_version, state.commit_version),
-            });
+            state.cache = None;
+            context.notify_server(Notification::Promoted(state.describe_entries(synced_version)));
         }
         context.manager.request_report();
         // A former primary among the followers is waiting to answer its last writes.

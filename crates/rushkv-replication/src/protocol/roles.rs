@@ -32,6 +32,9 @@ impl Replica {
         let has_new_epoch = std::mem::replace(&mut state.epoch, configuration.epoch) != configuration.epoch;
         state.primary_epoch = configuration.primary_epoch;
         state.proposal.take_if(|_| has_new_epoch);
+        if !state.is_full_member(context) {
+            state.close_cache(context);
+        }
         match &mut self.role {
             Role::Detached if configuration.primary == member => {
                 self.role = Role::Primary(Primary::start_tenure(state, context, configuration));

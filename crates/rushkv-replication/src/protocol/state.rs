@@ -1,18 +1,31 @@
 //! The state of one replica that does not depend on its role.
 
+use rushkv_types::storage::is_continued_payload;
 use rushkv_types::{Configuration, EntryId, Epoch, Instant, PartitionId, ReplicaId, Version};
 
 use super::context::Context;
 use super::lease::Fence;
 use super::messages::{Envelope, Message};
 use super::peers::PeerIndex;
-use crate::Notification;
+use crate::clock::RunTime;
 use crate::cluster::manager_link::OpenProposal;
 use crate::health::backoff::Backoff;
 use crate::snapshot::digest::DigestState;
 use crate::storage::catalog::LogStart;
 use crate::storage::entries::EntryLog;
 use crate::storage::shared_log::{LogRecord, SyncMark};
+use crate::{Arrival, CommittedEntries, Notification};
+
+/// The state of a replica whose server has a backup's cache.
+#[derive(Default)]
+pub(crate) struct BackupCache {
+    pub used_at: RunTime,
+    /// The latest round for which a primary has been asked, and when.
+    pub requested_round: u64,
+    pub requested_at: RunTime,
+    /// The replica has committed everything that had committed when a read up to this round arrived.
+    pub confirmed_round: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct ReplicaState {
@@ -46,12 +59,17 @@ pub(crate) struct ReplicaState {
     pub size_bytes: u64,
     pub read_count: u64,
     pub last_read_arrival: Instant,
+    /// Present while the server has a cache of this replica, and does not serve it as the primary.
+    pub cache: Option<BackupCache>,
+    pub last_backup_read: Option<(Instant, EntryId)>,
     /// The last entry that this server appended before a demotion, while its outcome is unknown.
     pub unresolved_entry: Option<EntryId>,
     pub is_watched: bool,
     pub needs_review: bool,
     /// The partition is in [`Context::header_waiters`].
     pub is_awaiting_header: bool,
+    /// The partition is in [`Context::confirmation_waiters`].
+    pub is_awaiting_confirmation: bool,
 }
 
 impl ReplicaState {
@@ -63,6 +81,31 @@ impl ReplicaState {
     #[inline]
     pub fn is_obsolete(&self, context: &Context) -> bool {
         self.get_configuration(context).recovery_epoch > self.recovery_epoch
+    }
+
+    /// Returns whether this incarnation is a member that has all the data of the partition. A configuration lists
+    /// incarnation 0 for a log that counts for nothing, and a process has that incarnation until it has registered.
+    pub fn is_full_member(&self, context: &Context) -> bool {
+        self.get_configuration(context).iter_members().any(|member| member == context.member)
+            && context.member.incarnation != 0
+            && !self.is_log_replica()
+            && !self.is_obsolete(context)
+    }
+
+    /// Returns what a cache needs in order to reach the committed `version`.
+    pub fn describe_entries(&self, version: Version) -> CommittedEntries {
+        let (partition, applied_version) = (self.partition, self.applied_version);
+        let entries = self.log.get_range(applied_version, version);
+        CommittedEntries { partition, replica: self.id, applied_version, entries }
+    }
+
+    /// Returns the last committed version that is not inside a write of several entries.
+    pub fn find_last_complete_version(&self) -> Version {
+        let is_complete = |&version: &Version| {
+            !self.log.get_entry(version).is_some_and(|entry| is_continued_payload(entry.1))
+        };
+        let mut versions = self.applied_version.iter_through(self.commit_version);
+        versions.rfind(is_complete).unwrap_or(self.applied_version)
     }
 
     /// Returns whether the log includes `entry`, which is an entry of the current primary.
@@ -89,6 +132,7 @@ impl ReplicaState {
 
     /// Replaces the log with an empty one that follows `base`. The caller must write a record that does the same.
     pub fn restart_log(&mut self, context: &mut Context, base: EntryId) {
+        self.close_cache(context);
         self.log = EntryLog::new(base);
         self.log_generation = context.log.start_generation();
         self.durable_version = Version::NONE;
@@ -128,7 +172,10 @@ impl ReplicaState {
 
     #[inline]
     pub fn set_commit_version(&mut self, context: &mut Context, version: Version) {
-        self.commit_version = version;
+        let previous_version = std::mem::replace(&mut self.commit_version, version);
+        if self.cache.is_some() {
+            self.announce_payloads(context, previous_version);
+        }
         self.is_dirty = true;
         context.checkpoint.has_changes = true;
         if self.digest.is_due(version) {
@@ -144,8 +191,12 @@ impl ReplicaState {
 
     #[inline]
     pub fn send_message(&self, context: &mut Context, peer: PeerIndex, message: Message<'_>) {
-        let envelope = Envelope { partition: self.partition, primary_epoch: self.primary_epoch, message };
-        context.peers.queue_message(peer, &envelope);
+        context.peers.queue_message(peer, &self.build_envelope(message));
+    }
+
+    #[inline]
+    pub fn build_envelope<'a>(&self, message: Message<'a>) -> Envelope<'a> {
+        Envelope { partition: self.partition, primary_epoch: self.primary_epoch, message }
     }
 
     /// Makes the next tick reconsider the replica's membership.
@@ -159,6 +210,15 @@ impl ReplicaState {
     pub fn request_tick(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_watched, true) {
             context.watched.push(self.partition);
+        }
+    }
+
+    /// Makes the server retry its held reads at the next tick or confirmation by the manager. It asks the manager to
+    /// confirm the read of `arrival`, if there is one.
+    pub fn await_confirmation(&mut self, context: &mut Context, arrival: Option<Arrival>) {
+        arrival.inspect(|arrival| context.confirmation.request_round(arrival.round));
+        if !std::mem::replace(&mut self.is_awaiting_confirmation, true) {
+            context.confirmation_waiters.push(self.partition);
         }
     }
 

@@ -1,8 +1,8 @@
 //! Prepares the next primary of a partition while the current one still serves.
 //!
 //! Before a planned change, the primary sends its successor a hint, which only the servers understand, and waits
-//! until the successor has built its cache. A backup whose primary has gone silent prepares without a hint. None of
-//! this affects safety: after a lost message or a timeout, the change proceeds with a cold cache.
+//! until the successor has filled its cache. None of this affects
+//! safety: after a lost message or a timeout, the change proceeds with a cold cache.
 
 use rushkv_types::Duration;
 use rushkv_types::control::ChangeReason;
@@ -20,8 +20,6 @@ use crate::health::policy::Change;
 const SWAP_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a stopping server, which must hand over all its partitions within a few seconds.
 const HANDOVER_PREPARATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// A follower keeps what it has prepared for at least this long.
-const PREPARATION_LIFETIME: Duration = Duration::from_millis(2500);
 
 impl Primary {
     /// Returns whether `change` should be proposed now. Only a planned change of primary has to wait.
@@ -115,27 +113,14 @@ impl Primary {
 }
 
 impl Follower {
-    /// Tells the server of a backup that it is likely to become the primary.
-    pub fn prepare_promotion(&mut self, state: &ReplicaState, context: &mut Context, hint: &[u8]) {
-        if self.succession_index.is_some() && !state.is_log_replica() {
-            self.prepared_at = Some(context.get_run_time());
+    /// Tells the server of a backup that it is about to become the primary.
+    pub fn prepare_promotion(&self, state: &mut ReplicaState, context: &mut Context, hint: &[u8]) {
+        if state.is_full_member(context) {
+            state.use_cache(context);
             context.notify_server(Notification::PromotionExpected {
                 partition: state.partition,
-                replica: state.id,
-                applied_version: state.applied_version,
-                entries: state.log.get_range(state.applied_version, state.commit_version),
                 hint: hint.to_vec(),
             });
-        }
-    }
-
-    /// Prepares the first backup of a silent primary, unless it has just done so.
-    pub fn prepare_failover(&mut self, state: &ReplicaState, context: &mut Context) {
-        let now = context.get_run_time();
-        if self.succession_index == Some(0)
-            && self.prepared_at.is_none_or(|time| now - time >= PREPARATION_LIFETIME)
-        {
-            self.prepare_promotion(state, context, &[]);
         }
     }
 }

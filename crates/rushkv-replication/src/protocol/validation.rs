@@ -26,7 +26,9 @@ impl Replica {
             }
             (
                 Role::Follower(_),
-                &(Message::Probe { previous, .. } | Message::StartLog { base: previous }),
+                &(Message::Probe { previous, .. }
+                | Message::StartLog { base: previous }
+                | Message::Commit { entry: previous, .. }),
             ) => self.check_entry(context, previous),
             (Role::Follower(_), Message::SnapshotOffer(offer)) => self.check_entry(context, offer.last_entry),
             _ => true,

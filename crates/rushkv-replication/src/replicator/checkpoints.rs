@@ -2,9 +2,7 @@
 
 use rushkv_log::LogPosition;
 use rushkv_types::driver::{Host, JobLane};
-use rushkv_types::storage::{
-    SnapshotId, StorageError, StorageResult, get_replica_range, is_continued_payload,
-};
+use rushkv_types::storage::{SnapshotId, StorageError, StorageResult, get_replica_range};
 use rushkv_types::{Duration, Version};
 
 use crate::clock::RunTime;
@@ -53,15 +51,6 @@ impl ReplicaState {
             tail: self.log.get_range(version, self.log.get_last().version),
             needs_digest: digest_version.is_some(),
         })
-    }
-
-    /// Returns the last committed version that is not inside a write of several entries.
-    fn find_last_complete_version(&self) -> Version {
-        let is_complete = |&version: &Version| {
-            !self.log.get_entry(version).is_some_and(|entry| is_continued_payload(entry.1))
-        };
-        let mut versions = self.applied_version.iter_through(self.commit_version);
-        versions.rfind(is_complete).unwrap_or(self.applied_version)
     }
 }
 
@@ -194,7 +183,8 @@ impl Replicator {
             };
             // The replica may have restarted its log since the capture.
             replica.state.applied_version = replica.state.applying_version;
-            if replica.as_primary().is_some_and(|primary| primary.is_serving) {
+            if replica.state.cache.is_some() || replica.as_primary().is_some_and(|primary| primary.is_serving)
+            {
                 let version = replica.state.applied_version;
                 context.notify_server(Notification::Persisted { partition, version });
             }

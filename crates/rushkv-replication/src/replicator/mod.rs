@@ -1,5 +1,6 @@
 //! The entry points through which a server drives replication.
 
+mod backup_reads;
 mod checkpoints;
 mod completions;
 mod configurations;
@@ -20,7 +21,7 @@ use crate::cluster::map_relay::MapRelay;
 use crate::cluster::promise::Promise;
 use crate::health::classifier::Health;
 use crate::protocol::context::Context;
-use crate::protocol::messages::{Envelope, FrameHeader};
+use crate::protocol::messages::{Envelope, FrameHeader, Message};
 use crate::protocol::peers::Sender;
 use crate::protocol::replica::{Replica, Replicas, Role};
 use crate::settings::TICK_INTERVAL;
@@ -223,6 +224,9 @@ impl Replicator {
                 self.context.count_event("replication_unknown_message_ignored");
                 break;
             };
+            if matches!(message, Message::ConfirmationRequest { .. }) {
+                self.check_clocks(host, self.context.clock.now);
+            }
             match self.replicas.get_mut(partition) {
                 Some(replica) if replica.state.primary_epoch == primary_epoch => {
                     if !replica.check_message(&mut self.context, &message) {
@@ -294,7 +298,7 @@ impl Replicator {
         for (request, is_broadcast) in context.manager.take_requests(now) {
             self.send_to_manager(host, request, is_broadcast);
         }
-        deadline.min(self.schedule_tick())
+        deadline.min(self.finish_round(host)).min(self.schedule_tick())
     }
 
     /// Takes the store out of service: it hands over its partitions, and then stops the node.

@@ -74,7 +74,11 @@ impl Replicator {
                     )));
                 }
             }
+            ManagerReply::Confirmation { member, round, revision } if member == self.context.member => {
+                self.record_confirmation(Some((round, revision)))
+            }
             ManagerReply::Heartbeat { .. }
+            | ManagerReply::Confirmation { .. }
             | ManagerReply::StoreInUse { .. }
             | ManagerReply::Release { .. } => {}
             ManagerReply::Survey(request) => self.handle_survey(host, &message.sender, request),
@@ -140,6 +144,7 @@ impl Replicator {
             self.apply_configurations(self.context.map.iter_partition_ids());
         }
         self.context.notify_server(Notification::MapChanged { partitions, has_store_changes });
+        self.record_confirmation(None);
         self.request_immediate_tick(has_store_changes);
     }
 

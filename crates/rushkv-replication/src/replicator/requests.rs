@@ -8,7 +8,7 @@ use rushkv_types::{
 use crate::protocol::messages::Message;
 use crate::protocol::primary::Primary;
 use crate::protocol::replica::{Replica, Role};
-use crate::{EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
+use crate::{Arrival, EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
 
 /// A write needs no lease. It still waits if the last one ended this long before it arrived, because a primary that has
 /// been replaced could not say for a long time whether the write was applied.
@@ -56,16 +56,21 @@ impl Replicator {
         self.replicas.get(partition).inspect(|replica| prefetch_value(*replica));
     }
 
-    /// Decides what to do with a request that arrived before the clock reading `arrival`. `partition` must be in the map.
+    /// Decides what to do with a request that had arrived at `arrival`. `partition` must be in the map.
     #[inline]
-    pub fn get_route(&mut self, partition: PartitionId, arrival: Instant, is_write: bool) -> Route {
+    pub fn get_route(&mut self, partition: PartitionId, arrival: Arrival, is_write: bool) -> Route {
         let context = &mut self.context;
         match self.replicas.get_mut(partition).map(|replica| (&mut replica.role, &mut replica.state)) {
+            Some((Role::Primary(primary), state)) if is_write => {
+                let time = Instant(arrival.time.0.saturating_sub(WRITE_LEASE_MARGIN.as_nanos() as u64));
+                return if primary.require_lease(state, context, time) { Route::Serve } else { Route::Hold };
+            }
             Some((Role::Primary(primary), state)) => {
-                let margin = if is_write { WRITE_LEASE_MARGIN.as_nanos() as u64 } else { 0 };
-                let is_covered =
-                    primary.require_lease(state, context, Instant(arrival.0.saturating_sub(margin)));
-                return if is_covered { Route::Serve } else { Route::Hold };
+                return match primary.require_confirmation(state, context, arrival) {
+                    true => Route::Serve,
+                    false if primary.is_serving => Route::AwaitConfirmation,
+                    false => Route::Hold,
+                };
             }
             Some((Role::Follower(follower), state)) => {
                 // The client may have come here because the primary does not answer it.
@@ -103,15 +108,15 @@ impl Replicator {
         Some(peer.monitor.window.get_pending_duration(self.context.get_run_time()))
     }
 
-    /// Like [`Self::has_lease`], but counts the read. If it returns false, [`Notification::RouteChanged`] or
+    /// Returns whether the primary may answer the read of `arrival`, and counts it. If it returns false, [`Notification::RouteChanged`] or
     /// [`Notification::MapChanged`] follows.
     #[inline]
-    pub fn confirm_read(&mut self, partition: PartitionId, arrival: Instant) -> bool {
+    pub fn confirm_read(&mut self, partition: PartitionId, arrival: Arrival) -> bool {
         let Some((primary, state)) = self.replicas.find_primary(partition) else { return false };
-        let is_covered = primary.require_lease(state, &mut self.context, arrival);
+        let is_covered = primary.require_confirmation(state, &mut self.context, arrival);
         if is_covered {
             state.read_count += 1;
-            state.last_read_arrival = state.last_read_arrival.max(arrival);
+            state.last_read_arrival = state.last_read_arrival.max(arrival.time);
         }
         is_covered
     }
@@ -242,6 +247,7 @@ impl Replicator {
             is_reconciled: replica.as_primary().is_some_and(|primary| primary.is_reconciled),
             last_read_arrival: replica.state.last_read_arrival,
             read_count: replica.state.read_count,
+            last_backup_read: replica.state.last_backup_read,
         })
     }
 

@@ -44,6 +44,7 @@ impl Replicator {
         if std::mem::take(&mut self.context.health.has_new_lag) && self.update_health() {
             self.tick_replicas();
         }
+        self.wake_confirmation_waiters();
         self.send_heartbeat(host);
         self.context.peers.queue_due_probes(&self.context.clock);
         self.next_tick_at = self.ticked_at + IDLE_TICK_INTERVAL;
@@ -58,7 +59,11 @@ impl Replicator {
     /// Brings the next tick forward if anything is in progress, and returns its time.
     pub(crate) fn schedule_tick(&mut self) -> Instant {
         let context = &self.context;
-        if context.health.has_watched_peer || !context.watched.is_empty() || !self.is_registered() {
+        if context.health.has_watched_peer
+            || !context.watched.is_empty()
+            || !context.confirmation_waiters.is_empty()
+            || !self.is_registered()
+        {
             self.next_tick_at = self.next_tick_at.min(self.ticked_at + TICK_INTERVAL);
         }
         self.next_tick_at = self.next_tick_at.min(context.wake_at);
@@ -102,6 +107,7 @@ impl Replicator {
     fn run_housekeeping(&mut self) {
         self.trim_entries();
         self.limit_replay();
+        self.replicas.visit_all(|replica| replica.state.close_idle_cache(&mut self.context));
         self.watch_all_replicas();
         let context = &mut self.context;
         let now = context.get_run_time();

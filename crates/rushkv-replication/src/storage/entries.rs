@@ -122,6 +122,12 @@ impl EntryLog {
         self.find_block(version).map(|block| (block.epoch, block.get_payload(version)))
     }
 
+    /// Iterates over the payloads in `after + 1..=last`, which must be in memory.
+    pub fn iter_payloads(&self, after: Version, last: Version) -> impl Iterator<Item = (Version, &[u8])> {
+        let get_payload = |version| self.get_entry(version).expect("the entry is in memory").1;
+        (after + 1).iter_through(last).map(move |version| (version, get_payload(version)))
+    }
+
     /// Returns the entries in `after + 1..=last`. Those of the open block are copied.
     pub fn get_range(&self, after: Version, last: Version) -> EntryRange {
         assert!(self.base.version <= after && last <= self.last.version, "range is outside the log");

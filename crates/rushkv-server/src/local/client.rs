@@ -23,6 +23,7 @@ pub(super) fn run_reset(server: &mut Server, call: &mut Invocation<'_>) -> Comma
     let connection = server.get_caller(call);
     (connection.transaction, connection.protocol) = (None, Protocol::Resp2);
     connection.description.name.clear();
+    connection.is_read_only = false;
     server.clients.set_identity(call.connection, server.get_initial_identity());
     call.writer.write_simple("RESET");
     Ok(())

@@ -53,8 +53,11 @@ fn choose_information_reply(server: &Server) -> TopologyReply {
     if has_failed { TopologyReply::FailedInfo } else { TopologyReply::Info }
 }
 
-/// Accepts ASKING, READONLY and READWRITE. They change nothing, since clients see only primaries.
-pub(super) fn run_routing_hint(_: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+/// Runs READONLY and READWRITE, and accepts ASKING.
+pub(super) fn run_routing_hint(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    if !call.arguments[0].eq_ignore_ascii_case(b"asking") {
+        server.get_caller(call).is_read_only = call.arguments[0].eq_ignore_ascii_case(b"readonly");
+    }
     call.writer.write_ok();
     Ok(())
 }

@@ -132,7 +132,10 @@ impl Clients {
                 Box::new(NativeClient::new(endpoint, settings, random.draw_u64()))
             } else {
                 let (timeout, random) = (timeout_ms.min(3_000) * MILLISECOND, random.fork_stream());
-                Box::new(StockClient::new(endpoint, servers.clone(), partition_count, timeout, random))
+                let mut client =
+                    StockClient::new(endpoint, servers.clone(), partition_count, timeout, random);
+                client.is_read_only = plan.load.is_read_only_client(index);
+                Box::new(client)
             };
             let generator_settings = GeneratorSettings { has_watches: is_native, ..settings.clone() };
             let generator =
@@ -278,9 +281,12 @@ impl Clients {
             if is_saturated && request.is_write() {
                 continue;
             }
+            // A stock client sends the requests of a burst for one partition on one connection. With `READONLY`, its
+            // writes take another.
+            let is_pipelined = index >= self.load.native_client_count
+                && burst_size > 1
+                && !(request.is_write() && self.load.is_read_only_client(index));
             let operation = self.submit_request(world, index, request);
-            // A stock client sends the requests of a burst for one partition on one connection.
-            let is_pipelined = index >= self.load.native_client_count && burst_size > 1;
             self.history.operations[operation].pipeline_index = is_pipelined.then_some(position as u32);
         }
     }

@@ -1,7 +1,8 @@
 //! A pipelining Redis Cluster client that sends each request once.
 //!
 //! It learns routes only from `MOVED`, and keeps a route until its connection fails. It therefore keeps
-//! reading from a replaced primary for as long as that primary answers, which exposes lease bugs.
+//! reading from a replaced primary for as long as that primary answers, which exposes lease bugs. With
+//! `READONLY`, it stays with a random server for its reads in the same way, which may be an evicted backup.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,11 +17,15 @@ use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
 use crate::report::{Violation, ViolationKind};
 
+/// A `READONLY` client chooses another server after one read in this many.
+const READ_ROUTE_LIFETIME: u64 = 200;
+
 struct PendingRequest {
     operation: usize,
-    partition: usize,
+    /// An index into [`StockClient::routes`].
+    route_index: usize,
     is_write: bool,
-    /// The number of replies to `UNWATCH`, to `MULTI` and to queued commands that precede the final reply.
+    /// The number of replies to `READONLY`, to `UNWATCH`, to `MULTI` and to queued commands that precede the final reply.
     preceding_reply_count: usize,
     /// The server refused a queued command, so `EXEC` must abort.
     is_refused: bool,
@@ -43,7 +48,10 @@ pub(super) struct StockClient {
     servers: Range<Endpoint>,
     timeout: Time,
     random: Random,
-    /// The assumed primary of each partition.
+    /// Whether every connection starts with `READONLY`.
+    pub is_read_only: bool,
+    partition_count: usize,
+    /// The assumed primary of each partition, and then the server for the `READONLY` reads of each.
     routes: Vec<Option<Endpoint>>,
     links: BTreeMap<Endpoint, Link>,
     /// The transactions of this turn that were not sent, because the connection of their watch has closed.
@@ -62,12 +70,14 @@ impl StockClient {
         timeout: Time,
         random: Random,
     ) -> Self {
-        let routes = vec![None; partition_count as usize];
+        let routes = vec![None; 2 * partition_count as usize];
         Self {
             endpoint,
             servers,
             timeout,
             random,
+            is_read_only: false,
+            partition_count: partition_count as usize,
             routes,
             links: BTreeMap::new(),
             unsent_operations: Vec::new(),
@@ -97,12 +107,17 @@ impl StockClient {
             let reply = Reply::read_reply(&mut &link.input[..length]).ok_or("a reply is malformed")?;
             link.input.drain(..length);
             let request = link.pending.front_mut().ok_or_else(|| format!("reply {reply} has no request"))?;
-            if let Reply::Error { error } = &reply
+            if request.route_index >= self.partition_count {
+                if reply.get_error_code() == Some("MOVED") || self.random.draw_chance(1, READ_ROUTE_LIFETIME)
+                {
+                    self.routes[request.route_index] = None;
+                }
+            } else if let Reply::Error { error } = &reply
                 && error.starts_with("MOVED ")
             {
                 let primary = parse_moved_error(error.as_bytes())
                     .and_then(|(_, address)| world.resolve_address(address));
-                self.routes[request.partition] =
+                self.routes[request.route_index] =
                     Some(primary.ok_or_else(|| format!("{error} names no server"))?);
             }
             let is_aborted = request.is_refused && reply.get_error_code() == Some("EXECABORT");
@@ -122,7 +137,9 @@ impl StockClient {
 
 impl Session for StockClient {
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request) {
-        let partition = request.compute_partition(self.routes.len() as u32).to_index();
+        let partition = request.compute_partition(self.partition_count as u32).to_index();
+        let route_index =
+            partition + usize::from(self.is_read_only && !request.is_write()) * self.partition_count;
         let watched_key = request.get_connection_watch().map(|(key, _)| key);
         let watch = watched_key.map(|_| request.get_commands()[0].clone());
         let server = if watch.is_some() && request.is_transaction() {
@@ -130,22 +147,25 @@ impl Session for StockClient {
             let Some((&server, _)) = found else { return self.unsent_operations.push(operation) };
             server
         } else {
-            *self.routes[partition].get_or_insert_with(|| {
+            *self.routes[route_index].get_or_insert_with(|| {
                 self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize
             })
         };
         let open_link = || Link { id: world.open_connection(self.endpoint, server), ..Link::default() };
+        let mut preceding_reply_count = usize::from(self.is_read_only && !self.links.contains_key(&server));
         let link = self.links.entry(server).or_insert_with(open_link);
-        let mut preceding_reply_count = 0;
+        if preceding_reply_count > 0 {
+            encode_request(&mut link.output, &["READONLY"]);
+        }
         if request.is_transaction() {
-            preceding_reply_count = 1 + request.get_commands().len() - usize::from(watch.is_some());
+            preceding_reply_count += 1 + request.get_commands().len() - usize::from(watch.is_some());
             encode_request(&mut link.output, &["MULTI"]);
             request.encode_commands(&mut link.output);
             encode_request(&mut link.output, &["EXEC"]);
             link.watch = None;
         } else if let Some(key) = watched_key {
             if std::mem::replace(&mut link.watch, watch).is_some() {
-                preceding_reply_count = 1;
+                preceding_reply_count += 1;
                 encode_request(&mut link.output, &["UNWATCH"]);
             }
             // A second key of the same slot, which nothing writes, must not change the outcome.
@@ -160,7 +180,7 @@ impl Session for StockClient {
         }
         link.pending.push_back(PendingRequest {
             operation,
-            partition,
+            route_index,
             is_write: request.is_write(),
             preceding_reply_count,
             is_refused: false,
@@ -170,6 +190,7 @@ impl Session for StockClient {
 
     fn set_route(&mut self, partition: PartitionId, server: Endpoint) {
         self.routes[partition] = Some(server);
+        self.routes[partition.to_index() + self.partition_count] = Some(server);
     }
 
     fn handle_stream(

@@ -2,17 +2,21 @@
 //!
 //! They report a protocol bug at the step that causes it, even if no client happens to observe it.
 
+mod backup_reads;
 mod durability;
 mod reference;
 
 use std::collections::BTreeMap;
 
+use backup_reads::CommitTimes;
 pub use reference::CommittedEntry;
 use reference::ReferenceLog;
 use rushkv_manager::Manager;
 use rushkv_replication::{ReplicaRole, ReplicaStatus, Replicator};
 use rushkv_types::frame::append_value;
-use rushkv_types::{ClusterMap, Configuration, Epoch, Instant, Member, PartitionId, ReplicaId, Version};
+use rushkv_types::{
+    ClusterMap, Configuration, EntryId, Epoch, Instant, Member, PartitionId, ReplicaId, Version,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::Cluster;
@@ -32,6 +36,7 @@ struct Observation {
     commit_version: Version,
     applied_version: Version,
     read_count: u64,
+    last_backup_read: Option<(Instant, EntryId)>,
     /// The epoch of the last entry, which on a primary is the epoch of its appointment.
     entry_epoch: Epoch,
     /// The server held requests at the end of its previous turn.
@@ -60,6 +65,7 @@ struct PartitionRecord {
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
     first_commits: Vec<FirstCommit>,
+    commit_times: CommitTimes,
     recovery_sample_interval: u64,
 }
 
@@ -114,6 +120,7 @@ impl Oracles {
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
             first_commits: Vec::new(),
+            commit_times: CommitTimes::default(),
             recovery_sample_interval,
         };
         Self {
@@ -167,6 +174,7 @@ impl Oracles {
             }
             record.check_commits(&replica)?;
             record.check_reads(&replica)?;
+            record.check_backup_reads(&replica)?;
             record.check_checkpoint(&replica)?;
             if status.role == ReplicaRole::Primary {
                 record.check_exclusive_lease(&replica)?;
@@ -302,6 +310,7 @@ impl PartitionRecord {
         if status.recovery_epoch > self.recovery_epoch && status.role == ReplicaRole::Primary {
             let old_epoch = std::mem::replace(&mut self.recovery_epoch, status.recovery_epoch);
             self.abandoned_references.insert(old_epoch, std::mem::take(&mut self.reference));
+            self.commit_times = CommitTimes::default();
             let source_epoch = self.abandoned_machines.get(&machine).unwrap_or(&old_epoch);
             self.reference = self.abandoned_references[source_epoch].copy_prefix(status.commit_version);
         }
@@ -349,6 +358,18 @@ impl PartitionRecord {
         Err(replica.create_violation(ViolationKind::DualPrimary, &message))
     }
 
+    #[inline]
+    fn check_backup_reads(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
+        let observation = self.observations.entry(replica.machine).or_default();
+        let read = replica.status.last_backup_read;
+        let Some(read) = read.filter(|_| std::mem::replace(&mut observation.last_backup_read, read) != read)
+        else {
+            return Ok(());
+        };
+        let result = self.commit_times.check_read(replica.machine, read);
+        result.map_err(|message| replica.create_violation(ViolationKind::StaleBackupRead, &message))
+    }
+
     /// Checks that the replica commits the same entries as all others, and that a first commit is durable.
     #[inline]
     fn check_commits(&mut self, replica: &InspectedReplica<'_>) -> Result<(), Violation> {
@@ -374,6 +395,7 @@ impl PartitionRecord {
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
             }
+            self.commit_times.record_commit(world, replica.machine, entry, self.observations.keys().copied());
             if self.first_commits.last().is_none_or(|commit| commit.epoch < entry.epoch) {
                 let turn_end = world.machines[replica.machine].get_turn_end();
                 let read_clock = |&other: &Endpoint| {

@@ -22,10 +22,11 @@ pub(super) enum SequenceKind {
     DelayedCompletions,
     DelayedConnections,
     LostBackups,
+    SeparatedBackup,
 }
 
 /// [`SequenceKind::LostBackups`] is listed twice, because it has the most variants.
-pub(super) const SEQUENCE_KINDS: [SequenceKind; 8] = {
+pub(super) const SEQUENCE_KINDS: [SequenceKind; 9] = {
     use SequenceKind::*;
     [
         InterruptedLeaseGrant,
@@ -36,6 +37,7 @@ pub(super) const SEQUENCE_KINDS: [SequenceKind; 8] = {
         DelayedConnections,
         LostBackups,
         LostBackups,
+        SeparatedBackup,
     ]
 };
 
@@ -64,6 +66,10 @@ impl SequenceKind {
                 tuning.checkpoint_interval_ms = tuning.checkpoint_interval_ms.min(300);
                 tuning.retained_log_bytes = tuning.retained_log_bytes.min(1 << 10);
                 tuning.takeover_delay_ms = tuning.takeover_delay_ms.min(400);
+            }
+            Self::SeparatedBackup if load.read_only_client_count == 0 => {
+                load.stock_client_count += 1;
+                load.read_only_client_count = 1;
             }
             _ => {}
         }
@@ -130,6 +136,7 @@ impl FaultGenerator<'_> {
             }
             SequenceKind::DelayedCompletions => self.draw_delayed_completions(at_ms),
             SequenceKind::DelayedConnections => self.draw_delayed_connections(at_ms, &roles),
+            SequenceKind::SeparatedBackup => self.draw_separated_backup(at_ms, &roles),
             SequenceKind::LostBackups => self.draw_lost_backups(at_ms, &roles),
         };
         [create_fault(at_ms, Target::Servers, FaultKind::SaveRoles, 0)].into_iter().chain(sequence).collect()
@@ -271,6 +278,45 @@ impl FaultGenerator<'_> {
         if self.random.draw_chance(1, 2) {
             faults.extend(Self::create_opposed_drift(at_ms, roles));
         }
+        faults
+    }
+
+    /// Reads at a backup that loses its primary, so that only the managers can confirm the reads. In most cases they are
+    /// unreliable too: their answers are late or lost, or their leader is cut off together with the backup.
+    fn draw_separated_backup(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        let Roles { primary, successor, other_backup } = roles;
+        let (backup, other) =
+            choose_value(&mut self.random, &[(successor, other_backup), (other_backup, successor)]);
+        let (servers, timeout_ms) = (join_targets(primary, other), self.get_failover_timeout_ms());
+        let cut_ms = at_ms + self.random.draw_between(20, 60);
+        let mut duration_ms = timeout_ms * self.random.draw_between(1, 4);
+        let mut faults = Vec::new();
+        let delay = LinkEffect::DelayMs(self.random.draw_between(timeout_ms / 4, 2 * timeout_ms));
+        match choose_value(
+            &mut self.random,
+            &[None, Some(delay), Some(LinkEffect::LosePercent(50)), Some(LinkEffect::Drop)],
+        ) {
+            None => {}
+            Some(LinkEffect::Drop) => {
+                duration_ms += 2 * self.plan.tuning.election_timeout_ms;
+                let minority = join_targets(backup, &Target::ManagerLeader);
+                faults.push(create_cut(
+                    cut_ms,
+                    &minority,
+                    LinkDirection::Both,
+                    &Target::Machines,
+                    duration_ms,
+                ));
+            }
+            Some(effect) => {
+                let kind =
+                    FaultKind::Link { peers: Target::Managers, direction: LinkDirection::Inbound, effect };
+                faults.push(create_fault(cut_ms, backup.clone(), kind, duration_ms));
+            }
+        }
+        faults.push(create_cut(cut_ms, backup, self.draw_direction(), &servers, duration_ms));
+        let polling = FaultKind::PollPartition(self.partition);
+        faults.push(create_fault(at_ms, backup.clone(), polling, cut_ms - at_ms + duration_ms));
         faults
     }
 

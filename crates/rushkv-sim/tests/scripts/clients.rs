@@ -3,7 +3,7 @@
 use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::{FaultKind, Plan};
 
-use crate::harness::{CRASH, Script, run_adjusted_script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
 
 #[test]
 fn write_whose_reply_is_lost_in_a_failover_is_applied_once() {
@@ -56,6 +56,8 @@ fn new_request_does_not_wait_for_all_held_requests() {
         let [primary, first, second] = script.get_members();
         script.execute_command("SET {s}:a 1");
         script.inject_fault(&[first, second], FaultKind::Freeze, 800);
+        // The managers would confirm the reads.
+        script.cut_link(&MANAGERS, &[primary], 1_000);
         script.wait_until(|script| !script.has_lease(primary));
         let held_reads: Vec<_> = (0..400).map(|_| script.submit_command("GET {s}:a")).collect();
         script.wait_for_reply(held_reads[0]);

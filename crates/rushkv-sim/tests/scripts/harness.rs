@@ -72,6 +72,7 @@ fn create_plan(seed: u64) -> Plan {
     let load = Load {
         native_client_count: 2,
         stock_client_count: 2,
+        read_only_client_count: 0,
         sequential_client_count: 0,
         burst_interval_us: 10_000,
         max_burst_size: 1,

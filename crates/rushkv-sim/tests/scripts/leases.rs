@@ -55,7 +55,7 @@ fn lease_of_length_zero_confirms_every_read_with_the_backups() {
         |script| {
             let [primary, _, backup] = script.get_members();
             script.execute_command("SET {s}:a 1");
-            script.impair_link(&[backup], &[primary], LinkEffect::Hold, 15);
+            script.impair_link(&[&MANAGERS[..], &[backup]].concat(), &[primary], LinkEffect::Hold, 15);
             let read = script.submit_command("GET {s}:a");
             script.assert_throughout(14, |script| !script.is_finished(read) && !script.has_lease(primary));
             assert_eq!(script.wait_for_reply(read), "1");
@@ -68,7 +68,7 @@ fn step_of_the_wall_clock_ends_the_lease() {
     run_adjusted_script(use_long_lease, |script| {
         let [primary, backups @ ..] = script.get_members();
         script.execute_command("SET {s}:a 1");
-        script.impair_link(&backups, &[primary], LinkEffect::Hold, 15);
+        script.impair_link(&[&MANAGERS[..], &backups].concat(), &[primary], LinkEffect::Hold, 15);
         // The server cannot tell this from a pause during which its monotonic clock has stopped.
         script.inject_fault(&[primary], FaultKind::ShiftWallClockMs(50), 100);
         let read = script.submit_command("GET {s}:a");

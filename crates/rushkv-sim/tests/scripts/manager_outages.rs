@@ -91,6 +91,8 @@ fn primary_resumes_if_the_managers_fail_during_a_failover() {
         script.inject_fault(&[primary], FaultKind::Freeze, 400);
         let elapsed_ms = script.wait_for_probe("replication_failover_proposed");
         script.inject_fault(&MANAGERS, CRASH, OUTAGE_MS);
+        // A hedge can cause the proposal before the lease of the frozen primary has ended.
+        let elapsed_ms = elapsed_ms + script.wait_until(|script| !script.has_lease(primary));
         assert_service_resumes(script, primary, 400 - elapsed_ms + 5);
     });
 }

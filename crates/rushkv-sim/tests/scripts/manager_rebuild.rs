@@ -5,6 +5,8 @@ use rushkv_sim::Simulation;
 use rushkv_sim::driver::{Device, Endpoint, LinkEffect};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::Random;
+use rushkv_types::control::{ManagerRequest, ToManager};
+use rushkv_types::frame::{FrameKind, split_frame, take_value};
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 
@@ -249,4 +251,33 @@ fn rebuild_amid_random_faults_loses_no_write() {
         (0..random.draw_below(3)).for_each(|_| inject_random_fault(&mut script, &mut random));
         script.check_final_state();
     }
+}
+
+#[test]
+fn unregistered_process_is_not_the_member_that_a_rebuild_lists_without_an_incarnation() {
+    run_script(|script| {
+        let [primary, evicted, other] = script.get_members();
+        script.execute_command("SET {s}:key old");
+        script.run_load(300);
+        script.cut_link(&[evicted], &[primary, other], 9_000);
+        script.cut_link(&[evicted], &MANAGERS, 1_000);
+        script.execute_command("SET {s}:key new");
+        script.run_load(500);
+        erase_managers(script);
+        restart_all_servers(script);
+        script.simulation.world.network.frame_filter = Some(Box::new(|_, frame| {
+            if let Ok((FrameKind::ToManager, mut body)) = split_frame(frame)
+                && let Ok(ToManager { request: ManagerRequest::Register { .. }, .. }) = take_value(&mut body)
+            {
+                frame.clear();
+            }
+        }));
+        request_rebuild(script, primary, declare_size(3, 1)).unwrap();
+        script.run_for(2_000);
+        assert!(script.get_configuration().backups.iter().any(|member| member.incarnation == 0));
+        let session = script.open_session(evicted);
+        script.execute_in_session(session, "READONLY");
+        assert_eq!(script.execute_in_session(session, "GET {s}:key"), "MOVED");
+        script.simulation.world.network.frame_filter = None;
+    });
 }

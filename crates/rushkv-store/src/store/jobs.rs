@@ -8,7 +8,6 @@ use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
-use super::standby::StandbyToken;
 use super::{Execution, Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
 use crate::load::{Load, Loaded};
@@ -36,7 +35,7 @@ pub(super) enum Completion {
     Loaded(Vec<(Promotion, Load, Loaded)>),
     KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
-    StandbyBuilt(PartitionId, StandbyToken, Box<Cache>),
+    KeysLoaded(Promotion, Vec<(Load, Loaded)>),
 }
 
 pub(super) fn submit_job(
@@ -48,9 +47,23 @@ pub(super) fn submit_job(
 }
 
 impl Store {
-    /// Starts to serve a partition. Requests wait for the replay of `entries`.
+    /// Starts to serve a partition. Requests wait for the replay of `entries`, unless a backup's cache has them.
     pub fn promote_partition(&mut self, host: &mut dyn Host, id: PartitionId, entries: UnappliedEntries) {
-        let standby = self.take_standby(host, id, &entries);
+        if !self.has_backup(id) {
+            return self.insert_partition(host, id, entries);
+        }
+        host.count_event("store_backup_cache_promoted");
+        let partition = get_partition_mut(&mut self.partitions, id);
+        assert_eq!(partition.committed_version, entries.last_version, "the cache of partition {id} lags");
+        partition.backup_joiner = None;
+    }
+
+    pub(super) fn insert_partition(
+        &mut self,
+        host: &mut dyn Host,
+        id: PartitionId,
+        entries: UnappliedEntries,
+    ) {
         let UnappliedEntries { replica, applied_version, last_version, payloads } = entries;
         assert!(self.promoted_partitions.insert(id), "partition {id} is already promoted");
         self.last_generation += 1;
@@ -62,17 +75,14 @@ impl Store {
         self.partitions[id] = Some(Box::new(partition));
         let (hash_seed, chunk_entries) = (self.random.draw_u64(), self.settings.chunk_entries);
         submit_job(host, JobLane::Read, move |engine| {
-            let (mut cache, known_version) = match standby {
-                Some(standby) => standby,
-                None => (Box::new(open_cache(engine, replica, applied_version, hash_seed)?), applied_version),
-            };
+            let mut cache = Box::new(open_cache(engine, replica, applied_version, hash_seed)?);
             let mut workspace = Workspace::new(chunk_entries);
-            replay_payloads(&mut cache, known_version, payloads, &mut workspace)?;
+            replay_payloads(&mut cache, payloads, &mut workspace)?;
             Ok(Completion::Opened(promotion, cache, None))
         });
     }
 
-    /// Forgets a partition and its pending writes, if it is promoted. Its waiting requests become ready.
+    /// Forgets a partition and its pending writes, if it is promoted or has a backup's cache. Its waiting requests become ready.
     pub fn demote_partition(&mut self, id: PartitionId) {
         let Some(partition) = self.partitions.get_mut(id.to_index()).and_then(Option::take) else { return };
         partition.is_demoted.store(true, Ordering::SeqCst);
@@ -82,7 +92,9 @@ impl Store {
         self.statistics.used_bytes -= partition.get_byte_count();
         self.dirty_partition_count -= usize::from(partition.has_unpersisted_writes());
         let waiting = partition.waiters.iter().filter(|(_, waiter)| waiter.wait_count > 0);
-        let tickets = waiting.map(|(&ticket, _)| ticket).filter(|&ticket| Some(ticket) != self.sweep.ticket);
+        let tickets = waiting
+            .map(|(&ticket, _)| ticket)
+            .filter(|&ticket| ![self.sweep.ticket, self.warm_up.ticket].contains(&Some(ticket)));
         self.events.extend(tickets.map(|ticket| (id, StoreEvent::Ready(ticket))));
         partition.cache.discard_into(&mut self.workspace.garbage);
     }
@@ -133,7 +145,7 @@ impl Store {
             Ok(Ok(Completion::Swept(promotion, ticket, page))) => {
                 self.finish_sweep_step(host, promotion, ticket, page)
             }
-            Ok(Ok(Completion::StandbyBuilt(id, token, cache))) => self.finish_standby(id, &token, cache),
+            Ok(Ok(Completion::KeysLoaded(promotion, results))) => self.finish_warm_up_job(promotion, results),
         }
         None
     }

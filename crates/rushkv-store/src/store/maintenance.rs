@@ -70,11 +70,15 @@ impl Store {
         self.submit_offloads(host);
         let now = host.read_clock();
         let deadline = self.evict_objects(host, now).min(self.start_sweep_step(host, now, wall_time));
-        let deadline = deadline.min(self.advance_standbys(host, now));
+        self.advance_warm_up(host);
         if self.workspace.header_buffer.capacity() > MAX_BUFFER_BYTES {
             self.workspace.header_buffer = Vec::new();
         }
-        if self.workspace.garbage.free_items() || has_loaded { now } else { deadline }
+        if self.workspace.garbage.free_items() || has_loaded || !self.events.is_empty() {
+            now
+        } else {
+            deadline
+        }
     }
 
     /// Returns whether eviction has found three quarters of the budget pinned by unpersisted writes. A checkpoint
@@ -175,7 +179,7 @@ impl Store {
             let (id, keyspace) = self.sweep.hand;
             let partition = get_partition_mut(&mut self.partitions, id);
             let (promotion, state) = (partition.promotion, partition.cache.state);
-            if state.get_expiring_count(keyspace) == 0 {
+            if state.get_expiring_count(keyspace) == 0 || partition.is_backup() {
                 continue;
             }
             self.sweep.step_count += 1;

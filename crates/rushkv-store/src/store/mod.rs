@@ -1,17 +1,19 @@
 //! The facade that the server uses.
 
+mod backup;
 mod fragmenting;
 mod jobs;
 mod maintenance;
 mod offload;
 mod prefetch;
-mod standby;
+mod warm_up;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_commands::{Environment, Key, MutationBuffer, Request};
 use rushkv_types::{PartitionId, Random, Version};
 
+pub use self::backup::compute_untouched_time;
 pub(crate) use self::offload::Execution;
 use self::offload::Offload;
 pub use self::prefetch::PREFETCH_KEYS;
@@ -28,12 +30,13 @@ const MAX_PAGE_DOUBLINGS: u32 = 6;
 /// The buffers keep at most this capacity after a large request.
 const MAX_BUFFER_BYTES: usize = 1 << 20;
 
-/// The cached data and the pending writes of all partitions of which one server is the primary.
+/// The cached data and the pending writes of all partitions that one server answers reads for.
 pub struct Store {
     settings: StoreSettings,
     random: Random,
     /// Indexed by partition id.
     partitions: Vec<Option<Box<Partition>>>,
+    /// Includes those that have a backup's cache.
     promoted_partitions: BTreeSet<PartitionId>,
     last_generation: u64,
     last_ticket: Ticket,
@@ -59,7 +62,7 @@ pub struct Store {
     dirty_partition_count: usize,
     eviction: maintenance::EvictionState,
     sweep: maintenance::SweepState,
-    standbys: standby::Standbys,
+    warm_up: warm_up::WarmUp,
 }
 
 impl Store {
@@ -90,7 +93,7 @@ impl Store {
             dirty_partition_count: 0,
             eviction: maintenance::EvictionState::default(),
             sweep: maintenance::SweepState::default(),
-            standbys: standby::Standbys::default(),
+            warm_up: warm_up::WarmUp::default(),
         }
     }
 
@@ -264,7 +267,7 @@ impl Store {
     /// Returns `None` unless the partition is promoted and open.
     pub fn get_key_count(&self, partition_id: PartitionId) -> Option<u64> {
         let partition = self.partitions.get(partition_id.to_index())?.as_ref()?;
-        partition.is_open.then_some(partition.cache.state.key_count)
+        (partition.is_open && !partition.is_backup()).then_some(partition.cache.state.key_count)
     }
 
     /// Returns how many of the keys that [`Self::get_key_count`] counts have an expiry.
@@ -304,6 +307,7 @@ impl Store {
         StoreStatistics {
             budget_bytes: self.settings.get_budget_bytes(),
             object_count: self.promoted_partitions.iter().map(count_objects).sum(),
+            backup_count: self.promoted_partitions.iter().filter(|&&id| self.has_backup(id)).count(),
             ..self.statistics
         }
     }

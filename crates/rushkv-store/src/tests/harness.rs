@@ -101,7 +101,7 @@ impl Harness {
         })
     }
 
-    fn build_unapplied_entries(&self) -> UnappliedEntries {
+    pub fn build_unapplied_entries(&self) -> UnappliedEntries {
         let payloads =
             self.log[self.persisted_version.0 as usize..self.committed_version.0 as usize].to_vec();
         let entries = (self.persisted_version + 1).iter_through(Version::MAX).zip(payloads);
@@ -113,13 +113,7 @@ impl Harness {
         }
     }
 
-    /// Starts a standby cache with the keys of the promoted partition, as its successor would.
-    pub fn prepare_standby(&mut self) {
-        let (entries, key_list) = (self.build_unapplied_entries(), self.store.list_cached_keys(PARTITION));
-        self.store.prepare_standby(&mut self.host, PARTITION, entries, key_list);
-    }
-
-    /// Demotes the partition, drops the uncommitted writes, and promotes it with an empty or a standby cache.
+    /// Demotes the partition, drops the uncommitted writes, and promotes it with an empty cache.
     pub fn promote_again(&mut self) {
         self.store.demote_partition(PARTITION);
         self.log.truncate(self.committed_version.0 as usize);

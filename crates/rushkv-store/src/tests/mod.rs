@@ -1,5 +1,6 @@
 //! Tests that drive a whole [`crate::Store`] the way a server does.
 
+mod backups;
 mod harness;
 mod host;
 mod model;

@@ -308,7 +308,7 @@ impl Simulation {
                     }
                 }
                 StoreEvent::KeysExpired(_) => self.check_sweep(),
-                StoreEvent::StandbyReady(_) => {}
+                StoreEvent::KeysLoaded(_) => {}
                 event => panic!("unexpected event {event:?}"),
             }
         }
@@ -379,7 +379,7 @@ impl Simulation {
                 let request = self.draw_request();
                 self.attempt_request(request, None);
             }
-            300..310 => harness.prepare_standby(),
+            300..310 => harness.store.load_keys(PARTITION, harness.store.list_cached_keys(PARTITION)),
             310..480 if !harness.host.jobs.is_empty() => {
                 self.outputs
                     .push(harness.run_job(random.draw_below(harness.host.jobs.len() as u64) as usize));

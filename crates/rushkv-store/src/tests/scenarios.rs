@@ -356,30 +356,6 @@ fn a_damaged_payload_never_causes_a_panic() {
 }
 
 #[test]
-fn a_standby_cache_serves_without_loads_unless_a_checkpoint_has_passed_it() {
-    for is_passed in [false, true] {
-        let mut harness = open_harness(1 << 20);
-        harness.run_command("SET a 1");
-        harness.run_command("HSET b x 1 y 2");
-        restart_cold(&mut harness);
-        harness.run_command("GET a");
-        harness.run_command("HSET b y 3");
-        harness.prepare_standby();
-        assert_eq!(harness.run_turn(), [StoreEvent::StandbyReady(PARTITION)]);
-        harness.run_command("HDEL b x");
-        if is_passed {
-            harness.run_checkpoint();
-        }
-        harness.promote_again();
-        harness.run_turn();
-        let initial_miss_count = count_misses(&harness);
-        assert_eq!(harness.run_command("GET a"), "$1\r\n1\r\n");
-        assert_eq!(harness.run_command("HGETALL b"), "*2\r\n$1\r\ny\r\n$1\r\n3\r\n");
-        assert_eq!(count_misses(&harness) > initial_miss_count, is_passed);
-    }
-}
-
-#[test]
 fn the_fragment_window_grows_with_the_age_of_the_request() {
     let count_fragments = |age_s| {
         let settings = StoreSettings { max_inline_work: 0, fragment_window_bytes: 200, ..Default::default() };

@@ -1,5 +1,6 @@
 //! End-to-end tests of a server's client port, on real clusters.
 
+mod backup_reads;
 mod blocking;
 #[path = "../common/mod.rs"]
 mod common;

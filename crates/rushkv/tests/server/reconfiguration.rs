@@ -73,8 +73,9 @@ fn refused_and_abandoned_writes_are_never_applied() {
     let cluster = start_single_partition_cluster(&[]);
     let primary = find_primary(&cluster);
     let (mut client, mut observer) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
-    let backups = list_other_servers(&cluster, &primary);
-    backups.iter().for_each(|name| cluster.freeze_node(name).unwrap());
+    // The managers would confirm the reads.
+    let frozen_nodes = [list_other_servers(&cluster, &primary), cluster.list_nodes(Role::Manager)].concat();
+    frozen_nodes.iter().for_each(|name| cluster.freeze_node(name).unwrap());
     wait_until(TIMEOUT, || {
         ensure!(
             client.execute_command("GET key").starts_with("-TRYAGAIN partition 0"),
@@ -88,7 +89,7 @@ fn refused_and_abandoned_writes_are_never_applied() {
     wait_for_parked_requests(&mut observer, 2);
     drop(client);
     wait_for_parked_requests(&mut observer, 0);
-    backups.iter().for_each(|name| cluster.resume_node(name).unwrap());
+    frozen_nodes.iter().for_each(|name| cluster.resume_node(name).unwrap());
     assert_eq!(execute_with_retries(&primary, "GET key"), "nil");
 }
 

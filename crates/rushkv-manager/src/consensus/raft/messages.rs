@@ -56,6 +56,13 @@ pub enum Content {
     },
     /// Asks the receiver to start an election at once.
     Transfer,
+    /// Asks whether the sender's term is still the latest.
+    TermCheck {
+        number: u64,
+    },
+    TermConfirmed {
+        number: u64,
+    },
 }
 
 impl Message {

@@ -135,7 +135,9 @@ impl Raft {
                     self.count_vote(sender, now);
                 }
             }
-            Content::Append { .. } | Content::Snapshot { .. } if term < self.get_term() => {
+            Content::Append { .. } | Content::Snapshot { .. } | Content::TermCheck { .. }
+                if term < self.get_term() =>
+            {
                 self.send_message(sender, Content::TermOutdated);
             }
             _ if term < self.get_term() => {}
@@ -165,7 +167,13 @@ impl Raft {
             (Content::AppendRejected { previous_index, hint_index }, Role::Leader(_)) => {
                 self.handle_rejection(sender, previous_index, hint_index, now);
             }
+            (Content::TermConfirmed { number }, Role::Leader(_)) => {
+                self.handle_term_confirmation(sender, number)
+            }
             (_, Role::Leader(_)) => {}
+            (Content::TermCheck { number }, _) => {
+                self.send_message(sender, Content::TermConfirmed { number })
+            }
             (Content::Append { previous, entries, commit_index }, _) => {
                 self.follow_leader(sender, now);
                 let reply = self.append_entries(previous, entries, commit_index);

@@ -26,6 +26,8 @@ struct Progress {
     window_end: u64,
     heard_at: Instant,
     next_snapshot_at: Instant,
+    /// The latest check of the term that the follower has confirmed.
+    confirmed_check: u64,
 }
 
 impl Progress {
@@ -38,6 +40,7 @@ impl Progress {
             window_end,
             heard_at: now,
             next_snapshot_at: now,
+            confirmed_check: 0,
         }
     }
 }
@@ -50,6 +53,8 @@ pub(super) struct Leadership {
     synced_index: u64,
     /// The intended successor, and the time at which the attempt ends.
     transfer: Option<(ManagerId, Instant)>,
+    /// The number of the latest check of the term.
+    last_check: u64,
 }
 
 impl Raft {
@@ -119,12 +124,37 @@ impl Raft {
         }
     }
 
+    /// Asks the voters whether this leader's term is still the latest, and returns the number of that check.
+    pub fn start_term_check(&mut self) -> Option<u64> {
+        let Role::Leader(leadership) = &mut self.role else { return None };
+        leadership.last_check += 1;
+        let number = leadership.last_check;
+        self.send_to_voters(self.get_term(), || Content::TermCheck { number });
+        Some(number)
+    }
+
+    /// Returns the latest check that a majority has confirmed, or 0. No later leader existed when it started.
+    pub fn get_confirmed_check(&self) -> u64 {
+        let Role::Leader(leadership) = &self.role else { return 0 };
+        compute_quorum_value(&self.log, |id| match id == self.log.get_id() {
+            true => leadership.last_check,
+            false => leadership.followers.get(&id).map_or(0, |progress| progress.confirmed_check),
+        })
+    }
+
+    pub(super) fn handle_term_confirmation(&mut self, id: ManagerId, number: u64) {
+        if let Some(progress) = self.find_progress(id) {
+            progress.confirmed_check = progress.confirmed_check.max(number);
+        }
+    }
+
     pub(super) fn become_leader(&mut self, now: Instant) {
         self.role = Role::Leader(Leadership {
             next_heartbeat_at: now,
             followers: BTreeMap::new(),
             synced_index: 0,
             transfer: None,
+            last_check: 0,
         });
         self.append_command(None);
         self.send_new_entries(now);
