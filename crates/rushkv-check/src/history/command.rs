@@ -1,6 +1,6 @@
 //! The syntax of the commands that histories contain.
 
-const READ_COMMANDS: [&str; 32] = [
+const READ_COMMANDS: [&str; 35] = [
     "GET",
     "MGET",
     "STRLEN",
@@ -17,6 +17,9 @@ const READ_COMMANDS: [&str; 32] = [
     "LLEN",
     "LINDEX",
     "LRANGE",
+    "LPOS",
+    "DUMP",
+    "RANDOMKEY",
     "ZSCORE",
     "ZCARD",
     "ZRANK",
@@ -57,11 +60,15 @@ impl<'a> Command<'a> {
 }
 
 /// Returns an `EVAL` that runs two commands, and replies with an array of their replies. It declares only the first
-/// key, and its source has no space.
-pub(super) fn build_script_command(first: &str, second: &str) -> String {
+/// key, and its source has no space. With `uses_digest`, returns the equivalent `EVALSHA`.
+pub(super) fn build_script_command(first: &str, second: &str, uses_digest: bool) -> String {
     const SOURCE: &str = "return{redis.pcall(unpack(ARGV,2,ARGV[1]+1)),redis.pcall(unpack(ARGV,ARGV[1]+2))}";
     let words = Command::parse_text(first).words;
-    format!("EVAL {SOURCE} 1 {} {} {first} {second}", words[1], words.len())
+    let script = match uses_digest {
+        true => format!("EVALSHA {}", sha1_smol::Sha1::from(SOURCE).digest()),
+        false => format!("EVAL {SOURCE}"),
+    };
+    format!("{script} 1 {} {} {first} {second}", list_keys(&words)[0], words.len())
 }
 
 /// Returns the two commands in the `words` of a result of [`build_script_command`].
@@ -75,7 +82,8 @@ fn list_keys<'a>(words: &[&'a str]) -> Vec<&'a str> {
         ["MGET" | "DEL" | "EXISTS" | "RENAME" | "RENAMENX", keys @ ..] => keys.to_vec(),
         ["MSET" | "MSETNX", pairs @ ..] => pairs.iter().copied().step_by(2).collect(),
         ["SMOVE" | "LMOVE" | "BLMOVE" | "COPY", source, destination, ..] => vec![source, destination],
-        ["EVAL", ..] => split_script_calls(words).into_iter().flat_map(list_keys).collect(),
+        ["BLMPOP" | "BZMPOP", _, "2", first, second, ..] => vec![first, second],
+        ["EVAL" | "EVALSHA", ..] => split_script_calls(words).into_iter().flat_map(list_keys).collect(),
         ["RKV.ONCE" | "RKV.IFVERSION", key, _, inner @ ..] => [vec![*key], list_keys(inner)].concat(),
         [_, key, ..] => vec![key],
         _ => Vec::new(),

@@ -22,6 +22,7 @@ mod checker;
 mod command;
 mod generator;
 mod model;
+mod payload;
 mod record;
 mod rollback;
 mod scans;

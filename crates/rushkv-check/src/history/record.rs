@@ -8,12 +8,13 @@ use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition};
 use serde::{Deserialize, Serialize};
 
 use super::command::Command;
+use super::payload::{describe_payload, encode_payload, parse_payload};
 use crate::wire::{Token, read_token, write_bulk, write_header};
 
 /// The first line of a history file. Each further line is one [`Operation`] in JSON.
 const FILE_HEADER: &str = r#"{"format":"rushkv-history","version":1}"#;
 /// The errors with which a server promises that a request was not applied, and never will be.
-const REFUSAL_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "TIMEDOUT", "CLUSTERDOWN", "LOADING"];
+const REFUSAL_CODES: [&str; 6] = ["MOVED", "TRYAGAIN", "TIMEDOUT", "CLUSTERDOWN", "LOADING", "NOSCRIPT"];
 /// The errors that leave open whether a request was applied.
 const UNCERTAIN_CODES: [&str; 2] = ["UNCERTAIN", "EXPIRED"];
 const MAX_REPLY_DEPTH: usize = 8;
@@ -70,7 +71,9 @@ impl Request {
     /// Returns the first key. All keys of a request have the same hash key.
     pub fn get_first_key(&self) -> &str {
         let Some(command) = self.get_commands().first() else { return "" };
-        command.split(' ').nth(if command.starts_with("EVAL ") { 3 } else { 1 }).unwrap_or("")
+        let mut words = command.split(' ');
+        let has_key_count = matches!(words.next(), Some("EVAL" | "EVALSHA" | "BLMPOP" | "BZMPOP"));
+        words.nth(if has_key_count { 2 } else { 0 }).unwrap_or("")
     }
 
     /// Returns the slot of the request's keys.
@@ -90,7 +93,10 @@ impl Request {
     pub fn encode_commands(&self, output: &mut Vec<u8>) {
         for command in &self.get_commands()[usize::from(self.split_watch().is_some())..] {
             write_header(output, b'*', command.split(' ').count());
-            command.split(' ').for_each(|argument| write_bulk(output, &[argument.as_bytes()]));
+            for argument in command.split(' ') {
+                let payload = parse_payload(argument).map(|value| encode_payload(&value));
+                write_bulk(output, &[payload.as_deref().unwrap_or(argument.as_bytes())]);
+            }
         }
     }
 }
@@ -112,7 +118,7 @@ pub enum Reply {
     Null,
     /// An integer.
     Integer(i64),
-    /// A simple or bulk string, with unprintable bytes escaped.
+    /// A simple or bulk string, with unprintable bytes escaped. A payload of `DUMP` is in its text form.
     Text(String),
     /// An array, set or map.
     Array(Vec<Reply>),
@@ -134,7 +140,9 @@ impl Reply {
         Some(match read_token(input)? {
             Token::Null => Self::Null,
             Token::Integer(number) => Self::Integer(number),
-            Token::Status(bytes) | Token::Bulk(bytes) => Self::Text(bytes.escape_ascii().to_string()),
+            Token::Status(bytes) | Token::Bulk(bytes) => {
+                Self::Text(describe_payload(bytes).unwrap_or_else(|| bytes.escape_ascii().to_string()))
+            }
             Token::Error(bytes) => Self::Error { error: String::from_utf8_lossy(bytes).into_owned() },
             Token::Array(length) => {
                 let max_depth = max_depth.checked_sub(1)?;

@@ -3,7 +3,8 @@
 //! A scan returns a name exactly once if it exists throughout, and never if it is absent throughout. For each name that
 //! a finished scan could have returned, this module derives the *observation* `SCANNED key [element]`. It lasts from the
 //! first page to the last, and its reply is the number of times that the scan returned the name. Each value
-//! or score in a page also becomes a read, which lasts as long as that page.
+//! or score in a page also becomes a read, which lasts as long as that page. `RANDOMKEY` is a page of at most one
+//! key, which covers no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
@@ -21,6 +22,8 @@ enum Scope<'a> {
     /// The keys with a prefix in the partitions that a server leads. They can change between pages, so a page
     /// covers only the partitions of its keys, between its two cursors.
     Server(&'a str),
+    /// No name. The reply may be a key that the history does not write.
+    RandomKey,
     /// The elements of a key, and the command that reads the item which follows each element in a page, if any.
     Collection(&'a str, Option<&'static str>),
 }
@@ -42,6 +45,7 @@ impl<'a> ScanCommand<'a> {
             }
             ["SCAN", cursor, "MATCH", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), cursor),
             ["KEYS", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), "0"),
+            ["RANDOMKEY", ..] => (Scope::RandomKey, "0"),
             ["SSCAN", key, cursor, ..] => (Scope::Collection(key, None), cursor),
             ["HSCAN", key, cursor, ..] => (Scope::Collection(key, Some("HGET")), cursor),
             ["ZSCAN", key, cursor, ..] => (Scope::Collection(key, Some("ZSCORE")), cursor),
@@ -72,7 +76,12 @@ pub(super) fn parse_page(reply: &Reply) -> Option<(&str, Vec<&str>)> {
 /// Returns the command, the next cursor and the items if `operation` received a page.
 pub(super) fn find_page(operation: &Operation) -> Option<(ScanCommand<'_>, (&str, Vec<&str>))> {
     let Outcome::Completed { reply, .. } = &operation.outcome else { return None };
-    Some((ScanCommand::parse_request(&operation.request)?, parse_page(reply)?))
+    let command = ScanCommand::parse_request(&operation.request)?;
+    match (command.scope, reply) {
+        (Scope::RandomKey, Reply::Text(key)) => Some((command, ("0", vec![key]))),
+        (Scope::RandomKey, Reply::Null) => Some((command, ("0", Vec::new()))),
+        _ => Some((command, parse_page(reply)?)),
+    }
 }
 
 /// Returns the observations of all finished scans. A client runs one scan at a time.
@@ -87,7 +96,8 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
     let slots: BTreeMap<_, _> =
         written_words.keys().map(|&key| (key, compute_slot(key.as_bytes()))).collect();
     let (mut observations, mut counts, mut invoked_at) = (Vec::new(), BTreeMap::new(), 0);
-    for (operation, (ScanCommand { scope, cursor, .. }, (next_cursor, items))) in pages {
+    for (operation, (ScanCommand { scope, cursor, .. }, (next_cursor, mut items))) in pages {
+        items.retain(|key| !matches!(scope, Scope::RandomKey) || slots.contains_key(key));
         if cursor == "0" {
             (counts, invoked_at) = (BTreeMap::new(), operation.invoked_at);
         }
@@ -108,6 +118,7 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
                         && is_slot_between(slot, cursor, next_cursor)
                 })
             }
+            Scope::RandomKey => BTreeSet::new(),
             _ if next_cursor != "0" => BTreeSet::new(),
             Scope::Partition(partition, prefix) => {
                 list_keys(prefix, &|slot| get_partition(slot, partition_count) == partition)
@@ -158,7 +169,9 @@ fn collect_written_words(history: &History) -> BTreeMap<&str, BTreeSet<&str>> {
     let commands = history.operations.iter().flat_map(|operation| operation.request.get_commands());
     for command in commands.map(|text| Command::parse_text(text)).filter(Command::is_write) {
         for key in command.list_keys() {
-            written_words.entry(key).or_default().extend(command.words.iter().skip(2).copied());
+            // The separators are those of the text form of a payload.
+            let names = command.words.iter().skip(2).flat_map(|word| word.split([':', ',', '=']));
+            written_words.entry(key).or_default().extend(names);
         }
     }
     written_words

@@ -55,6 +55,26 @@ fn detects_lost_write_and_stale_read() {
 }
 
 #[test]
+fn detects_wrong_payloads_positions_pops_and_random_keys() {
+    let restore = "0 1 RESTORE {k}z 0 payload:zset:a=2,b=1 -> \"OK\" \n 2 3";
+    for (call, valid_text, invalid_text) in [
+        ("DUMP {k}z -> \"payload:zset:?\"", "a=2,b=1", "a=2"),
+        ("RESTORE {k}z 0 payload:set:a -> ?", r#"{"error":"BUSYKEY"}"#, "\"OK\""),
+        ("BZPOPMAX {k}z 1 -> [\"{k}z\",?]", r#""a","2""#, r#""b","1""#),
+        ("BZMPOP 1 2 {k}y {k}z MIN COUNT 1 -> ?", r#"["{k}z",[["b","1"]]]"#, "null"),
+        ("RPUSH {k}l a b a -> 3 \n 4 5 LPOS {k}l a RANK -1 COUNT 0 -> ?", "[2,0]", "[0,2]"),
+        ("DEL {k}z -> 1 \n ? 5 RANDOMKEY -> \"{k}z\"", "2", "4"),
+        (
+            "EVALSHA x 1 {k}z 2 DEL {k}z TYPE {k}z -> ? \n 4 5 ZCARD {k}z -> 0",
+            r#"[1,"none"]"#,
+            r#"{"error":"NOSCRIPT"}"#,
+        ),
+    ] {
+        assert_nonlinearizable(&format!("{restore} {call}"), valid_text, invalid_text);
+    }
+}
+
+#[test]
 fn counterexample_shows_earlier_failed_writes_of_its_keys() {
     let script = "0 1 SET {k}a x -> failed \n 0 1 SET {k}b y -> failed \n 2 3 GET {k}a -> \"x\" \n 4 5 SET {k}a z -> failed";
     let report = check_history(&parse_script(script), &CheckSettings::default());

@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rushkv_types::{Duration, Random, Version, get_hash_key};
 
 use super::command::{Command, build_script_command};
+use super::model::Value;
+use super::payload::format_payload;
 use super::record::{History, Operation, Outcome, Reply, Request, Timestamp};
 
 /// The keys of one hash key: two strings, a counter, a hash, a sorted set, a set and a list.
@@ -136,7 +138,8 @@ impl RequestGenerator {
                 Request::Command(command)
             }
             25..29 => {
-                Request::Command(build_script_command(&self.generate_command(), &self.generate_command()))
+                let (first, second) = (self.generate_command(), self.generate_command());
+                Request::Command(build_script_command(&first, &second, self.random.draw_chance(1, 3)))
             }
             _ => Request::Command(self.generate_command()),
         }
@@ -178,6 +181,7 @@ impl RequestGenerator {
             _ if self.random.draw_chance(1, 10) => format!("DEL {key}"),
             Some("n") => format!("INCRBY {key} {}", self.draw_increment()),
             Some("h") => format!("HINCRBY {key} count {}", self.draw_increment()),
+            Some("z") if self.random.draw_chance(1, 4) => format!("BZPOPMIN {key} {}", self.draw_timeout()),
             Some("z") => format!("ZINCRBY {key} {} {}", self.draw_increment(), self.draw_element()),
             Some("s") => format!("SADD {key} {}", self.draw_element()),
             Some("l") if self.random.draw_chance(1, 3) => format!("BLPOP {key} {}", self.draw_timeout()),
@@ -187,8 +191,9 @@ impl RequestGenerator {
     }
 
     fn generate_command(&mut self) -> String {
-        match self.random.draw_below(114) {
-            100.. => self.generate_list_command(),
+        match self.random.draw_below(119) {
+            115.. => self.generate_payload_command(),
+            100..115 => self.generate_list_command(),
             0..28 => self.generate_string_command(),
             28..40 => self.generate_counter_command(),
             40..55 => self.generate_hash_command(),
@@ -247,7 +252,9 @@ impl RequestGenerator {
     fn generate_sorted_set_command(&mut self) -> String {
         let (key, member, score) = (self.draw_key("z"), self.draw_element(), self.draw_score());
         let (start, stop) = (self.random.draw_below(7) as i64 - 3, self.random.draw_below(9) as i64 - 3);
-        match self.random.draw_below(18) {
+        match self.random.draw_below(20) {
+            18 => format!("{} {key} {}", self.draw_word(&["BZPOPMIN", "BZPOPMAX"]), self.draw_timeout()),
+            19 => self.generate_multi_pop("BZMPOP", &key, &["MIN", "MAX"]),
             0..2 => format!("ZRANGE {key} 0 -1 WITHSCORES"),
             2..4 => format!("{} {key} {start} {stop}", self.draw_word(&["ZRANGE", "ZREVRANGE"])),
             4 => format!(
@@ -283,7 +290,13 @@ impl RequestGenerator {
         let (key, element, value) = (self.draw_key("l"), self.draw_element(), self.create_value());
         let (start, stop) = (self.random.draw_below(5) as i64 - 2, self.random.draw_below(9) as i64 - 3);
         let ends = self.draw_word(&["LEFT RIGHT", "RIGHT LEFT", "LEFT LEFT"]);
-        match self.random.draw_below(20) {
+        match self.random.draw_below(23) {
+            20 => format!("LPOS {key} {element}"),
+            21 => {
+                let rank = self.draw_word(&["1", "2", "-1", "-2"]);
+                format!("LPOS {key} {element} RANK {rank} COUNT {}", self.random.draw_below(3))
+            }
+            22 => self.generate_multi_pop("BLMPOP", &key, &["LEFT", "RIGHT"]),
             0..3 => format!("LRANGE {key} 0 -1"),
             3 => format!("LRANGE {key} {start} {stop}"),
             4 => format!("LLEN {key}"),
@@ -301,14 +314,43 @@ impl RequestGenerator {
         }
     }
 
+    /// Returns the command `name` for `key` and a second key, which usually has another type.
+    fn generate_multi_pop(&mut self, name: &str, key: &str, ends: &[&'static str]) -> String {
+        let (timeout, end, count) =
+            (self.draw_timeout(), self.draw_word(ends), self.random.draw_between(1, 3));
+        format!("{name} {timeout} 2 {key} {} {end} COUNT {count}", self.draw_any_key())
+    }
+
+    /// Returns a `DUMP`, or a `RESTORE` of a new value.
+    fn generate_payload_command(&mut self) -> String {
+        if self.random.draw_chance(1, 2) {
+            return format!("DUMP {}", self.draw_any_key());
+        }
+        let (value, first, second) = (self.create_value(), self.draw_element(), self.draw_element());
+        let (name, value) = match self.random.draw_below(5) {
+            0 => ("a", Value::String(value)),
+            1 => ("h", Value::Hash([(first, value.clone()), (second, value)].into())),
+            2 => ("z", Value::SortedSet([(first, self.draw_score()), (second, self.draw_score())].into())),
+            3 => ("s", Value::Set([first, second].into())),
+            _ => ("l", Value::List([first, value, second].into())),
+        };
+        let has_ttl = !self.settings.max_ttl.is_zero() && self.random.draw_chance(1, 4);
+        let (key, ttl_ms) = (self.draw_key(name), if has_ttl { self.draw_ttl_ms() } else { 0 });
+        format!("RESTORE {key} {ttl_ms} {}{}", format_payload(&value), self.draw_word(&["", " REPLACE"]))
+    }
+
+    fn draw_ttl_ms(&mut self) -> u64 {
+        let max_ttl_ms = (self.settings.max_ttl.as_millis() as u64).max(1);
+        (self.random.draw_between(1, max_ttl_ms) >> self.random.draw_below(6)).max(1)
+    }
+
     /// Returns the timeout of a blocking command, in seconds.
     fn draw_timeout(&mut self) -> &'static str {
         self.draw_word(&["0.001", "0.001", "0.02"])
     }
 
     fn generate_expiry_command(&mut self) -> String {
-        let max_ttl_ms = (self.settings.max_ttl.as_millis() as u64).max(1);
-        let ttl_ms = (self.random.draw_between(1, max_ttl_ms) >> self.random.draw_below(6)).max(1);
+        let ttl_ms = self.draw_ttl_ms();
         match self.random.draw_below(8) {
             0..2 => format!("SET {} {} PX {ttl_ms}", self.draw_key("a"), self.create_value()),
             2..5 => format!("PEXPIRE {} {ttl_ms}", self.draw_any_key()),

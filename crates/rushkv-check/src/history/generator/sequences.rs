@@ -16,13 +16,14 @@ impl RequestGenerator {
             let pattern = format!("{{{}.*", self.settings.namespace);
             let (partition, count) =
                 (self.random.draw_below(partition_count.into()), 4 << self.random.draw_below(6));
-            let requests = match self.random.draw_below(16) {
+            let requests = match self.random.draw_below(17) {
                 0 => vec![Request::Command(format!("SCAN 0 MATCH {pattern} COUNT {count}"))],
                 1..3 => vec![Request::Command(format!(
                     "RKV.PARTITION {partition} SCAN 0 MATCH {pattern} COUNT {count}"
                 ))],
                 3 => vec![Request::Command(format!("KEYS {pattern}"))],
                 4 => self.generate_collection_scan(),
+                5 => vec![Request::Command("RANDOMKEY".into())],
                 _ => self.generate_watched_transaction(),
             };
             self.sequence = requests.into();

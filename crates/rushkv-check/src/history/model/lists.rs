@@ -32,6 +32,20 @@ impl<'a> Executor<'a, '_> {
             ("LLEN", []) => expect_integer(items.len()),
             ("LINDEX", [index]) => expect_text(items.get(resolve_index(&items, index)?)),
             ("LRANGE", [start, stop]) => expect_items(select_ranks(items.make_contiguous(), start, stop)?),
+            ("LPOS", [value]) => {
+                let index = items.iter().position(|item| item == value);
+                index.map_or(Expected::Exact(Reply::Null), expect_integer)
+            }
+            ("LPOS", [value, "RANK", rank, "COUNT", count]) => {
+                let (rank, count) = (parse_integer(rank)?, parse_integer(count)? as usize);
+                let mut indexes: Vec<_> = (0..items.len()).filter(|&index| items[index] == *value).collect();
+                if rank < 0 {
+                    indexes.reverse();
+                }
+                let indexes = indexes.into_iter().skip(rank.unsigned_abs() as usize - 1);
+                let indexes = indexes.take(if count == 0 { usize::MAX } else { count });
+                Expected::Exact(Reply::Array(indexes.map(|index| Reply::Integer(index as i64)).collect()))
+            }
             ("LPUSH" | "RPUSH", values) => {
                 values.iter().for_each(|value| push_item(&mut items, is_left, value));
                 expect_integer(items.len())

@@ -5,6 +5,7 @@
 //! reveals it.
 
 mod lists;
+mod pops;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -13,6 +14,7 @@ use std::rc::Rc;
 use rushkv_types::Version;
 
 use super::command::split_script_calls;
+use super::payload::{format_payload, parse_payload};
 use super::record::{Reply, Timestamp};
 
 const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
@@ -170,7 +172,11 @@ impl<'a> Executor<'a, '_> {
                 self.execute_set_command(name, key, arguments)
             }
             "SET" | "SETNX" | "GETSET" => self.execute_assignment(name, key, arguments),
-            "EVAL" => Ok(Expected::Transaction(
+            "DUMP" => Ok(expect_text(self.get_value(key).map(format_payload))),
+            "RESTORE" => self.restore_key(key, arguments),
+            "BZPOPMIN" | "BZPOPMAX" => self.pop_scored_member(key, *name == "BZPOPMAX"),
+            "BLMPOP" | "BZMPOP" => self.pop_from_first_key(arguments),
+            "EVAL" | "EVALSHA" => Ok(Expected::Transaction(
                 split_script_calls(words).map(|call| self.execute_command(call)).into(),
             )),
             "RPUSH" | "RPOP" => self.execute_list_command(name, key, arguments),
@@ -263,6 +269,16 @@ impl<'a> Executor<'a, '_> {
             }
             _ => UNSUPPORTED,
         })
+    }
+
+    fn restore_key(&mut self, key: &'a str, arguments: &[&str]) -> Step {
+        let [ttl, payload, options @ ..] = arguments else { return Err(UNSUPPORTED) };
+        if options != ["REPLACE"] && self.objects.contains_key(key) {
+            return Err(Expected::Error("BUSYKEY"));
+        }
+        let deadline = (*ttl != "0").then(|| self.compute_deadline(ttl)).transpose()?;
+        self.store_object(key, parse_payload(payload).ok_or(GENERIC_ERROR)?, deadline);
+        Ok(expect_text(Some("OK")))
     }
 
     fn execute_assignment(&mut self, name: &str, key: &'a str, arguments: &[&str]) -> Step {
