@@ -37,9 +37,12 @@ Measured: 193 ns per operation of `peak.json`, including the arrival time, the R
 - A non-empty `faults` list, and `ttl_s` on a hash or sorted set, are refused. Ignoring them would measure something other
   than what the file says.
 
-## More commands in the model, reverted
+## More commands in the model
 
 The commit "Model DUMP, RESTORE, RANDOMKEY, LPOS, EVALSHA and more blocking pops" passed 4,000 swarm seeds twice, and accepts Valkey's
 histories. It changes the requests of every seed, and with it the small `overload` scenario had one failover in its second overload
-(seed 1; seeds 2 to 4 passed). A saturated server exceeded its peers' timeouts of 75 to 100 ms. That weakness is probably in the failure
-detection and not in the commit, so the commit is reverted until it is fixed.
+(seed 1; seeds 2 to 4 passed). A saturated server exceeded its peers' timeouts of 75 to 100 ms. That weakness was in the failure
+detection, so the commit was reverted until the detection had been fixed, and then applied again with the scenario unchanged.
+
+The model now also has `LPUSHX`, `RPUSHX`, `LMPOP`, `RPOPLPUSH`, `BRPOPLPUSH`, `SUBSTR` and the `_RO` scripts. `SCRIPT` changes no data, so only
+the differential test has it; histories meet an empty script cache through restarts and failovers.

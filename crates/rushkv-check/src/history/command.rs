@@ -1,9 +1,12 @@
 //! The syntax of the commands that histories contain.
 
-const READ_COMMANDS: [&str; 35] = [
+const READ_COMMANDS: [&str; 38] = [
     "GET",
     "MGET",
     "STRLEN",
+    "SUBSTR",
+    "EVAL_RO",
+    "EVALSHA_RO",
     "EXISTS",
     "TYPE",
     "PTTL",
@@ -60,13 +63,15 @@ impl<'a> Command<'a> {
 }
 
 /// Returns an `EVAL` that runs two commands, and replies with an array of their replies. It declares only the first
-/// key, and its source has no space. With `uses_digest`, returns the equivalent `EVALSHA`.
+/// key, and its source has no space. With `uses_digest`, returns the equivalent `EVALSHA`. Two reads yield the `_RO` form.
 pub(super) fn build_script_command(first: &str, second: &str, uses_digest: bool) -> String {
     const SOURCE: &str = "return{redis.pcall(unpack(ARGV,2,ARGV[1]+1)),redis.pcall(unpack(ARGV,ARGV[1]+2))}";
     let words = Command::parse_text(first).words;
+    let is_write = [first, second].iter().any(|text| Command::parse_text(text).is_write());
+    let suffix = if is_write { "" } else { "_RO" };
     let script = match uses_digest {
-        true => format!("EVALSHA {}", sha1_smol::Sha1::from(SOURCE).digest()),
-        false => format!("EVAL {SOURCE}"),
+        true => format!("EVALSHA{suffix} {}", sha1_smol::Sha1::from(SOURCE).digest()),
+        false => format!("EVAL{suffix} {SOURCE}"),
     };
     format!("{script} 1 {} {} {first} {second}", list_keys(&words)[0], words.len())
 }
@@ -81,9 +86,15 @@ fn list_keys<'a>(words: &[&'a str]) -> Vec<&'a str> {
     match words {
         ["MGET" | "DEL" | "EXISTS" | "RENAME" | "RENAMENX", keys @ ..] => keys.to_vec(),
         ["MSET" | "MSETNX", pairs @ ..] => pairs.iter().copied().step_by(2).collect(),
-        ["SMOVE" | "LMOVE" | "BLMOVE" | "COPY", source, destination, ..] => vec![source, destination],
-        ["BLMPOP" | "BZMPOP", _, "2", first, second, ..] => vec![first, second],
-        ["EVAL" | "EVALSHA", ..] => split_script_calls(words).into_iter().flat_map(list_keys).collect(),
+        ["SMOVE" | "LMOVE" | "BLMOVE" | "RPOPLPUSH" | "BRPOPLPUSH" | "COPY", source, destination, ..] => {
+            vec![source, destination]
+        }
+        ["BLMPOP" | "BZMPOP", _, "2", first, second, ..] | ["LMPOP", "2", first, second, ..] => {
+            vec![first, second]
+        }
+        ["EVAL" | "EVALSHA" | "EVAL_RO" | "EVALSHA_RO", ..] => {
+            split_script_calls(words).into_iter().flat_map(list_keys).collect()
+        }
         ["RKV.ONCE" | "RKV.IFVERSION", key, _, inner @ ..] => [vec![*key], list_keys(inner)].concat(),
         [_, key, ..] => vec![key],
         _ => Vec::new(),

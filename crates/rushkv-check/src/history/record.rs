@@ -72,8 +72,12 @@ impl Request {
     pub fn get_first_key(&self) -> &str {
         let Some(command) = self.get_commands().first() else { return "" };
         let mut words = command.split(' ');
-        let has_key_count = matches!(words.next(), Some("EVAL" | "EVALSHA" | "BLMPOP" | "BZMPOP"));
-        words.nth(if has_key_count { 2 } else { 0 }).unwrap_or("")
+        let skipped_count = match words.next() {
+            Some("EVAL" | "EVALSHA" | "EVAL_RO" | "EVALSHA_RO" | "BLMPOP" | "BZMPOP") => 2,
+            Some("LMPOP") => 1,
+            _ => 0,
+        };
+        words.nth(skipped_count).unwrap_or("")
     }
 
     /// Returns the slot of the request's keys.

@@ -16,6 +16,8 @@ use rushkv_types::Random;
 
 use crate::generator::generate_command;
 use crate::partition::{Partition, format_reply, split_words};
+use crate::random_key::collect_choices;
+use crate::scripts::run_script_command;
 
 const REQUESTS_PER_SEED: usize = 2000;
 
@@ -222,12 +224,21 @@ impl Comparison<'_> {
     }
 
     /// Runs a command with one key from a script, and compares the replies that the script returns.
-    fn compare_script(&mut self, arguments: &[&[u8]]) -> Result<(), String> {
+    fn compare_script(&mut self, arguments: &[&[u8]], random: &mut Random) -> Result<(), String> {
         let keys = resolve_command(arguments).map(|command| command.get_keys()).unwrap_or_default();
         if keys.len() != 1 || arguments[0] == b"SPOP" {
             return Ok(());
         }
-        let prefix: [&[u8]; 4] = [b"EVAL", b"return redis.pcall(unpack(ARGV))", b"1", keys[0]];
+        let source = "return redis.pcall(unpack(ARGV))";
+        let digest = sha1_smol::Sha1::from(source).digest().to_string();
+        let cache_commands = [["LOAD", source], ["EXISTS", &digest], ["FLUSH", "SYNC"]];
+        if let Some(&[name, operand]) = cache_commands.get(random.draw_below(12) as usize) {
+            let expected = self.valkey.run_command(&["SCRIPT", name, operand].map(str::as_bytes));
+            assert_eq!(run_script_command(&self.partition, [name, operand]), format_reply(&expected));
+        }
+        let forms = [["EVAL", source], ["EVALSHA", &digest], ["EVAL_RO", source], ["EVALSHA_RO", &digest]];
+        let [name, script] = forms[random.draw_below(4) as usize].map(str::as_bytes);
+        let prefix: [&[u8]; 4] = [name, script, b"1", keys[0]];
         let script = [&prefix, arguments].concat();
         let (actual, expected) =
             (self.partition.run_command(&script, None), self.valkey.run_command(&script));
@@ -244,7 +255,7 @@ impl Comparison<'_> {
         self.partition.seed = random.draw_u64();
         self.partition.is_cold = random.draw_chance(1, 4);
         if random.draw_chance(1, 10) {
-            return self.compare_script(&generate_command(random));
+            return self.compare_script(&generate_command(random), random);
         }
         if !random.draw_chance(1, 30) {
             return self.compare_command(&generate_command(random));
@@ -304,6 +315,20 @@ fn scripts_match_valkey() {
 }
 
 #[test]
+fn randomkey_reaches_the_same_keys_as_in_valkey() {
+    let Some(mut valkey) = Valkey::start_server() else {
+        return eprintln!("skipped: valkey-server is not in PATH, and VALKEY_SERVER is not set");
+    };
+    let mut names = Vec::new();
+    for index in 0..4 {
+        let draw_key = |_| decode_reply(&valkey.run_command(&[b"RANDOMKEY"])).as_bytes().map(<[u8]>::to_vec);
+        assert_eq!(collect_choices(&names), (0..500).map(draw_key).collect());
+        names.push(format!("{{tag}}{index}"));
+        valkey.run_command(&[b"SET", names[index].as_bytes(), b"value"]);
+    }
+}
+
+#[test]
 fn random_commands_match_valkey() {
     let Some(mut valkey) = Valkey::start_server() else {
         return eprintln!("skipped: valkey-server is not in PATH, and VALKEY_SERVER is not set");
@@ -315,6 +340,7 @@ fn random_commands_match_valkey() {
             [(Protocol::Resp2, "HELLO 2"), (Protocol::Resp3, "HELLO 3")][seed as usize % 2];
         valkey.run_command(&split_words(handshake));
         valkey.run_command(&[b"FLUSHALL"]);
+        valkey.run_command(&[b"SCRIPT", b"FLUSH"]);
         let mut comparison = Comparison { valkey: &mut valkey, partition: Partition::default() };
         comparison.partition.protocol = protocol;
         let mut random = Random::new(seed);

@@ -7,7 +7,7 @@ use rushkv_commands::RandomKeySearch;
 use rushkv_types::{Random, compute_slot};
 
 /// Returns the distinct results of 5,000 searches among `names`. A page ends after 32 keys or with its partition.
-fn collect_choices(names: &[String]) -> BTreeSet<Option<Vec<u8>>> {
+pub fn collect_choices(names: &[String]) -> BTreeSet<Option<Vec<u8>>> {
     const PARTITION_POSITIONS: u64 = 1 << 42;
     let mut random = Random::new(0);
     let compute_position =

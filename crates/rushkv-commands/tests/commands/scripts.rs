@@ -10,7 +10,7 @@ fn run_script(partition: &mut Partition, source: &str) -> String {
     format_reply(&partition.run_command(&["EVAL", source, "1", "{t}key"].map(str::as_bytes), None))
 }
 
-fn run_script_command(partition: &Partition, arguments: [&str; 2]) -> String {
+pub fn run_script_command(partition: &Partition, arguments: [&str; 2]) -> String {
     let (mut reply, arguments) = (Vec::new(), ["SCRIPT", arguments[0], arguments[1]].map(str::as_bytes));
     partition
         .scripts

@@ -208,7 +208,8 @@ impl RequestGenerator {
         let name = self.draw_word(&["a", "b"]);
         let (key, value) = (self.draw_key(name), self.create_value());
         let (first_key, second_key) = (self.draw_key("a"), self.draw_key("b"));
-        match self.random.draw_below(20) {
+        match self.random.draw_below(21) {
+            20 => format!("SUBSTR {key} {} -1", self.random.draw_below(8)),
             0..4 => format!("GET {key}"),
             4..8 => format!("MGET {first_key} {second_key} {}", self.draw_key("n")),
             8..10 => format!("SET {key} {value}"),
@@ -290,7 +291,15 @@ impl RequestGenerator {
         let (key, element, value) = (self.draw_key("l"), self.draw_element(), self.create_value());
         let (start, stop) = (self.random.draw_below(5) as i64 - 2, self.random.draw_below(9) as i64 - 3);
         let ends = self.draw_word(&["LEFT RIGHT", "RIGHT LEFT", "LEFT LEFT"]);
-        match self.random.draw_below(23) {
+        match self.random.draw_below(27) {
+            23 => format!("{} {key} {value}", self.draw_word(&["LPUSHX", "RPUSHX"])),
+            24 => format!("RPOPLPUSH {key} {}", self.draw_key("l")),
+            25 => format!("BRPOPLPUSH {key} {} {}", self.draw_any_key(), self.draw_timeout()),
+            26 => format!(
+                "LMPOP 2 {} {key} {} COUNT 2",
+                self.draw_any_key(),
+                self.draw_word(&["LEFT", "RIGHT"])
+            ),
             20 => format!("LPOS {key} {element}"),
             21 => {
                 let rank = self.draw_word(&["1", "2", "-1", "-2"]);

@@ -46,7 +46,8 @@ impl<'a> Executor<'a, '_> {
                 let indexes = indexes.take(if count == 0 { usize::MAX } else { count });
                 Expected::Exact(Reply::Array(indexes.map(|index| Reply::Integer(index as i64)).collect()))
             }
-            ("LPUSH" | "RPUSH", values) => {
+            ("LPUSHX" | "RPUSHX", _) if items.is_empty() => expect_integer(0),
+            ("LPUSH" | "RPUSH" | "LPUSHX" | "RPUSHX", values) => {
                 values.iter().for_each(|value| push_item(&mut items, is_left, value));
                 expect_integer(items.len())
             }

@@ -176,10 +176,14 @@ impl<'a> Executor<'a, '_> {
             "RESTORE" => self.restore_key(key, arguments),
             "BZPOPMIN" | "BZPOPMAX" => self.pop_scored_member(key, *name == "BZPOPMAX"),
             "BLMPOP" | "BZMPOP" => self.pop_from_first_key(arguments),
-            "EVAL" | "EVALSHA" => Ok(Expected::Transaction(
+            "LMPOP" => self.pop_from_first_key(&words[1..]),
+            "RPOPLPUSH" | "BRPOPLPUSH" if !arguments.is_empty() => {
+                self.execute_list_command("LMOVE", key, &[arguments[0], "RIGHT", "LEFT"])
+            }
+            "EVAL" | "EVALSHA" | "EVAL_RO" | "EVALSHA_RO" => Ok(Expected::Transaction(
                 split_script_calls(words).map(|call| self.execute_command(call)).into(),
             )),
-            "RPUSH" | "RPOP" => self.execute_list_command(name, key, arguments),
+            "RPUSH" | "RPUSHX" | "RPOP" => self.execute_list_command(name, key, arguments),
             _ if name.starts_with(['L', 'B']) => self.execute_list_command(name, key, arguments),
             "SCANNED" => Ok(self.count_scanned_name(key, arguments.first().copied())),
             // Pages are checked through `SCANNED`, so only a type error remains. `HSCAN` and `ZSCAN` end the same way.
@@ -309,6 +313,10 @@ impl<'a> Executor<'a, '_> {
         let increment = match (name, arguments) {
             ("GET", []) => return Ok(expect_text(current)),
             ("STRLEN", []) => return Ok(expect_integer(current.map_or(0, |text| text.len()))),
+            ("SUBSTR", [start, "-1"]) => {
+                let (text, start) = (current.unwrap_or_default(), parse_integer(start)? as usize);
+                return Ok(expect_text(Some(text.get(start..).unwrap_or_default())));
+            }
             ("GETDEL", []) => {
                 self.objects.remove(key);
                 return Ok(expect_text(current));

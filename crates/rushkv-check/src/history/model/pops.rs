@@ -11,7 +11,7 @@ impl<'a> Executor<'a, '_> {
         }))
     }
 
-    /// Executes `BLMPOP` or `BZMPOP`. `arguments` follow the timeout.
+    /// Executes `LMPOP`, `BLMPOP` or `BZMPOP`. `arguments` start with the key count.
     pub(super) fn pop_from_first_key(&mut self, arguments: &[&'a str]) -> Step {
         let ["2", first_key, second_key, end, "COUNT", count] = *arguments else { return Err(UNSUPPORTED) };
         for key in [first_key, second_key] {
