@@ -43,6 +43,7 @@ pub struct FileReader<'a> {
     file: &'a [u8],
     reader: Reader<'a>,
     database: usize,
+    verifies_checksum: bool,
 }
 
 impl<'a> FileReader<'a> {
@@ -52,7 +53,13 @@ impl<'a> FileReader<'a> {
         let digits = signature.strip_prefix(b"REDIS").or_else(|| signature.strip_prefix(b"VALKEY"));
         let version = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
         let version = version.ok_or(Error::Malformed("it does not start like an uncompressed RDB file"))?;
-        Ok(Self { file, reader: Reader::new(&file[SIGNATURE_BYTES..], version, usize::MAX), database: 0 })
+        let reader = Reader::new(&file[SIGNATURE_BYTES..], version, usize::MAX);
+        Ok(Self { file, reader, database: 0, verifies_checksum: true })
+    }
+
+    /// Omits the checksum, for a file that another reader verifies.
+    pub fn skip_checksum(&mut self) {
+        self.verifies_checksum = false;
     }
 
     /// Returns the number of bytes that have been read.
@@ -62,6 +69,14 @@ impl<'a> FileReader<'a> {
 
     /// Returns the next record, or `None` at the end. Only the end checks the checksum, and it must not be passed.
     pub fn read_record(&mut self) -> Result<Option<Record<'a>>> {
+        self.read_selected_record(|_| true)
+    }
+
+    /// Like [`Self::read_record`], but skips the keys that `is_selected` rejects. Their values may be invalid.
+    pub fn read_selected_record(
+        &mut self,
+        is_selected: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<Record<'a>>> {
         let (reader, mut expires_at) = (&mut self.reader, None);
         loop {
             match reader.input.read_byte()? {
@@ -77,8 +92,12 @@ impl<'a> FileReader<'a> {
                 DATABASE_NUMBER => self.database = reader.input.read_length()?,
                 END_OF_FILE => return self.check_end().map(|()| None),
                 type_number @ ..0xf0 => {
-                    let (key, value) = (reader.read_string()?, reader.read_value(type_number)?);
-                    return Ok(Some(Record::Key(self.database, Entry { key, value, expires_at })));
+                    let (key, expires_at) = (reader.read_string()?, expires_at.take());
+                    if is_selected(&key) {
+                        let value = reader.read_value(type_number)?;
+                        return Ok(Some(Record::Key(self.database, Entry { key, value, expires_at })));
+                    }
+                    reader.skip_value(type_number)?;
                 }
                 opcode => return Err(Error::UnknownType(opcode)),
             }
@@ -90,7 +109,7 @@ impl<'a> FileReader<'a> {
         if self.reader.version >= FIRST_VERSION_WITH_CHECKSUM {
             // `rdbchecksum no` writes 0.
             let checksum = u64::from_le_bytes(self.reader.input.read_array()?);
-            if checksum != 0 && checksum != CHECKSUM.checksum(contents) {
+            if self.verifies_checksum && checksum != 0 && checksum != CHECKSUM.checksum(contents) {
                 return Err(Error::WrongChecksum);
             }
         }

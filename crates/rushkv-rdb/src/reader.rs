@@ -2,6 +2,7 @@
 
 use crate::{Bytes, Error, Result};
 
+const LZF_TAG: u8 = 0xc3;
 /// The longest LZF back reference yields 264 bytes from 3.
 const MAX_LZF_RATIO: usize = 88;
 /// The memory that a decoded string occupies besides its contents.
@@ -71,11 +72,9 @@ impl<'a> Reader<'a> {
                 self.input.read_byte()?;
                 format_integer(self.input.read_signed(1 << (tag & 3))?)
             }
-            Some(0xc3) => {
-                self.input.read_byte()?;
-                let (compressed_length, length) = (self.input.read_length()?, self.input.read_length()?);
-                let compressed = self.input.read_slice(compressed_length)?;
-                if length > compressed_length * MAX_LZF_RATIO {
+            Some(&LZF_TAG) => {
+                let (compressed, length) = self.read_compressed_string()?;
+                if length > compressed.len() * MAX_LZF_RATIO {
                     return Err(INVALID_LZF);
                 }
                 self.charge_string(length)?;
@@ -88,6 +87,21 @@ impl<'a> Reader<'a> {
         };
         self.charge_string(string.len())?;
         Ok(string)
+    }
+
+    /// Skips a string without decompressing it.
+    pub(crate) fn skip_string(&mut self) -> Result<()> {
+        if self.input.0.first() != Some(&LZF_TAG) {
+            return self.read_string().map(drop);
+        }
+        self.read_compressed_string().map(drop)
+    }
+
+    /// Returns the bytes of an LZF-compressed string, and its decompressed length.
+    fn read_compressed_string(&mut self) -> Result<(&'a [u8], usize)> {
+        self.input.read_byte()?;
+        let (compressed_length, length) = (self.input.read_length()?, self.input.read_length()?);
+        Ok((self.input.read_slice(compressed_length)?, length))
     }
 
     /// Reads a count, and then calls `read_item` that often. Each call must consume input.

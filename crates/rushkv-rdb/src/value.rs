@@ -77,6 +77,15 @@ impl<'a> Reader<'a> {
         })
     }
 
+    /// Skips a value. One that consists of a single string is not decoded.
+    pub(crate) fn skip_value(&mut self, type_number: u8) -> Result<()> {
+        match type_number {
+            STRING | LIST_ZIPLIST | SET_INTSET | SET_LISTPACK | HASH_ZIPLIST | HASH_LISTPACK
+            | SORTED_SET_ZIPLIST | SORTED_SET_LISTPACK => self.skip_string(),
+            _ => self.read_value(type_number).map(drop),
+        }
+    }
+
     fn skip_bytes(&mut self, length: usize) -> Result<()> {
         self.input.read_slice(length).map(drop)
     }

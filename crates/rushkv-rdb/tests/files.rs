@@ -25,6 +25,20 @@ fn to_bytes(text: &str) -> Bytes<'_> {
 }
 
 #[test]
+fn selected_key_is_unaffected_by_the_skipped_ones() {
+    for file in FILES {
+        for (name, entry) in read_entries(file).unwrap() {
+            let mut reader = FileReader::open(file).unwrap();
+            let records = std::iter::from_fn(|| reader.read_selected_record(|key| key == name).unwrap());
+            let entries: Vec<_> = records
+                .filter_map(|record| if let Record::Key(_, entry) = record { Some(entry) } else { None })
+                .collect();
+            assert_eq!(entries, [entry]);
+        }
+    }
+}
+
+#[test]
 fn reads_the_encodings_of_each_server() {
     let (list, compressed) = (
         format!("a 0 12 -1 300 -70000 2000000000 {} {} z", i64::MIN, "x".repeat(300)),

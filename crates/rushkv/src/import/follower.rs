@@ -79,7 +79,7 @@ impl Follower {
     pub fn from_snapshot(
         import: &'static Import,
         (shard, source, link): (Shard, Source, Arc<Link>),
-        snapshot: &Snapshot,
+        snapshot: &Arc<Snapshot>,
     ) -> anyhow::Result<Self> {
         let (target, mut tracker) = (Target::connect(import)?, Tracker::default());
         snapshot.visit_entries(|entry, unsupported_cause| {

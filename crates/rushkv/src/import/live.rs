@@ -12,7 +12,7 @@ use super::follower::Follower;
 use super::link::Link;
 use super::snapshot::{Snapshot, SnapshotPart};
 use super::source::{Shard, Source};
-use super::{INCOMPLETE, Import};
+use super::{INCOMPLETE, Import, require_no_differences};
 use crate::admin::format_bytes;
 
 /// The cut-over ends when the source has had no write for this long.
@@ -145,7 +145,7 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
     let followers = import.run_stage(inputs.into_iter().zip(snapshots), create_follower, describe_progress);
     let followers = followers.context("nothing was imported")?;
     import
-        .run_counted_stage("loading", inventory.key_count, parts, SnapshotPart::load_keys)
+        .run_counted_stage("loading", inventory.key_count, parts, |part| part.load_keys().map(drop))
         .context(INCOMPLETE)?;
     let check_topology = |current_shards| {
         ensure!(current_shards == shards, "the source has been resharded or has failed over");
@@ -204,12 +204,14 @@ fn follow_shards(
         outcomes.and_then(|outcomes| poll_topology(true).map(|()| outcomes)).context(INCOMPLETE)?;
     let Status { change_count, copied_count, repaired_count, .. } = control.merge_statuses();
     let key_count: u64 = outcomes.iter().map(|outcome| outcome.key_count).sum();
-    let (key_hashes, differences, unsupported): (Vec<_>, Vec<_>, Vec<_>) = outcomes
+    let (key_hashes, mut differences, unsupported): (Vec<_>, Vec<_>, Vec<_>) = outcomes
         .into_iter()
         .map(|outcome| (outcome.key_hashes, outcome.differences, outcome.unsupported))
         .collect();
-    let key_hashes = (!import.options.skip_final_verification).then_some(key_hashes);
-    import.require_no_differences(key_hashes, differences.into_iter().sum())?;
+    if !import.options.skip_final_verification {
+        differences.push(import.find_extra_keys(key_hashes.into_iter().flatten())?);
+    }
+    require_no_differences(differences)?;
     import.accept_unsupported(&unsupported.into_iter().sum()).context("all other keys were imported")?;
     println!(
         "imported and verified a source of {key_count} keys, after {change_count} changes, {copied_count} copies \

@@ -90,16 +90,22 @@ fn import_files(import: &'static Import) -> anyhow::Result<()> {
     let Some(inventory) = import.inspect_snapshots(&snapshots)? else { return Ok(()) };
     let key_count = inventory.key_count;
     let parts = SnapshotPart::split_snapshots(&snapshots);
-    import
+    let key_hashes = import
         .run_counted_stage("loading", key_count, parts.clone(), SnapshotPart::load_keys)
         .context(INCOMPLETE)?;
 
-    let (key_hashes, differences): (_, Vec<_>) = import
-        .run_counted_stage("verifying", key_count, parts, SnapshotPart::verify_keys)?
-        .into_iter()
-        .unzip();
-    import.require_no_differences(Some(key_hashes), differences.into_iter().sum())?;
+    let scan = std::thread::spawn(|| import.find_extra_keys(key_hashes.into_iter().flatten()));
+    let mut differences =
+        import.run_counted_stage("verifying", key_count, parts, SnapshotPart::verify_keys)?;
+    differences.push(scan.join().expect("the scan does not panic")?);
+    require_no_differences(differences)?;
     println!("imported and verified {key_count} keys, of which {} had expired", inventory.expired_count);
+    Ok(())
+}
+
+fn require_no_differences(differences: Vec<Findings>) -> anyhow::Result<()> {
+    let differences: Findings = differences.into_iter().sum();
+    ensure!(differences.is_empty(), "the cluster differs from the source:{differences}");
     Ok(())
 }
 
@@ -127,8 +133,8 @@ impl Import {
     /// Reads all of `snapshots`, and fails unless they may be loaded. Returns `None` for `--check`.
     fn inspect_snapshots(&'static self, snapshots: &[Arc<Snapshot>]) -> anyhow::Result<Option<Inventory>> {
         let describe_progress = |count| Ok(format!("checking: {count} keys"));
-        let inventories =
-            self.run_stage(snapshots.to_vec(), |snapshot| snapshot.inspect_records(), describe_progress);
+        let parts = SnapshotPart::split_snapshots(snapshots);
+        let inventories = self.run_stage(parts, SnapshotPart::inspect_records, describe_progress);
         let inventory = inventories
             .context("nothing was imported")?
             .into_iter()
@@ -153,25 +159,16 @@ impl Import {
         Ok(())
     }
 
-    /// Fails if there are `differences`, or if the cluster has a key that is in none of `key_hashes`.
-    fn require_no_differences(
-        &'static self,
-        key_hashes: Option<Vec<HashSet<KeyHash>>>,
-        mut differences: Findings,
-    ) -> anyhow::Result<()> {
-        if let Some(sets) = key_hashes {
-            let mut sets = sets.into_iter();
-            let mut key_hashes = sets.next().unwrap_or_default();
-            key_hashes.extend(sets.flatten());
-            Target::connect(self)?.visit_keys(|_, key| {
-                if !key_hashes.contains(&hash_key(key)) {
-                    differences.add_key("absent from the source", key);
-                }
-                Ok(())
-            })?;
-        }
-        ensure!(differences.is_empty(), "the cluster differs from the source:{differences}");
-        Ok(())
+    /// Returns the keys of the cluster that are not in `key_hashes`.
+    fn find_extra_keys(&'static self, key_hashes: impl Iterator<Item = KeyHash>) -> anyhow::Result<Findings> {
+        let (key_hashes, mut extra_keys): (HashSet<_>, _) = (key_hashes.collect(), Findings::default());
+        Target::connect(self)?.visit_keys(|_, key| {
+            if !key_hashes.contains(&hash_key(key)) {
+                extra_keys.add_key("absent from the source", key);
+            }
+            Ok(())
+        })?;
+        Ok(extra_keys)
     }
 
     fn run_counted_stage<Input: Send + 'static, Output: Send + 'static>(

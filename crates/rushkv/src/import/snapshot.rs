@@ -1,6 +1,5 @@
 //! The passes over one RDB file: inspecting, loading and verifying it.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -19,7 +18,7 @@ use super::tracker::{KeyHash, hash_key, may_have_expired, read_wall_time};
 /// The cause of a key that fails its verification.
 pub const DIFFERENT_KEY: &str = "missing, or with another value or expiry time";
 const VERIFIED_KEYS_PER_ROUND: usize = 1 << 17;
-/// Each thread decodes its whole snapshot, which costs far less than sending it.
+/// Each thread reads all keys of its snapshot, and decodes only its own values.
 const MIN_THREAD_COUNT: usize = 4;
 const KEYS_PER_PROGRESS_UPDATE: usize = 64;
 
@@ -67,72 +66,16 @@ impl Snapshot {
         Ok(Self { import, name, bytes: unsafe { Mmap::map(file) }? })
     }
 
-    fn visit_records<'a>(
-        &'a self,
-        mut visit: impl FnMut(Record<'a>) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let mut reader =
-            FileReader::open(&self.bytes).with_context(|| format!("cannot read {}", self.name))?;
-        loop {
-            match reader.read_record() {
-                Ok(Some(record)) => visit(record)?,
-                Ok(None) => return Ok(()),
-                Err(error) => {
-                    return Err(error).context(format!(
-                        "cannot read {} at byte {}",
-                        self.name,
-                        reader.get_offset()
-                    ));
-                }
-            }
-        }
-    }
-
     /// Visits the keys of the imported database, each with the cause if it is unsupported.
-    pub fn visit_entries<'a>(
-        &'a self,
-        mut visit: impl FnMut(Entry<'a>, Option<String>) -> anyhow::Result<()>,
+    pub fn visit_entries(
+        self: &Arc<Self>,
+        visit: impl FnMut(Entry<'_>, Option<String>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.visit_records(|record| match record {
-            Record::Key(database, entry) if database == self.import.get_database() => {
-                let cause = find_unsupported_cause(&entry);
-                visit(entry, cause)
-            }
-            _ => Ok(()),
-        })
-    }
-
-    /// Decodes every record, and checks the checksum.
-    pub fn inspect_records(&self) -> anyhow::Result<Inventory> {
-        let (mut inventory, now) = (Inventory::default(), read_wall_time());
-        self.visit_records(|record| {
-            match record {
-                Record::FunctionLibrary(source) => {
-                    let first_line = source.split(|&byte| byte == b'\n').next().unwrap_or_default();
-                    inventory.unsupported.add_key("function library", first_line);
-                }
-                Record::Key(database, entry) if database != self.import.get_database() => {
-                    if self.import.options.database.is_none() {
-                        inventory.unsupported.add_key(&describe_other_database(database), &entry.key);
-                    }
-                }
-                Record::Key(_, entry) => match find_unsupported_cause(&entry) {
-                    Some(cause) => inventory.unsupported.add_key(&cause, &entry.key),
-                    None => {
-                        inventory.key_count += 1;
-                        inventory.expired_count +=
-                            u64::from(entry.expires_at.is_some_and(|time| time <= now));
-                        self.import.add_progress(1);
-                    }
-                },
-            }
-            Ok(())
-        })?;
-        Ok(inventory)
+        SnapshotPart { snapshot: Arc::clone(self), index: 0, part_count: 1 }.visit_database(visit)
     }
 }
 
-/// The keys of a snapshot whose slots have one remainder. One thread loads or verifies them.
+/// The keys of a snapshot whose slots have one remainder. One thread inspects, loads or verifies them.
 #[derive(Clone)]
 pub struct SnapshotPart {
     snapshot: Arc<Snapshot>,
@@ -154,35 +97,107 @@ impl SnapshotPart {
         Ok(Target::connect(self.snapshot.import)?.divide_queue_limits(self.part_count))
     }
 
+    fn visit_records<'a>(
+        &'a self,
+        verifies_checksum: bool,
+        mut visit: impl FnMut(Record<'a>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let Snapshot { name, bytes, .. } = &*self.snapshot;
+        let mut reader = FileReader::open(bytes).with_context(|| format!("cannot read {name}"))?;
+        if !verifies_checksum {
+            reader.skip_checksum();
+        }
+        let is_selected = |key: &[u8]| usize::from(compute_slot(key)) % self.part_count == self.index;
+        while let Some(record) = (reader.read_selected_record(is_selected))
+            .with_context(|| format!("cannot read {name} at byte {}", reader.get_offset()))?
+        {
+            visit(record)?;
+        }
+        Ok(())
+    }
+
+    /// Visits the keys of the imported database, each with the cause if it is unsupported.
+    fn visit_database<'a>(
+        &'a self,
+        mut visit: impl FnMut(Entry<'a>, Option<String>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.visit_records(false, |record| match record {
+            Record::Key(database, entry) if database == self.snapshot.import.get_database() => {
+                let cause = find_unsupported_cause(&entry);
+                visit(entry, cause)
+            }
+            _ => Ok(()),
+        })
+    }
+
     /// Visits the supported keys.
     fn visit_entries<'a>(
         &'a self,
         mut visit: impl FnMut(Entry<'a>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let mut key_count = 0;
-        self.snapshot.visit_entries(|entry, cause| {
-            if cause.is_some() || usize::from(compute_slot(&entry.key)) % self.part_count != self.index {
+        self.visit_database(|entry, cause| {
+            if cause.is_some() {
                 return Ok(());
             }
             key_count += 1;
-            if key_count % KEYS_PER_PROGRESS_UPDATE == 0 {
-                self.snapshot.import.add_progress(KEYS_PER_PROGRESS_UPDATE);
-            }
+            self.report_progress(key_count);
             visit(entry)
         })
     }
 
-    /// Writes the supported keys.
-    pub fn load_keys(self) -> anyhow::Result<()> {
-        let mut target = self.connect_target()?;
-        self.visit_entries(|entry| target.write_entry(&entry))?;
-        target.finish_commands().map(drop)
+    fn report_progress(&self, key_count: u64) {
+        if key_count.is_multiple_of(KEYS_PER_PROGRESS_UPDATE as u64) {
+            self.snapshot.import.add_progress(KEYS_PER_PROGRESS_UPDATE);
+        }
     }
 
-    /// Compares the supported keys with the cluster. Returns their hashes, and those that differ.
-    pub fn verify_keys(self) -> anyhow::Result<(HashSet<KeyHash>, Findings)> {
+    /// Decodes every key. The first part of a snapshot also covers its checksum and its function libraries.
+    pub fn inspect_records(self) -> anyhow::Result<Inventory> {
+        let (mut inventory, now) = (Inventory::default(), read_wall_time());
+        let import = self.snapshot.import;
+        self.visit_records(self.index == 0, |record| {
+            match record {
+                Record::FunctionLibrary(_) if self.index > 0 => {}
+                Record::FunctionLibrary(source) => {
+                    let first_line = source.split(|&byte| byte == b'\n').next().unwrap_or_default();
+                    inventory.unsupported.add_key("function library", first_line);
+                }
+                Record::Key(database, entry) if database != import.get_database() => {
+                    if import.options.database.is_none() {
+                        inventory.unsupported.add_key(&describe_other_database(database), &entry.key);
+                    }
+                }
+                Record::Key(_, entry) => match find_unsupported_cause(&entry) {
+                    Some(cause) => inventory.unsupported.add_key(&cause, &entry.key),
+                    None => {
+                        inventory.key_count += 1;
+                        inventory.expired_count +=
+                            u64::from(entry.expires_at.is_some_and(|time| time <= now));
+                        self.report_progress(inventory.key_count);
+                    }
+                },
+            }
+            Ok(())
+        })?;
+        Ok(inventory)
+    }
+
+    /// Writes the supported keys, and returns their hashes.
+    pub fn load_keys(self) -> anyhow::Result<Vec<KeyHash>> {
+        let (mut target, mut key_hashes) = (self.connect_target()?, Vec::new());
+        self.visit_entries(|entry| {
+            key_hashes.push(hash_key(&entry.key));
+            target.write_entry(&entry)
+        })?;
+        target.finish_commands()?;
+        Ok(key_hashes)
+    }
+
+    /// Compares the supported keys with the cluster. Returns those that differ.
+    pub fn verify_keys(self) -> anyhow::Result<Findings> {
         let (target, round_size) = (&mut self.connect_target()?, VERIFIED_KEYS_PER_ROUND / self.part_count);
-        let (mut key_hashes, mut differences, mut round) = (HashSet::new(), Findings::default(), Vec::new());
+        let (mut differences, mut round) = (Findings::default(), Vec::new());
         let mut finish_round =
             |target: &mut Target, round: &mut Vec<(rushkv_rdb::Bytes<'_>, Option<i64>)>| {
                 for (key, expires_at) in target.finish_commands()?.into_iter().map(|tag| &round[tag]) {
@@ -190,7 +205,7 @@ impl SnapshotPart {
                         differences.add_key(DIFFERENT_KEY, key);
                     }
                 }
-                key_hashes.extend(round.drain(..).map(|(key, _)| hash_key(&key)));
+                round.clear();
                 Ok(())
             };
         self.visit_entries(|entry| {
@@ -199,6 +214,6 @@ impl SnapshotPart {
             if round.len() == round_size { finish_round(target, &mut round) } else { Ok(()) }
         })?;
         finish_round(target, &mut round)?;
-        Ok((key_hashes, differences))
+        Ok(differences)
     }
 }
