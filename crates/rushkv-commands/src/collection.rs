@@ -43,9 +43,15 @@ fn join_element_name<const N: usize>(prefix: &[u8], number: [u8; N], member: &[u
     ElementName::from_buf_and_len(bytes, length)
 }
 
+/// Returns the hash by which member elements are ordered.
+#[inline]
+pub(crate) fn hash_member(member: &[u8]) -> u32 {
+    xxh3_64(member) as u32
+}
+
 #[inline]
 pub(crate) fn encode_member_element(member: &[u8]) -> ElementName {
-    join_element_name(MEMBERS_START, (xxh3_64(member) as u32).to_be_bytes(), member)
+    join_element_name(MEMBERS_START, hash_member(member).to_be_bytes(), member)
 }
 
 #[inline]
@@ -246,6 +252,11 @@ impl<'a> Context<'a> {
     pub(crate) fn put_scored_member(&mut self, key: Key<'_>, (member, score): ScoredMember<'_>) {
         let encoded_score = encode_score(score);
         self.put_member(key, member, &encoded_score.to_be_bytes());
+        self.put_score_element(key, encoded_score, member);
+    }
+
+    #[inline]
+    pub(crate) fn put_score_element(&mut self, key: Key<'_>, encoded_score: u64, member: &[u8]) {
         let element = &encode_score_element(encoded_score, member);
         self.mutations.push_change(key, Change::PutElement { element, value: &[] });
     }

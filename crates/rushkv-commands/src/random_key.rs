@@ -8,7 +8,7 @@ use rushkv_types::{Random, SLOT_COUNT, compute_slot};
 pub const RANDOM_KEY_PAGE_SIZE: &[u8] = b"32";
 
 /// Draws a key from the first page after a random slot, and then another from a random position in that key's slot.
-/// Without the second draw, only the first keys of a hash tag could be chosen.
+/// Without the second draw, only the first keys of a hash tag could be chosen. A slot that ends within the page needs none.
 pub struct RandomKeySearch {
     random: Random,
     start_cursor: u64,
@@ -34,6 +34,9 @@ impl RandomKeySearch {
             keys.get(self.random.draw_below(keys.len().max(1) as u64) as usize).map(|key| key.to_vec());
         match (self.first_choice.take(), choice) {
             (Some(first_choice), choice) => Break(choice.or(Some(first_choice))),
+            (None, Some(choice)) if next_cursor == 0 || next_cursor >> 32 > compute_slot(&choice).into() => {
+                Break(Some(choice))
+            }
             (None, Some(choice)) => {
                 let slot = compute_slot(self.first_choice.insert(choice));
                 Continue(u64::from(slot) << 32 | self.random.draw_below(1 << 32))

@@ -1,13 +1,12 @@
 //! `DUMP` and `RESTORE`, in Redis's format.
 
-use std::collections::BTreeSet;
-
 use rushkv_rdb::{Error as PayloadError, PayloadWriter, Value, decode_payload};
 use rushkv_resp::limits::{LimitError, MAX_KEY_BYTES, MAX_VALUE_BYTES, check_limit};
 use rushkv_types::WallTime;
 
 use super::expiry::{TimeFormat, describe_invalid_time};
 use crate::arguments::{Keyword, parse_i64};
+use crate::collection::{encode_score, hash_member};
 use crate::context::{Context, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
 use crate::error::{CORRUPT_DATA, Failure, Result, SYNTAX_ERROR, fail_with};
 use crate::list::{End, List};
@@ -74,12 +73,12 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
         }
     };
     context.view.charge_work((payload.len() / PAYLOAD_BYTES_PER_WORK_UNIT) as u64)?;
-    let value = decode_payload(payload, MAX_MUTATION_BYTES).map_err(|error| match error {
+    let mut value = decode_payload(payload, MAX_MUTATION_BYTES).map_err(|error| match error {
         PayloadError::WrongChecksum => "ERR DUMP payload version or checksum are wrong".into(),
         PayloadError::TooLarge(_) => Failure::from(format!("ERR {error}")),
         _ => BAD_FORMAT.into(),
     })?;
-    let (object_type, member_count) = check_value(&value)?;
+    let (object_type, member_count) = prepare_value(&mut value)?;
     context.view.charge_work(member_count as u64)?;
     if let Some(header) = previous_header {
         context.delete_key(key, &header);
@@ -138,29 +137,35 @@ pub fn check_value_sizes(value: &Value<'_>) -> std::result::Result<(), LimitErro
     }
 }
 
-/// Returns the type and the member count of `value`. Fails unless it can be stored.
-fn check_value(value: &Value<'_>) -> Result<(ObjectType, usize)> {
-    /// Returns `None` if a name is repeated.
-    fn count_names<'a>(names: impl ExactSizeIterator<Item = &'a [u8]>) -> Option<usize> {
-        let name_count = names.len();
-        (names.collect::<BTreeSet<_>>().len() == name_count).then_some(name_count)
+/// Returns the type and the member count of `value`, and sorts its members like their elements, which the cache then
+/// only appends. Fails unless it can be stored.
+fn prepare_value(value: &mut Value<'_>) -> Result<(ObjectType, usize)> {
+    /// Returns the member count, or `None` if a name is repeated.
+    fn sort_members<T>(members: &mut Vec<T>, get_name: fn(&T) -> &[u8]) -> Option<usize> {
+        let mut hashed: Vec<_> =
+            members.drain(..).map(|member| (hash_member(get_name(&member)), member)).collect();
+        hashed
+            .sort_unstable_by(|left, right| (left.0, get_name(&left.1)).cmp(&(right.0, get_name(&right.1))));
+        let is_repeated =
+            |pair: &[(u32, T)]| pair[0].0 == pair[1].0 && get_name(&pair[0].1) == get_name(&pair[1].1);
+        let has_repetition = hashed.windows(2).any(is_repeated);
+        members.extend(hashed.into_iter().map(|(_, member)| member));
+        (!has_repetition).then_some(members.len())
     }
 
     check_value_sizes(value)?;
     let (object_type, member_count) = match value {
         Value::String(_) => return Ok((ObjectType::String, 0)),
         Value::List(items) => (ObjectType::List, Some(items.len())),
-        Value::Set(members) => (ObjectType::Set, count_names(members.iter().map(|member| &**member))),
-        Value::Hash(fields) => (ObjectType::Hash, count_names(fields.iter().map(|field| &*field.0))),
-        Value::SortedSet(members) => {
-            (ObjectType::SortedSet, count_names(members.iter().map(|member| &*member.0)))
-        }
+        Value::Set(members) => (ObjectType::Set, sort_members(members, |member| member)),
+        Value::Hash(fields) => (ObjectType::Hash, sort_members(fields, |field| &field.0)),
+        Value::SortedSet(members) => (ObjectType::SortedSet, sort_members(members, |member| &member.0)),
         Value::Unsupported(name) => return fail_with(format!("ERR the type '{name}' is not supported")),
     };
     Ok((object_type, member_count.filter(|&count| count > 0).ok_or(BAD_FORMAT)?))
 }
 
-/// Stores `value`, which [`check_value`] has accepted, in `key`, which has no elements.
+/// Stores `value`, which [`prepare_value`] has accepted, in `key`, which has no elements.
 fn put_value(context: &mut Context<'_>, key: Key<'_>, header: Header<'_>, value: &Value<'_>) -> Result {
     match value {
         Value::String(value) => {
@@ -184,11 +189,20 @@ fn put_value(context: &mut Context<'_>, key: Key<'_>, header: Header<'_>, value:
             context.put_member(key, name, value);
             context.check_output_size()
         })?,
-        Value::SortedSet(members) => members.iter().try_for_each(|(member, score)| {
-            context.put_scored_member(key, (member, *score));
-            context.check_output_size()
-        })?,
-        Value::Unsupported(name) => unreachable!("check_value has accepted the type {name}"),
+        Value::SortedSet(members) => {
+            let mut scored: Vec<_> =
+                members.iter().map(|(member, score)| (encode_score(*score), &**member)).collect();
+            for (encoded_score, member) in &scored {
+                context.put_member(key, member, &encoded_score.to_be_bytes());
+                context.check_output_size()?;
+            }
+            scored.sort_unstable();
+            for (encoded_score, member) in scored {
+                context.put_score_element(key, encoded_score, member);
+                context.check_output_size()?;
+            }
+        }
+        Value::Unsupported(name) => unreachable!("prepare_value has accepted the type {name}"),
     }
     context.put_header(key, header);
     Ok(())
