@@ -125,7 +125,9 @@ reached the front, or during its load there, and its retry started last. So it f
 
 Large values starved small calls in three more queues: that for write capacity, the hold limit of a native connection, and the
 client's send queue. Each got one rule. On real processes we measured them only together. In the scripts of `large_writes.rs`, at most
-3 large values precede a small write. Without one of the rules, the test stops at 21, 4 and 4 respectively (simulated).
+3 large values precede a small write. Without one of the rules, the test stopped at 21, 4 and 4 respectively (simulated).
+That count included a later write of the same group commit, so it also reached 4 in 7 of 40 seeds with all rules. The scripts now count by
+version, and allow only 2 before the first small write. Without the second rule they count 5, and without the third 3 before the first.
 
 `benchmarks/large_write_queue.py`, three servers on one core, the versions alternately. Small requests use the writers' proxy. A
 request fails after 15 s.

@@ -1,5 +1,6 @@
 //! Writes that are logged in fragments.
 
+use rushkv_check::history::Outcome;
 use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::Version;
@@ -150,6 +151,13 @@ fn small_write_passes_large_values_that_wait_in_the_client() {
     });
 }
 
+fn get_version(script: &Script, operation: usize) -> Option<Version> {
+    match script.simulation.clients.get_outcome(operation)? {
+        Outcome::Completed { version, .. } => *version,
+        _ => None,
+    }
+}
+
 fn check_small_writes_beside_large_values(adjust_plan: impl Fn(&mut Plan)) {
     run_adjusted_script(adjust_plan, |script| {
         // These exceed what the server holds for one connection, so some wait in the client.
@@ -157,9 +165,18 @@ fn check_small_writes_beside_large_values(adjust_plan: impl Fn(&mut Plan)) {
         let writes: Vec<_> = (0..60).map(|_| script.submit_command(&command)).collect();
         for expected_count in 1..=8 {
             let old_count = count_finished(script, &writes);
-            assert_eq!(script.execute_command("INCR {s}:small"), expected_count.to_string());
-            let preceding_count = count_finished(script, &writes) - old_count;
-            assert!(preceding_count <= 3, "{preceding_count} large writes preceded write {expected_count}");
+            let small_write = script.submit_command("INCR {s}:small");
+            assert_eq!(script.wait_for_reply(small_write), expected_count.to_string());
+            // A large write that follows in the log can finish in the same group commit.
+            let small_version = get_version(script, small_write).expect("the write has a version");
+            let versions = writes.iter().filter_map(|&write| get_version(script, write));
+            let preceding_count = versions.filter(|&version| version < small_version).count() - old_count;
+            // The first small write finds the large ones still in the client's queue.
+            let max_count = if expected_count == 1 { 2 } else { 3 };
+            assert!(
+                preceding_count <= max_count,
+                "{preceding_count} large writes preceded write {expected_count}"
+            );
         }
         // Two precede each small write on average.
         let preceding_count = count_finished(script, &writes);
