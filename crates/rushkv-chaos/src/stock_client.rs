@@ -122,7 +122,7 @@ fn list_wire_commands(request: &Request) -> Vec<&str> {
 async fn exchange_commands(connection: &mut Connection, commands: &[&str]) -> io::Result<Vec<Reply>> {
     let mut output = Vec::new();
     for command in commands {
-        rushkv_resp::encode_request(&mut output, &command.split(' ').collect::<Vec<_>>());
+        Request::encode_command(command, &mut output);
     }
     let input = connection.exchange_pipeline(&output, commands.len()).await?;
     let mut rest = input.as_slice();

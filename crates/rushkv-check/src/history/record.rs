@@ -96,11 +96,16 @@ impl Request {
     /// Appends each command to `output` as a RESP array, without `WATCH`, `MULTI` and `EXEC`.
     pub fn encode_commands(&self, output: &mut Vec<u8>) {
         for command in &self.get_commands()[usize::from(self.split_watch().is_some())..] {
-            write_header(output, b'*', command.split(' ').count());
-            for argument in command.split(' ') {
-                let payload = parse_payload(argument).map(|value| encode_payload(&value));
-                write_bulk(output, &[payload.as_deref().unwrap_or(argument.as_bytes())]);
-            }
+            Self::encode_command(command, output);
+        }
+    }
+
+    /// Appends `command` to `output` as a RESP array. The text form of a payload becomes binary.
+    pub fn encode_command(command: &str, output: &mut Vec<u8>) {
+        write_header(output, b'*', command.split(' ').count());
+        for argument in command.split(' ') {
+            let payload = parse_payload(argument).map(|value| encode_payload(&value));
+            write_bulk(output, &[payload.as_deref().unwrap_or(argument.as_bytes())]);
         }
     }
 }
