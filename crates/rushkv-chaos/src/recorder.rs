@@ -202,6 +202,12 @@ async fn execute_native_request(client: &Client, request: &Request) -> Outcome {
         ..Default::default()
     });
     match call.await {
+        Ok(response)
+            if response.bytes.starts_with(b"-NOSCRIPT")
+                && let Some(fallback) = request.build_script_fallback() =>
+        {
+            Box::pin(execute_native_request(client, &fallback)).await
+        }
         Ok(response) => Outcome::from_resp(&response.bytes, Version(response.version)),
         Err(CallError::NotApplied(_)) => Outcome::Failed,
         Err(CallError::Uncertain(_)) => Outcome::Uncertain,

@@ -1,5 +1,8 @@
 //! The syntax of the commands that histories contain.
 
+const SCRIPT_SOURCE: &str =
+    "return{redis.pcall(unpack(ARGV,2,ARGV[1]+1)),redis.pcall(unpack(ARGV,ARGV[1]+2))}";
+
 const READ_COMMANDS: [&str; 38] = [
     "GET",
     "MGET",
@@ -65,15 +68,20 @@ impl<'a> Command<'a> {
 /// Returns an `EVAL` that runs two commands, and replies with an array of their replies. It declares only the first
 /// key, and its source has no space. With `uses_digest`, returns the equivalent `EVALSHA`. Two reads yield the `_RO` form.
 pub(super) fn build_script_command(first: &str, second: &str, uses_digest: bool) -> String {
-    const SOURCE: &str = "return{redis.pcall(unpack(ARGV,2,ARGV[1]+1)),redis.pcall(unpack(ARGV,ARGV[1]+2))}";
     let words = Command::parse_text(first).words;
     let is_write = [first, second].iter().any(|text| Command::parse_text(text).is_write());
     let suffix = if is_write { "" } else { "_RO" };
     let script = match uses_digest {
-        true => format!("EVALSHA{suffix} {}", sha1_smol::Sha1::from(SOURCE).digest()),
-        false => format!("EVAL{suffix} {SOURCE}"),
+        true => format!("EVALSHA{suffix} {}", sha1_smol::Sha1::from(SCRIPT_SOURCE).digest()),
+        false => format!("EVAL{suffix} {SCRIPT_SOURCE}"),
     };
     format!("{script} 1 {} {} {first} {second}", list_keys(&words)[0], words.len())
+}
+
+/// Returns the `EVAL` for an `EVALSHA` of [`build_script_command`], and `None` for any other command.
+pub(super) fn replace_script_digest(text: &str) -> Option<String> {
+    let (suffix, arguments) = text.strip_prefix("EVALSHA")?.split_once(' ')?;
+    Some(format!("EVAL{suffix} {SCRIPT_SOURCE} {}", arguments.split_once(' ')?.1))
 }
 
 /// Returns the two commands in the `words` of a result of [`build_script_command`].

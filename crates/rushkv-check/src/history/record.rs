@@ -7,7 +7,7 @@ use std::ops::Range;
 use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition};
 use serde::{Deserialize, Serialize};
 
-use super::command::Command;
+use super::command::{Command, replace_script_digest};
 use super::payload::{describe_payload, encode_payload, parse_payload};
 use crate::wire::{Token, read_token, write_bulk, write_header};
 
@@ -66,6 +66,12 @@ impl Request {
     /// Returns whether any command may modify data.
     pub fn is_write(&self) -> bool {
         self.get_commands().iter().any(|command| Command::parse_text(command).is_write())
+    }
+
+    /// Returns the `EVAL` that a client sends when this `EVALSHA` gets `NOSCRIPT`.
+    pub fn build_script_fallback(&self) -> Option<Self> {
+        let Self::Command(command) = self else { return None };
+        replace_script_digest(command).map(Self::Command)
     }
 
     /// Returns the first key. All keys of a request have the same hash key.
