@@ -69,3 +69,23 @@ Only Valkey 9.1.0 was available, so wrong guesses below may be differences betwe
 `docs/commands.md` has the figures: 0.2 to 0.6 µs for a request of the main workload, against a budget of 10 µs.
 The profile is flat (copying 8%, the slot's CRC 8%, comparisons 6%, framing 5%, command lookup 5%), so handlers
 stay behind function pointers and `dyn View`, and framing and splitting stay two passes.
+
+## The cost of the command layer
+
+The next table gives the measured time from the bytes of a request to its reply and mutations, with an
+exactly-once record for writes. The data is in a small in-memory test view, so the cache, the log and the network
+are not included. None of these requests allocates. Figures are from 9 runs on one core of a shared AMD EPYC
+machine: `cargo test --release -p rushkv-commands measure -- --ignored --nocapture`.
+
+| Request | Median, ns | Worst run, ns |
+|---|---|---|
+| `GET`, 200 bytes | 245 | 251 |
+| `SET` with `EX`, 200 bytes | 392 | 413 |
+| `HGET` | 315 | 330 |
+| `HGETALL`, 8 fields | 553 | 561 |
+| `HSET` | 421 | 439 |
+| `HSET`, 4 fields | 547 | 626 |
+| `ZADD` | 348 | 360 |
+| `ZREVRANGE 0 19` | 581 | 825 |
+| `ZREVRANGE 0 19 WITHSCORES` | 974 | 1,211 |
+| `ZREMRANGEBYRANK`, 1 member | 395 | 402 |

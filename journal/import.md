@@ -113,3 +113,26 @@ Medians of 200 and 5 calls, in ms:
 | Sorted set of 8 members | 0.48, 0.14 | 1.2, 0.13 |
 | Hash of 100,000 fields | 37, 35 | 135, 34 |
 | Sorted set of 100,000 members | 27, 34 | 234, 43 |
+
+## Each value is decoded once per pass
+
+The whole import of small hashes still missed its target. On 12 cores, a million hashes of 5 fields took 6.4 s: about 3 s to load, 1.8 s to
+verify, and the rest in two serial stages, the inspection and the scan for extra keys. The profile showed nine decodings and checksums of the file.
+
+- A thread now skips the values of other threads without decompressing them, and only the inspection computes the checksum.
+- The inspection has four threads, like the other passes.
+- The scan for extra keys runs during the verification, with the key hashes from the load.
+
+The three were measured only together, in six alternating pairs.
+
+| | Before | After |
+|---|---|---|
+| Whole import, s | 6.79, 5.67, 6.22, 5.39, 6.55, 7.21 | 4.30, 4.27, 4.32, 3.67, 5.15, 3.79 |
+| Outside loading and verifying, s | 1.1-1.7 | 0.3-0.5 |
+| CPU time of the import, s | 13-18 | 10-13 |
+
+The servers use about 26 s of CPU time either way, so they are now the limit. Comparing `DBSIZE` instead of scanning was rejected by reasoning:
+it proves nothing once a key expires during the import.
+
+Earlier single runs loaded collections of a million members at 180,000 members/s, and replayed about 300,000 changes/s over TLS with a lag
+below 1 s. Memory peaked at 465 MiB.

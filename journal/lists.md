@@ -72,3 +72,52 @@ Valkey copies a few packed nodes. Closing that gap needs a stored format for bul
 | Guess | Valkey 9.1.0 | Action |
 |---|---|---|
 | `LSET` with an index of 2^63 - 1 is out of range | Answers `OK` | Kept ours; the generator avoids it |
+
+## All cases beside Valkey
+
+The primary's CPU time per command in three runs of `benchmarks/lists_and_scripts.py`, before the changes of the next section.
+
+| Case | RushKV, median µs | Worst run | Valkey, median µs | Worst run |
+|---|---|---|---|---|
+| RANDOMKEY, after writing a million items | 796 | 913 | 1.7 | 1.7 |
+| RANDOMKEY, after a checkpoint | 403 | 451 | 1.3 | 1.5 |
+| RPUSH and LPOP, 100 items | 7.3 | 7.9 | 4.6 | 4.6 |
+| RPUSH and LPOP, a million items | 7.1 | 7.3 | 4.5 | 4.5 |
+| RPUSH and BLPOP | 8.1 | 8.8 | 4.7 | 4.9 |
+| LPUSH and LTRIM, 100 items | 8.0 | 16.0 | 4.5 | 4.5 |
+| LRANGE of 100 items | 6.2 | 6.4 | 10.9 | 10.9 |
+| LINDEX, middle of a million | 2.0 | 2.1 | 7.2 | 7.3 |
+| LREM without a match, a million items | 43,439 | 44,268 | 19,175 | 23,585 |
+| COPY of 100 items | 119 | 177 | 18.5 | 19.3 |
+| Script that returns a constant | 6.8 | 6.9 | 2.0 | 2.1 |
+| Script that takes or releases a lock | 27.4 | 30.9 | 11.0 | 11.5 |
+| Script with 100 writes | 439 | 623 | 365 | 366 |
+| Script with 10,000 writes | 21,337 | 21,807 | 32,324 | 33,012 |
+| Script that reads 1,000 items | 505 | 546 | 143 | 146 |
+| Script with 1,000 iterations | 21.9 | 24.7 | 17.0 | 17.4 |
+| Script with a million iterations | 13,861 | 16,836 | 14,687 | 15,298 |
+| Script with JSON of 10 objects | 64.6 | 69.7 | 15.5 | 15.5 |
+| Script with JSON of 10,000 objects | 57,276 | 80,772 | 10,128 | 10,304 |
+| Script with 100 pattern matches | 113 | 114 | 15.0 | 17.3 |
+
+## Sorted `RESTORE`, and a `RANDOMKEY` of one step
+
+`RESTORE` wrote members in the payload's order, so each was a search and an insertion in the cache; a sorted set also alternated between its
+two kinds of element. It now sorts them, which replaces the tree that found duplicates. `RANDOMKEY` omits its second step if the first page
+holds the whole slot of its choice.
+
+Three alternating runs with pipelines from redis-py, three servers and one partition. Valkey had two replicas and `appendfsync always`.
+
+| Case | Before | After | Valkey |
+|---|---|---|---|
+| `RESTORE` of a hash of 100,000, elapsed ms | 49, 46, 59 | 36, 40, 37 | 37, 26, 41 |
+| `RESTORE` of a sorted set of 100,000, elapsed ms | 106, 85, 81 | 65, 58, 65 | 31, 31, 32 |
+| `RESTORE` of a hash of 100, CPU µs | 82, 107, 88 | 68, 74, 78 | 50, 25, 37 |
+| `COPY` of a list of 100, CPU µs (unchanged code) | 80, 74, 72 | 75, 65, 81 | 30, 21, 22 |
+| `RANDOMKEY` among 4 keys, CPU µs | 193, 179, 175 | 92, 74, 107 | 1.1, 1.4, 1.5 |
+| `RANDOMKEY` after 200,000 writes to the partition, elapsed ms | 23, 33, 38 | 22, 12, 31 | 0.02 |
+| `RANDOMKEY` among a million keys in 2,048 partitions, elapsed ms | 0.44, 0.62, 0.52 | 0.45, 0.62, 0.45 | |
+
+The last row gains nothing, because its slots have 61 keys and a page has 32. Without a log, two thirds of `RANDOMKEY` is the wake-ups of its job.
+A quarter of a small `COPY` is the store's tree of pending elements. Untried: read only the engine for `RANDOMKEY`, and check its choice in
+the cache. That needs no log, but could not return a key that is newer than the last checkpoint.

@@ -46,3 +46,6 @@ detection, so the commit was reverted until the detection had been fixed, and th
 
 The model now also has `LPUSHX`, `RPUSHX`, `LMPOP`, `RPOPLPUSH`, `BRPOPLPUSH`, `SUBSTR` and the `_RO` scripts. `SCRIPT` changes no data, so only
 the differential test has it; histories meet an empty script cache through restarts and failovers.
+
+The chaos runs share the generator, and the first version broke them: their stock client sent payloads in the text form, and their native
+client counted `NOSCRIPT` as a missing reply. It now sends the source, as real clients do.
