@@ -24,6 +24,17 @@ fn resolve_index(items: &VecDeque<String>, index: &str) -> Step<usize> {
     Ok(usize::try_from(if index < 0 { index + items.len() as i64 } else { index }).unwrap_or(usize::MAX))
 }
 
+fn find_indexes(items: &VecDeque<String>, value: &str, rank: &str, count: &str) -> Step {
+    let (rank, count) = (parse_integer(rank)?, parse_integer(count)? as usize);
+    let mut indexes: Vec<_> = (0..items.len()).filter(|&index| items[index] == value).collect();
+    if rank < 0 {
+        indexes.reverse();
+    }
+    let indexes = indexes.into_iter().skip(rank.unsigned_abs() as usize - 1);
+    let indexes = indexes.take(if count == 0 { usize::MAX } else { count });
+    Ok(Expected::Exact(Reply::Array(indexes.map(|index| Reply::Integer(index as i64)).collect())))
+}
+
 impl<'a> Executor<'a, '_> {
     pub(super) fn execute_list_command(&mut self, name: &str, key: &'a str, arguments: &[&'a str]) -> Step {
         let mut items = self.read_list(key)?;
@@ -36,16 +47,7 @@ impl<'a> Executor<'a, '_> {
                 let index = items.iter().position(|item| item == value);
                 index.map_or(Expected::Exact(Reply::Null), expect_integer)
             }
-            ("LPOS", [value, "RANK", rank, "COUNT", count]) => {
-                let (rank, count) = (parse_integer(rank)?, parse_integer(count)? as usize);
-                let mut indexes: Vec<_> = (0..items.len()).filter(|&index| items[index] == *value).collect();
-                if rank < 0 {
-                    indexes.reverse();
-                }
-                let indexes = indexes.into_iter().skip(rank.unsigned_abs() as usize - 1);
-                let indexes = indexes.take(if count == 0 { usize::MAX } else { count });
-                Expected::Exact(Reply::Array(indexes.map(|index| Reply::Integer(index as i64)).collect()))
-            }
+            ("LPOS", [value, "RANK", rank, "COUNT", count]) => find_indexes(&items, value, rank, count)?,
             ("LPUSHX" | "RPUSHX", _) if items.is_empty() => expect_integer(0),
             ("LPUSH" | "RPUSH" | "LPUSHX" | "RPUSHX", values) => {
                 values.iter().for_each(|value| push_item(&mut items, is_left, value));
