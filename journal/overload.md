@@ -143,3 +143,10 @@ write has a fixed cost, which a larger budget amortizes. A large write has a cos
 
 The shorter turns cost 11% of the goodput when all servers saturate, and 0.4% at full size. With seed 2 there are 10 and 17 evictions, of which 6
 occur during the overload. The change was not measured with real processes.
+
+## The measurement caused the failovers
+
+With timeouts of 24 ms, the full `overload` had 7 and 13 failovers, and 14 and 29 evictions. We blamed the detection of saturated servers, and planned a timeout
+that grows with the duration of the saturation. But the script read its counters through `admin status`, whose reply stalls the relaying server for 100 ms on
+processors that are 20 times slower, and such a server should lose its roles. With the counters read from a manager directly, the same seed has no failover, and 0 and 6
+evictions (simulated). The timeout for shared devices landed between the two runs, so its share is unknown.

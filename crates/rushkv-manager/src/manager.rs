@@ -49,6 +49,11 @@ impl Manager {
         &self.consensus.get_state().map
     }
 
+    /// Returns the counts of configuration changes as of the last applied Raft entry.
+    pub fn get_counters(&self) -> crate::admin::Counters {
+        self.consensus.get_state().counters
+    }
+
     /// Returns whether this manager leads and answers servers.
     pub fn is_leader(&self) -> bool {
         self.leader.is_some()

@@ -17,7 +17,7 @@ impl Fleet<'_> {
         self.traffic.0.services.iter_mut().for_each(|service| service.zipf_theta = 0.0);
         self.start_load(45 * SECOND)?;
         let baseline_ms = self.measure_for(2 * SECOND)?.get_longest_outage_ms();
-        self.take_counters()?;
+        self.take_counters();
         let status = self.fetch_status()?;
         let initial_spread = compute_spread(status.servers.iter().map(|server| server.primary_count));
         self.require_at_least("initial_primary_count_spread", initial_spread.into(), 2.0);
@@ -25,7 +25,7 @@ impl Fleet<'_> {
         let window = self.open_window(true);
         self.execute_admin_request(&AdminRequest::SetBalancePaused { is_paused: false })?;
         let balance_time = self.wait_until_settled(30 * SECOND)?;
-        let (result, counters) = (self.close_window(window)?, self.take_counters()?);
+        let (result, counters) = (self.close_window(window)?, self.take_counters());
         self.require_at_most("balance_time_s", convert_to_seconds(balance_time), 10.0);
         self.add_figure("role_swap_count", counters.role_swaps as f64, None);
         self.require_at_most("copy_count", counters.copies as f64, 0.0);
@@ -57,9 +57,9 @@ impl Fleet<'_> {
         self.lower_rate(10, "the steady phase");
         // This is a shift too. The manager needs a few seconds to notice it, and more to fix its estimates.
         self.run_for(20 * SECOND)?;
-        self.take_counters()?;
+        self.take_counters();
         let result = self.measure_for(self.select_steady_duration(600, 20))?;
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most(
             "steady_busiest_server_ratio",
             result.compute_imbalance(self.plan.topology.server_count),
@@ -74,7 +74,7 @@ impl Fleet<'_> {
         self.run_for(10 * SECOND)?;
         let result = self.measure_for(2 * SECOND)?;
         let (imbalance, counters) =
-            (result.compute_imbalance(self.plan.topology.server_count), self.take_counters()?);
+            (result.compute_imbalance(self.plan.topology.server_count), self.take_counters());
         self.require_at_most(&format!("{phase}_busiest_server_ratio"), imbalance, 1.15);
         self.add_figure(&format!("{phase}_role_swap_count"), counters.role_swaps as f64, None);
         self.add_figure(&format!("{phase}_copy_count"), counters.copies as f64, None);

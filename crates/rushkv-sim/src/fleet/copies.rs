@@ -20,7 +20,7 @@ impl Fleet<'_> {
         let plan = self.plan_trials(Victims::Primary, FaultKind::Shutdown);
         self.run_trials(&TrialPlan { duration: SECOND, ..plan })?;
         self.wait_until_settled(30 * SECOND)?;
-        let (restarts, counters) = (self.close_window(window)?, self.take_counters()?);
+        let (restarts, counters) = (self.close_window(window)?, self.take_counters());
         self.require_at_most("restart_added_outage_ms", restarts.get_longest_outage_ms() - baseline_ms, 10.0);
         self.add_figure("restart_role_swap_count", counters.role_swaps as f64, None);
         self.require_at_most("restart_copy_count", counters.copies as f64, 0.0);
@@ -31,7 +31,7 @@ impl Fleet<'_> {
         let window = self.open_window(true);
         self.drain_server(store)?;
         let drain_time = self.wait_until_settled(180 * SECOND)?;
-        let (drain, drain_counters) = (self.close_window(window)?, self.take_counters()?);
+        let (drain, drain_counters) = (self.close_window(window)?, self.take_counters());
         self.require_at_most("drain_added_outage_ms", drain.get_longest_outage_ms() - baseline_ms, 10.0);
         self.add_figure("drain_time_s", convert_to_seconds(drain_time), None);
         self.require_at_most(
@@ -119,7 +119,7 @@ impl Fleet<'_> {
         self.lower_rate(20, "the whole run");
         self.start_load(600 * SECOND)?;
         let baseline = self.measure_for(10 * SECOND)?;
-        self.take_counters()?;
+        self.take_counters();
         let (topology, joining_count) = (&self.plan.topology, self.benchmark.joining_server_count);
         self.add_marker(format!("{joining_count} servers join"));
         let window = self.open_window(true);
@@ -135,7 +135,7 @@ impl Fleet<'_> {
         })?;
         let copy_time = self.wait_until_settled(500 * SECOND)?;
         self.add_marker("no move is pending".to_owned());
-        let (result, counters) = (self.close_window(window)?, self.take_counters()?);
+        let (result, counters) = (self.close_window(window)?, self.take_counters());
         let minimum_count =
             (3 * topology.partition_count as usize * joining_count).div_ceil(topology.server_count);
         self.require_at_most("copy_count", counters.copies as f64, 1.1 * minimum_count as f64);
@@ -148,7 +148,7 @@ impl Fleet<'_> {
             status.servers.iter().map(|server| server.replica_count),
         );
         self.run_for(self.select_by_size(30, 10) * SECOND)?;
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most("later_move_count", (counters.copies + counters.role_swaps) as f64, 0.0);
         Ok(())
     }

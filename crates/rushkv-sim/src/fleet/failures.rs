@@ -27,7 +27,7 @@ impl Fleet<'_> {
         self.start_load(60 * SECOND)?;
         let results = self.run_trials(&self.plan_trials(Victims::Primary, FaultKind::Freeze))?;
         self.require_short_failover(&results);
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most("copy_count", counters.copies as f64, 0.0);
         Ok(())
     }
@@ -43,7 +43,7 @@ impl Fleet<'_> {
         self.start_load(240 * SECOND)?;
         let results = self.run_trials(&self.plan_trials(Victims::Primary, POWER_LOSS))?;
         self.require_short_failover(&results);
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most("copy_count_after_restarts", counters.copies as f64, 0.0);
 
         self.lower_rate(20, "the permanent loss");
@@ -56,7 +56,7 @@ impl Fleet<'_> {
             configurations
                 .all(|configuration| !configuration.contains_store(store) && fleet.is_complete(configuration))
         })?;
-        let (result, counters) = (self.close_window(window)?, self.take_counters()?);
+        let (result, counters) = (self.close_window(window)?, self.take_counters());
         self.require_at_most("permanent_loss_outage_ms", result.get_longest_outage_ms(), MAX_FAILOVER_MS);
         self.add_figure("repair_time_s", convert_to_seconds(repair_time), None);
         self.require_at_most(
@@ -84,7 +84,7 @@ impl Fleet<'_> {
         self.add_marker("all managers lose power".to_owned());
         self.inject_fault(Target::Managers, POWER_LOSS, 60 * SECOND);
         let result = self.measure_for(65 * SECOND)?;
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most("outage_ms", result.get_longest_outage_ms(), 60.0);
         self.require_low_latency(&result);
         self.require_at_most("failover_count", counters.failovers as f64, 0.0);
@@ -109,7 +109,7 @@ impl Fleet<'_> {
         // The members stay down for longer than the target, so only a log replica can meet it.
         let plan = self.plan_trials(Victims::TwoMembers, POWER_LOSS);
         let results = self.run_trials(&TrialPlan { duration: 11 * SECOND, interval: SECOND, ..plan })?;
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most("outage_ms", results.lost_two_members.get_longest_outage_ms(), 1_000.0);
         self.require_at_most(
             "single_failure_outage_ms",
@@ -140,7 +140,7 @@ impl Fleet<'_> {
             let return_time = self.wait_until_settled(100 * SECOND)?;
             self.add_figure(&format!("{name}_return_time_s"), convert_to_seconds(return_time), None);
         }
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most("copy_count", counters.copies as f64, 0.0);
         Ok(())
     }
@@ -160,7 +160,7 @@ impl Fleet<'_> {
         self.run_for(68 * SECOND)?;
         self.add_marker("the zone has returned".to_owned());
         let return_time = self.wait_until_settled(100 * SECOND)?;
-        let (result, counters) = (self.close_window(window)?, self.take_counters()?);
+        let (result, counters) = (self.close_window(window)?, self.take_counters());
         self.require_at_most("later_outage_ms", result.get_longest_outage_ms(), 60.0);
         self.add_figure("return_time_s", convert_to_seconds(return_time), None);
         self.require_at_most("copy_count", counters.copies as f64, 0.0);
@@ -193,7 +193,7 @@ impl Fleet<'_> {
         self.report.notes.push(format!(
             "the longest read outage without a backup is in partition {partition} at {start_s} s"
         ));
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_at_most("copy_count", counters.copies as f64, 0.0);
         Ok(())
     }

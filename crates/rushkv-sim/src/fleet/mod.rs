@@ -371,15 +371,19 @@ impl Fleet<'_> {
     }
 
     /// Returns the reconfigurations since the previous call.
-    fn take_counters(&mut self) -> ScriptResult<Counters> {
-        let current = self.fetch_status()?.counters;
+    fn take_counters(&mut self) -> Counters {
+        // On slowed processors, a server that relays `admin status` stalls for long enough to lose its roles.
+        let cluster = &self.simulation.cluster;
+        let managers = cluster.get_managers().filter_map(|machine| cluster.get_manager(machine));
+        let current =
+            managers.max_by_key(|manager| manager.get_map().revision).expect("a manager runs").get_counters();
         let previous = std::mem::replace(&mut self.counters, current);
-        Ok(Counters {
+        Counters {
             evictions: current.evictions - previous.evictions,
             failovers: current.failovers - previous.failovers,
             role_swaps: current.role_swaps - previous.role_swaps,
             copies: current.copies - previous.copies,
-        })
+        }
     }
 
     fn inject_fault(&mut self, target: Target, kind: FaultKind, duration: Time) {

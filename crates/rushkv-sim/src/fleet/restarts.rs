@@ -37,7 +37,7 @@ impl Fleet<'_> {
     fn start_restart_load(&mut self) -> ScriptResult<WindowId> {
         self.start_load(45 * SECOND)?;
         self.run_for(3 * SECOND)?;
-        self.take_counters()?;
+        self.take_counters();
         Ok(self.open_window(true))
     }
 
@@ -47,7 +47,7 @@ impl Fleet<'_> {
     }
 
     fn require_restart_outage(&mut self, window: WindowId, limit_ms: f64) -> ScriptResult {
-        let (summary, counters) = (self.close_window(window)?.summary, self.take_counters()?);
+        let (summary, counters) = (self.close_window(window)?.summary, self.take_counters());
         self.require_at_most("read_outage_ms", summary.reads.longest_outage.duration_ms, limit_ms);
         self.require_at_most("write_outage_ms", summary.writes.longest_outage.duration_ms, limit_ms);
         self.add_figure("failover_count", counters.failovers as f64, None);

@@ -21,7 +21,7 @@ impl Fleet<'_> {
     fn run_without_faults(&mut self, duration: Time) -> ScriptResult {
         self.start_load(duration)?;
         let result = self.measure_for(duration)?;
-        let counters = self.take_counters()?;
+        let counters = self.take_counters();
         self.require_low_latency(&result);
         self.require_at_most("failover_count", counters.failovers as f64, 0.0);
         self.add_figure("eviction_count", counters.evictions as f64, None);
@@ -44,7 +44,7 @@ impl Fleet<'_> {
         self.set_rate(peak_rate / 2);
         self.run_for(SECOND)?;
         let baseline = self.measure_for(2 * SECOND)?.summary;
-        self.take_counters()?;
+        self.take_counters();
         self.add_figure("peak_ops_per_s", peak_rate as f64, None);
 
         let goodput =
@@ -77,7 +77,7 @@ impl Fleet<'_> {
         self.get_load().end_window(window, now);
         self.run_for(2 * SECOND)?;
         let recovery = self.measure_for(2 * SECOND)?.summary;
-        let (overload, counters) = (self.close_window(window)?.summary, self.take_counters()?);
+        let (overload, counters) = (self.close_window(window)?.summary, self.take_counters());
         let goodput = overload.achieved_ops_per_s;
         self.require_at_least(&format!("{prefix}goodput_to_peak_ratio"), goodput / peak_rate as f64, 0.8);
         // One eviction of one server from all its partitions is not a storm.
