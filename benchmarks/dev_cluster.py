@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any, Self
 
 # `rushkv dev` uses one run of ports at each of these offsets from its base port.
-PORT_OFFSETS = (0, 300, 600, 900, 909)
+PORT_OFFSETS = (0, 150, 300, 600, 900, 909)
 # The limit on waits for conditions that a correct cluster reaches, however loaded the machine is.
 TIMEOUT_SECONDS = 90
 EXIT_TIMEOUT_SECONDS = 60

@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from redis.backoff import ConstantBackoff
-from redis.cluster import ClusterNode, RedisCluster
+from redis.cluster import ClusterNode, LoadBalancingStrategy, RedisCluster
 from redis.exceptions import RedisClusterException, RedisError
 from redis.retry import Retry
 
@@ -22,6 +22,7 @@ client = RedisCluster(
     socket_timeout=1,
     socket_connect_timeout=1,
     retry=Retry(ConstantBackoff(0.1), 10),
+    load_balancing_strategy=LoadBalancingStrategy.ROUND_ROBIN if "replicas" in sys.argv[3:] else None,
 )
 
 client.hset("{py}:profile", mapping={"name": "Ada"})
@@ -50,6 +51,8 @@ for line in sys.stdin:
             print(first_key := next(scan), flush=True)
         elif line == "scan finish\n":
             print(len({first_key, *scan}), flush=True)
+        elif key == "get":
+            print(client.get(request_id), flush=True)
         else:
             print(client.execute_command("RKV.ONCE", key, request_id, "INCR", key), flush=True)
     except (RedisError, RedisClusterException) as error:

@@ -3,10 +3,12 @@
 Each library has a program whose arguments are the servers' addresses and a credentials directory. It checks
 the common commands, and prints `ready`. Then, for each input line `KEY REQUEST_ID`, it increments the key
 through RKV.ONCE, and prints the new value or `error MESSAGE`. The line `scan start` starts the library's
-listing of all keys, and `scan finish` completes it and prints the number of distinct keys.
+listing of all keys, and `scan finish` completes it and prints the number of distinct keys. The line `get KEY`
+prints a value. With the third argument `replicas`, the library also reads from replicas.
 """
 
 import contextlib
+import functools
 import json
 import operator
 import os
@@ -22,7 +24,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from dev_cluster import DevCluster, Node, wait_until
+from dev_cluster import DevCluster, Node, fetch_metrics, wait_until
 from redis import Redis
 
 PROGRAMS = {
@@ -34,6 +36,12 @@ PROGRAMS = {
 REQUEST_INTERVAL_SECONDS = 0.002
 
 
+def execute_request(process: "subprocess.Popen[str]", line: str) -> str:
+    assert process.stdin is not None and process.stdout is not None
+    print(line, file=process.stdin, flush=True)
+    return str(process.stdout.readline().strip())
+
+
 @dataclass
 class Load:
     """The results of one program that increments its keys in turn."""
@@ -41,18 +49,19 @@ class Load:
     name: str
     process: "subprocess.Popen[str]"
     keys: list[str]
+    uses_replicas: bool
     completed_count: int = 0
     longest_seconds: float = 0
     errors: list[str] = field(default_factory=list)
 
     def run_requests(self, is_stopped: threading.Event) -> None:
-        """Repeats each request until it succeeds. Every increment must take effect exactly once."""
-        assert self.process.stdin is not None and self.process.stdout is not None
+        """Repeats each request until it succeeds. Every increment must take effect exactly once, and a read must show it."""
         started_at = time.monotonic()
         while not is_stopped.wait(REQUEST_INTERVAL_SECONDS):
             previous_value, key_index = divmod(self.completed_count, len(self.keys))
-            print(self.keys[key_index], previous_value, file=self.process.stdin, flush=True)
-            reply = self.process.stdout.readline().strip()
+            reply = execute_request(self.process, f"{self.keys[key_index]} {previous_value}")
+            if self.uses_replicas and reply == str(previous_value + 1):
+                reply = execute_request(self.process, f"get {self.keys[key_index]}")
             if reply.startswith("error"):
                 self.errors.append(reply)
                 continue
@@ -66,9 +75,11 @@ class StockClientTest(unittest.TestCase):
     def setUp(self) -> None:
         self.cluster = self.enterContext(DevCluster(server_count=4, is_secure=True))
         self.credentials = self.cluster.secrets / "clients/default"
+        self.uses_replicas = False
 
     def start_program(self, name: str) -> "subprocess.Popen[str]":
         command = [*PROGRAMS[name], self.cluster.address, str(self.credentials)]
+        command += ["replicas"] if self.uses_replicas else []
         process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.enterContext(process)
         self.addCleanup(process.kill)
@@ -80,7 +91,12 @@ class StockClientTest(unittest.TestCase):
     def run_loads(self, hash_keys: list[str]) -> Iterator[Callable[[], None]]:
         """Runs every program on `hash_keys`. Yields a function that waits for progress of each."""
         self.loads = [
-            Load(name, self.start_program(name), [f"{{{hash_key}}}:{name}" for hash_key in hash_keys])
+            Load(
+                name,
+                self.start_program(name),
+                [f"{{{hash_key}}}:{name}" for hash_key in hash_keys],
+                self.uses_replicas,
+            )
             for name in PROGRAMS
         ]
         is_stopped = threading.Event()
@@ -126,6 +142,25 @@ class StockClientTest(unittest.TestCase):
 
     def test_frozen_primary(self) -> None:
         self.check_failover(Node.keep_frozen)
+
+    def wait_for_backup_read(self, load: Load) -> None:
+        def count_backup_reads() -> float:
+            return fetch_metrics(self.cluster.servers)["backup_reads_total"]
+
+        def has_read_at_backup() -> bool:
+            initial_count = count_backup_reads()
+            for _ in range(10):
+                execute_request(load.process, f"get {load.keys[0]}")
+            return count_backup_reads() > initial_count
+
+        wait_until(has_read_at_backup, f"a read of {load.name} at a backup")
+
+    def test_reads_from_replicas_through_a_failover(self) -> None:
+        self.uses_replicas = True
+        self.check_failover(Node.keep_frozen)
+        for load in self.loads:
+            self.wait_for_backup_read(load)
+        self.check_scans({load.name: load.process for load in self.loads}, lambda: None)
 
     def test_rolling_restart(self) -> None:
         with self.run_loads([f"user{index}" for index in range(32)]) as wait_for_progress:
@@ -197,11 +232,7 @@ class LateWriteTest(unittest.TestCase):
             subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         )
 
-        def execute_line(line: str) -> str:
-            assert process.stdout is not None
-            print(line, file=process.stdin, flush=True)
-            return process.stdout.readline().strip()
-
+        execute_line = functools.partial(execute_request, process)
         self.assertEqual(execute_line("GET session"), "null")
         with cluster.fetch_primary("session").keep_frozen():
             wait_until(lambda: execute_line("SET session token") == "OK", "a successful SET")

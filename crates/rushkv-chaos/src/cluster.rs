@@ -18,7 +18,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// `rushkv dev` uses one run of ports at each of these offsets from its base port.
-const PORT_OFFSETS: [u16; 5] = [0, 300, 600, 900, 909];
+const PORT_OFFSETS: [u16; 6] = [0, 150, 300, 600, 900, 909];
 /// A cluster holds this port for its lifetime, so that no other cluster takes the ports of a dead node.
 const GUARD_PORT_OFFSET: u16 = 999;
 

@@ -71,7 +71,7 @@ impl Client {
 }
 
 pub(crate) struct Clients {
-    pub listener: Option<Listener>,
+    pub listeners: Vec<Listener>,
     registry: Registry,
     security: Arc<Security>,
     max_clients: usize,
@@ -83,13 +83,13 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn new(
-        listener: Option<Listener>,
+        listeners: Vec<Listener>,
         registry: Registry,
         security: Arc<Security>,
         max_clients: usize,
     ) -> Self {
         Self {
-            listener,
+            listeners,
             registry,
             security,
             max_clients,
@@ -112,13 +112,14 @@ impl Clients {
         if !self.ready_queue.is_empty() {
             return Instant::ZERO;
         }
-        let accept_deadline = self.listener.as_ref().map_or(Instant::NEVER, |listener| listener.ready_at);
+        let accept_deadline =
+            self.listeners.iter().map(|listener| listener.ready_at).fold(Instant::NEVER, Instant::min);
         self.linger_deadlines.first().map_or(Instant::NEVER, |&(deadline, _)| deadline).min(accept_deadline)
     }
 
     /// Accepts one connection. Returns `None` if none is waiting or it was refused.
     pub fn accept_client(&mut self, counters: &mut Counters) -> Option<(ConnectionId, String)> {
-        let (mut socket, address) = self.listener.as_mut()?.accept_connection()?;
+        let (mut socket, address) = self.listeners.iter_mut().find_map(Listener::accept_connection)?;
         if self.clients.len() >= self.max_clients {
             counters.count_event("runtime_client_refused");
             socket.write_all(CLIENT_LIMIT_REPLY).ok();

@@ -50,7 +50,7 @@ pub struct DriverSettings {
     /// The address by which other nodes know this node.
     pub peer_address: String,
     /// The socket for clients, if the node serves any.
-    pub client_listener: Option<TcpListener>,
+    pub client_listeners: Vec<TcpListener>,
     /// The largest number of client connections.
     pub max_clients: usize,
     /// The peer secret and the TLS configuration.
@@ -216,8 +216,7 @@ impl Driver {
         }
         let security = Arc::new(settings.security);
         let peer_listener = Listener::register(settings.peer_listener, registry, Source::PeerListener)?;
-        let client_listener = settings
-            .client_listener
+        let client_listeners = (settings.client_listeners.into_iter())
             .map(|socket| Listener::register(socket, registry, Source::ClientListener));
         let ring = settings
             .uses_io_uring
@@ -231,7 +230,7 @@ impl Driver {
                 mailbox.clone(),
             ),
             clients: Clients::new(
-                client_listener.transpose()?,
+                client_listeners.collect::<Result<_, _>>()?,
                 registry.try_clone()?,
                 security,
                 settings.max_clients,
@@ -329,7 +328,7 @@ impl Driver {
                 Source::Mailbox => {}
                 Source::PeerListener => peers.listener.ready_at = Instant::ZERO,
                 Source::ClientListener => {
-                    clients.listener.iter_mut().for_each(|listener| listener.ready_at = Instant::ZERO)
+                    clients.listeners.iter_mut().for_each(|listener| listener.ready_at = Instant::ZERO)
                 }
                 Source::Peer(id) => peers.record_event(id, event),
                 Source::Client(id) => clients.record_event(id, event),

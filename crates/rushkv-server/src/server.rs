@@ -114,7 +114,7 @@ impl Server {
             waiting: WaitingRequests::new(random.draw_u64()),
             long_queue_idle_times: BTreeMap::new(),
             uncommitted: UncommittedReplies::new(random.draw_u64()),
-            topology: Topology::default(),
+            topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
             promoted_partitions: BTreeSet::new(),
             admin_requests: create_hash_map(random.draw_u64()),

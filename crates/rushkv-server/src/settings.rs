@@ -1,5 +1,7 @@
 //! Timeouts and memory limits of a server.
 
+use std::num::NonZero;
+
 use rushkv_replication::ReplicationSettings;
 use rushkv_resp::limits::MAX_REQUEST_BYTES;
 use rushkv_store::StoreSettings;
@@ -23,6 +25,8 @@ pub struct ServerSettings {
     pub users: Vec<User>,
     /// The process id that INFO reports.
     pub process_id: u32,
+    /// If present, every server also listens this far above its client port, and CLUSTER SLOTS lists backups there.
+    pub replica_port_offset: Option<NonZero<u16>>,
     /// The number of client connections above which new ones are refused.
     pub max_connections: usize,
     /// The memory of all connections together. Above it, the connection that holds the most is closed.
@@ -59,6 +63,7 @@ impl ServerSettings {
             store: StoreSettings::default(),
             users: Vec::new(),
             process_id: 0,
+            replica_port_offset: None,
             max_connections: 32_768,
             client_buffer_bytes: 256 << 20,
             connection_output_bytes: 1 << 20,

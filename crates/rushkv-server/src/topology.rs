@@ -1,19 +1,21 @@
 //! The topology replies of the CLUSTER command.
 //!
-//! Replies list primaries only, because Redis Cluster gives each node one role and stock clients misroute
-//! scans when a node is both. Many clients reload the whole topology after each `MOVED`, so the encoded
-//! replies are cached until a primary or an address changes. Evictions and admissions keep the cache.
+//! Redis Cluster gives each node one role, and stock clients misroute scans when a node has both. So a backup is
+//! listed only as a second node, at its server's *replica port*, and only in `CLUSTER SLOTS`: the other replies cannot
+//! express that it follows several primaries. Many clients reload the whole topology after each `MOVED`, so each encoded
+//! reply is cached until a member or an address in it may have changed.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::num::NonZero;
 use std::ops::Range;
 
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::control::ClusterHealth;
 use rushkv_types::frame::take_value;
 use rushkv_types::{
-    ClusterId, ClusterMap, Duration, Epoch, Instant, PartitionId, SLOT_COUNT, Slot, StoreId, StoreInfo,
-    get_slot_range,
+    ClusterId, ClusterMap, Configuration, Duration, Epoch, Instant, Member, PartitionId, SLOT_COUNT, Slot,
+    StoreId, StoreInfo, get_slot_range,
 };
 
 /// A manager repeats its report every 2 s.
@@ -33,6 +35,7 @@ pub(crate) enum TopologyReply {
 /// The routing-relevant part of the cluster map, and the replies encoded from it.
 #[derive(Default)]
 pub(crate) struct Topology {
+    replica_port_offset: Option<NonZero<u16>>,
     map_revision: u64,
     /// The `primary_epoch` of each partition.
     route_epochs: Vec<Epoch>,
@@ -46,6 +49,10 @@ pub(crate) struct Topology {
 }
 
 impl Topology {
+    pub(crate) fn new(replica_port_offset: Option<NonZero<u16>>) -> Self {
+        Self { replica_port_offset, ..Self::default() }
+    }
+
     /// Catches up with `map`, and returns the partitions whose route changed.
     pub(crate) fn update_routes(&mut self, map: &ClusterMap) -> Vec<PartitionId> {
         if map.revision == self.map_revision {
@@ -76,6 +83,8 @@ impl Topology {
         }
         if has_store_change || !changed_partitions.is_empty() {
             self.replies.clear();
+        } else if self.replica_port_offset.is_some() {
+            self.replies.retain(|&(kind, _), _| kind != TopologyReply::Slots);
         }
         changed_partitions
     }
@@ -117,7 +126,7 @@ impl Topology {
             let mut reply = Vec::new();
             let writer = &mut ReplyWriter::new(&mut reply, protocol);
             match kind {
-                TopologyReply::Slots => write_slots(writer, map),
+                TopologyReply::Slots => write_slots(writer, map, self.replica_port_offset),
                 TopologyReply::Shards => write_shards(writer, map, is_down),
                 TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store, is_down)),
                 TopologyReply::Info => writer
@@ -132,7 +141,11 @@ impl Topology {
 
 /// Returns the 40-digit node id of `store`.
 pub(crate) fn format_node_id(store: StoreId) -> String {
-    format!("{store}{:024}", 0)
+    format_role_id(store, false)
+}
+
+fn format_role_id(store: StoreId, is_replica: bool) -> String {
+    format!("{store}{:024}", u8::from(is_replica))
 }
 
 /// Splits `address` into a host without IPv6 brackets and a port.
@@ -146,14 +159,17 @@ fn iter_stores(map: &ClusterMap) -> impl Iterator<Item = (StoreId, &StoreInfo)> 
     stores.map(|(&store, record)| (store, &record.info))
 }
 
-/// Returns the maximal slot ranges that have one primary, in slot order.
-fn collect_slot_ranges(map: &ClusterMap) -> Vec<(StoreId, Range<Slot>)> {
-    let mut ranges: Vec<(StoreId, Range<Slot>)> = Vec::new();
-    for (partition, configuration) in map.partitions.iter().enumerate() {
-        let slots = get_slot_range(PartitionId::from_index(partition), map.get_partition_count());
+/// Returns the maximal slot ranges whose configurations have equal results of `get_owner`, in slot order.
+fn collect_slot_ranges<T: PartialEq>(
+    map: &ClusterMap,
+    get_owner: impl Fn(&Configuration) -> T,
+) -> Vec<(T, Range<Slot>)> {
+    let mut ranges: Vec<(T, Range<Slot>)> = Vec::new();
+    for (partition, configuration) in map.iter_configurations() {
+        let (owner, slots) = (get_owner(configuration), get_slot_range(partition, map.get_partition_count()));
         match ranges.last_mut() {
-            Some((store, range)) if *store == configuration.primary.store => range.end = slots.end,
-            _ => ranges.push((configuration.primary.store, slots)),
+            Some((last_owner, range)) if *last_owner == owner => range.end = slots.end,
+            _ => ranges.push((owner, slots)),
         }
     }
     ranges
@@ -162,7 +178,7 @@ fn collect_slot_ranges(map: &ClusterMap) -> Vec<(StoreId, Range<Slot>)> {
 /// Returns the slot ranges of each live store, and of each store that is gone but still a primary.
 fn group_slot_ranges(map: &ClusterMap) -> BTreeMap<StoreId, Vec<Range<Slot>>> {
     let mut groups: BTreeMap<_, Vec<_>> = iter_stores(map).map(|(store, _)| (store, Vec::new())).collect();
-    for (store, range) in collect_slot_ranges(map) {
+    for (store, range) in collect_slot_ranges(map, |configuration| configuration.primary.store) {
         groups.entry(store).or_default().push(range);
     }
     groups
@@ -172,19 +188,29 @@ fn get_endpoint(map: &ClusterMap, store: StoreId) -> (&str, u64) {
     split_address(map.stores.get(&store).map_or("", |record| &record.info.client_address))
 }
 
-fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap) {
-    let ranges = collect_slot_ranges(map);
+fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap, replica_port_offset: Option<NonZero<u16>>) {
+    let ranges = collect_slot_ranges(map, |configuration| {
+        let is_listed = |&member: &Member| {
+            replica_port_offset.is_some() && member != configuration.primary && map.is_current(member)
+        };
+        let backups = configuration.iter_full_members().filter(is_listed);
+        let members = std::iter::once(configuration.primary).chain(backups);
+        members.map(|member| member.store).collect::<Vec<_>>()
+    });
     writer.write_array_header(ranges.len());
-    for (store, range) in ranges {
-        let (host, port) = get_endpoint(map, store);
-        writer.write_array_header(3);
+    for (stores, range) in ranges {
+        writer.write_array_header(2 + stores.len());
         writer.write_unsigned(range.start.into());
         writer.write_unsigned((range.end - 1).into());
-        writer.write_array_header(4);
-        writer.write_bulk(host);
-        writer.write_unsigned(port);
-        writer.write_bulk(format_node_id(store));
-        writer.write_map_header(0);
+        for (index, store) in stores.into_iter().enumerate() {
+            let (host, port) = get_endpoint(map, store);
+            let offset = replica_port_offset.filter(|_| index > 0);
+            writer.write_array_header(4);
+            writer.write_bulk(host);
+            writer.write_unsigned(port + offset.map_or(0, |offset| offset.get().into()));
+            writer.write_bulk(format_role_id(store, offset.is_some()));
+            writer.write_map_header(0);
+        }
     }
 }
 
@@ -204,8 +230,15 @@ fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap, is_down: impl Fn
         writer.write_array_header(1);
         let node_id = format_node_id(store);
         let health = if is_down(store) { "fail" } else { "online" };
-        let text_fields =
-            [("id", &*node_id), ("ip", host), ("endpoint", host), ("role", "master"), ("health", health)];
+        let zone = map.stores.get(&store).map_or("", |record| &record.info.zone);
+        let text_fields = [
+            ("id", &*node_id),
+            ("ip", host),
+            ("endpoint", host),
+            ("role", "master"),
+            ("health", health),
+            ("availability-zone", zone),
+        ];
         let integer_fields = [("port", port), ("replication-offset", 0)];
         writer.write_map_header(text_fields.len() + integer_fields.len());
         for (name, value) in text_fields {
@@ -260,7 +293,8 @@ fn format_info(map: &ClusterMap, failed_slot_count: u32) -> String {
 
 #[cfg(test)]
 mod tests {
-    use rushkv_types::{Configuration, EntryId, Member, StoreRecord, StoreState};
+    use rushkv_resp::{Reply, parse_reply};
+    use rushkv_types::{EntryId, StoreRecord, StoreState};
 
     use super::*;
 
@@ -305,6 +339,29 @@ mod tests {
             0000000000000002000000000000000000000000 ::1:7002@7302 myself,master - 0 0 0 connected 8192-12287\n\
             0000000000000003000000000000000000000000 ::1:7003@7303 master - 0 0 0 connected\n";
         assert_eq!(format_nodes(&create_map(&[1, 1, 2, 1]), StoreId(2), |_| false), expected);
+    }
+
+    #[test]
+    fn slots_list_full_backups_at_their_replica_ports() {
+        let (mut map, mut topology) = (create_map(&[1, 1, 2, 2]), Topology::new(NonZero::new(100)));
+        let mut list_ports = |map: &ClusterMap| {
+            let mut bytes = Vec::new();
+            topology.update_routes(map);
+            topology.write_reply(
+                &mut ReplyWriter::new(&mut bytes, Protocol::Resp2),
+                TopologyReply::Slots,
+                map,
+                StoreId(1),
+            );
+            let (reply, _) = parse_reply(&bytes).unwrap().unwrap();
+            let get_port = |node: &Reply<'_>| node.as_array().unwrap()[1].as_integer().unwrap();
+            let get_ports = |range: &Reply<'_>| range.as_array().unwrap()[2..].iter().map(get_port).collect();
+            reply.as_array().unwrap().iter().map(get_ports).collect::<Vec<Vec<_>>>()
+        };
+        assert_eq!(list_ports(&map), [[7001, 7103], [7002, 7103]]);
+        (map.revision, map.partitions[3].log_replicas) = (2, vec![StoreId(3)]);
+        map.partitions[0].backups.push(create_member(2));
+        assert_eq!(list_ports(&map), [&[7001, 7103, 7102][..], &[7001, 7103], &[7002, 7103], &[7002]]);
     }
 
     #[test]

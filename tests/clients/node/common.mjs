@@ -7,13 +7,14 @@ import { createInterface } from 'node:readline';
 const readCredential = (name) => readFileSync(join(process.argv[3], name), 'utf8').trim();
 
 export const [username, password, ca] = ['username', 'password', 'ca.pem'].map(readCredential);
+export const usesReplicas = process.argv[4] === 'replicas';
 export const seeds = process.argv[2].split(',').map((address) => {
   const [host, port] = address.split(':');
   return { host, port: Number(port) };
 });
 
 // `scanPages` returns an async iterator over arrays of keys.
-export async function serveRequests(incrementOnce, scanPages) {
+export async function serveRequests(client, incrementOnce, scanPages) {
   let pages, firstPage;
   const executeRequest = async (line) => {
     if (line === 'scan start') {
@@ -21,6 +22,7 @@ export async function serveRequests(incrementOnce, scanPages) {
       firstPage = (await pages.next()).value;
       return firstPage.length;
     }
+    if (line.startsWith('get ')) return client.get(line.slice(4));
     if (line !== 'scan finish') return incrementOnce(...line.split(' '));
     const keys = new Set(firstPage);
     for await (const page of pages) page.forEach((key) => keys.add(key));

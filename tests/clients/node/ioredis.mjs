@@ -1,11 +1,12 @@
 import assert from 'node:assert/strict';
 import { Cluster } from 'ioredis';
-import { ca, password, seeds, serveRequests, username } from './common.mjs';
+import { ca, password, seeds, serveRequests, username, usesReplicas } from './common.mjs';
 
 const client = new Cluster(seeds, {
   redisOptions: { username, password, tls: { ca }, socketTimeout: 1000, connectTimeout: 1000 },
   slotsRefreshInterval: 1000,
   slotsRefreshTimeout: 500,
+  scaleReads: usesReplicas ? 'all' : 'master',
 });
 client.on('error', () => {});
 
@@ -24,4 +25,4 @@ async function* scanPages() {
   for (const node of client.nodes('master')) yield* node.scanStream();
 }
 
-await serveRequests((key, requestId) => client.call('RKV.ONCE', key, requestId, 'INCR', key), scanPages);
+await serveRequests(client, (key, requestId) => client.call('RKV.ONCE', key, requestId, 'INCR', key), scanPages);

@@ -1,10 +1,11 @@
 import assert from 'node:assert/strict';
 import { createCluster } from 'redis';
-import { ca, password, seeds, serveRequests, username } from './common.mjs';
+import { ca, password, seeds, serveRequests, username, usesReplicas } from './common.mjs';
 
 const client = createCluster({
   rootNodes: seeds.map((socket) => ({ socket })),
   topologyRefreshOnReconnectionAttemptStrategy: 200,
+  useReplicas: usesReplicas,
   defaults: {
     username,
     password,
@@ -31,4 +32,4 @@ for (const master of client.masters) {
 assert.deepEqual(new Set(scannedKeys), new Set(keys));
 
 const incrementOnce = (key, requestId) => client.sendCommand(key, false, ['RKV.ONCE', key, requestId, 'INCR', key]);
-await serveRequests(incrementOnce, () => client.scanIterator());
+await serveRequests(client, incrementOnce, () => client.scanIterator());

@@ -104,7 +104,7 @@ impl RunningNode {
         let settings = DriverSettings {
             peer_listener,
             peer_address: peer_address.clone(),
-            client_listener: Some(client_listener),
+            client_listeners: vec![client_listener],
             max_clients: 2,
             security,
             fault_file: Some(fault_file.clone()),

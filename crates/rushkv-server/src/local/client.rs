@@ -126,19 +126,30 @@ pub(super) fn run_hello(server: &mut Server, call: &mut Invocation<'_>) -> Comma
         connection.description.name = name;
     }
     (connection.protocol, call.writer.protocol) = (protocol, protocol);
-    write_hello_reply(&mut call.writer, call.connection, "cluster");
+    write_hello_reply(
+        &mut call.writer,
+        call.connection,
+        "cluster",
+        Some(&server.settings.replication.info.zone),
+    );
     Ok(())
 }
 
 /// Writes the reply to `HELLO`. `mode` is `cluster` or `standalone`.
-pub fn write_hello_reply(writer: &mut ReplyWriter<'_>, connection: ConnectionId, mode: &str) {
-    writer.write_map_header(7);
+pub fn write_hello_reply(
+    writer: &mut ReplyWriter<'_>,
+    connection: ConnectionId,
+    mode: &str,
+    zone: Option<&str>,
+) {
+    writer.write_map_header(7 + usize::from(zone.is_some()));
     ["server", "rushkv", "version", REDIS_VERSION, "proto"].iter().for_each(|text| writer.write_bulk(text));
     writer.write_unsigned(if writer.is_resp3() { 3 } else { 2 });
     writer.write_bulk("id");
     writer.write_unsigned(connection);
     ["mode", mode, "role", "master", "modules"].iter().for_each(|text| writer.write_bulk(text));
     writer.write_array_header(0);
+    zone.into_iter().flat_map(|zone| ["availability_zone", zone]).for_each(|text| writer.write_bulk(text));
 }
 
 fn parse_name(subject: &str, name: &[u8]) -> CommandResult<String> {
@@ -198,12 +209,13 @@ fn format_clients(server: &Server, is_selected: impl Fn(ConnectionId) -> bool) -
     for (id, connection @ Connection { description, .. }) in connections {
         let _ = writeln!(
             text,
-            "id={id} addr={} name={} age={} idle={} flags=N db=0 qbuf={} omem={} tot-mem={} user={} resp={} \
+            "id={id} addr={} name={} age={} idle={} flags={} db=0 qbuf={} omem={} tot-mem={} user={} resp={} \
              lib-name={} lib-ver={} native={} parked={}",
             description.address,
             description.name,
             (server.now - description.connected_at).as_secs(),
             (server.now - description.last_input_at).as_secs(),
+            if connection.is_read_only { 'r' } else { 'N' },
             connection.input.len(),
             connection.get_reply_bytes(),
             connection.get_memory_bytes(),

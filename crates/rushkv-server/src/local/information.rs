@@ -50,6 +50,7 @@ fn list_sections(server: &Server, statistics: &ServerStatistics) -> [(&'static s
         "process_id": settings.process_id,
         "run_id": format!("{}{:024x}", member.store, member.incarnation),
         "tcp_port": split_address(&settings.replication.info.client_address).1,
+        "availability_zone": settings.replication.info.zone,
         "uptime_in_seconds": server.started_at.map_or(0, |start| (server.now - start).as_secs()),
     };
     let client_fields = list_fields! {
@@ -102,6 +103,7 @@ pub(super) fn run_config(server: &mut Server, call: &mut Invocation<'_>) -> Comm
     let mut parameters = list_fields! {
         "appendfsync": "always",
         "appendonly": "yes",
+        "availability-zone": server.settings.replication.info.zone,
         "cluster-enabled": "yes",
         "databases": 1,
         "maxclients": server.settings.max_connections,

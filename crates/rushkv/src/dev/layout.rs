@@ -12,6 +12,8 @@ use crate::credentials::get_node_directory;
 
 /// Each kind of port has a range of this size, unless there are more servers.
 const PORT_RANGE_SIZE: u32 = 300;
+/// The replica ports are the upper half of the clients' range, if it is free.
+const REPLICA_PORT_OFFSET: u32 = PORT_RANGE_SIZE / 2;
 const MAX_MANAGERS: u32 = 9;
 pub(super) const DEFAULT_BASE_PORT: u32 = 7000;
 const LAYOUT_FILE: &str = "layout.json";
@@ -155,6 +157,11 @@ impl Layout {
             extra_options = &options.server_options;
             node.add_option("peer-listen", node.peer_address.clone());
             node.add_option("host", node.name.clone());
+            let has_replica_port =
+                extra_options.iter().any(|option| option.starts_with("replica-port-offset"));
+            if self.server_count <= REPLICA_PORT_OFFSET && !has_replica_port {
+                node.add_option("replica-port-offset", REPLICA_PORT_OFFSET);
+            }
             if let Some(memory) = options.memory {
                 node.add_option("memory", memory);
             }

@@ -168,7 +168,10 @@ impl<'a> NodeProcess<'a> {
         let driver_settings = DriverSettings {
             peer_listener: bind_listener(peers.socket_address)?,
             peer_address: peers.advertised.clone(),
-            client_listener: clients.map(|endpoint| bind_listener(endpoint.socket_address)).transpose()?,
+            client_listeners: clients
+                .iter()
+                .map(|endpoint| bind_listener(endpoint.socket_address))
+                .collect::<Result<_, _>>()?,
             max_clients: rushkv_runtime::compute_max_clients(file_limit),
             security,
             fault_file: options.fault_file.clone(),

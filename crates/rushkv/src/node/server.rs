@@ -9,8 +9,8 @@ use rushkv_replication::{
     CopyPacing, DAMAGED_MARKER, MAX_LEASE, Quarantine, ReplicationSettings, has_marker, mark_damage,
 };
 use rushkv_runtime::{
-    AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine, SpaceMonitor, check_io_uring,
-    enable_idle_priority,
+    AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine, SpaceMonitor, bind_listener,
+    check_io_uring, enable_idle_priority,
 };
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
@@ -37,6 +37,12 @@ pub struct ServerOptions {
     /// The address to which clients are redirected, if it differs from --listen.
     #[arg(long, value_name = "ADDR", value_parser = parse_address)]
     advertise: Option<String>,
+    /// Also listen on the client port plus N, and list backups at that port in CLUSTER SLOTS, so that Redis clients can
+    /// read from them. All servers need the same value.
+    // It is off by default, because some clients connect to every listed port, and only the operator can open it. See
+    // `journal/stock-backup-reads.md`.
+    #[arg(long, value_name = "N")]
+    replica_port_offset: Option<NonZero<u16>>,
     /// The address that other nodes use, if it differs from --peer-listen.
     #[arg(long, value_name = "ADDR", value_parser = parse_address)]
     peer_advertise: Option<String>,
@@ -176,9 +182,17 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     };
     settings.process_id = std::process::id();
     settings.users = options.node.credentials.as_deref().map(read_users).transpose()?.unwrap_or_default();
+    settings.replica_port_offset = options.replica_port_offset;
     options.tuning.apply_options(&mut settings)?;
 
     let mut process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
+    if let Some(offset) = options.replica_port_offset {
+        let (ip, port) = (clients.socket_address.ip(), clients.socket_address.port());
+        let replica_port = (port.checked_add(offset.get())).with_context(|| {
+            format!("replica-port-offset {offset} plus the client port {port} exceeds 65535")
+        })?;
+        process.driver_settings.client_listeners.push(bind_listener((ip, replica_port).into())?);
+    }
     process.driver_settings.loop_cpu = loop_cpu;
     process.driver_settings.uses_io_uring = options.tuning.select_io_uring();
     if let Err(error) = enable_idle_priority() {

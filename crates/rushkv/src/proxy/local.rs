@@ -48,7 +48,7 @@ impl Session {
         name.map(|name| self.set_name(name)).transpose()?;
         (self.client, self.protocol) = (Some(client), protocol);
         let id = self.id;
-        write_hello_reply(&mut self.create_writer(), id, "standalone");
+        write_hello_reply(&mut self.create_writer(), id, "standalone", None);
         Ok(())
     }
 

@@ -7,20 +7,20 @@ use std::time::Duration;
 
 use redis::cluster::ClusterClient;
 use redis::cluster_async::ClusterConnection;
+use redis::cluster_read_routing::RandomReplicaStrategy;
 use redis::{AsyncCommands, RedisResult, TlsCertificates};
 
-fn create_client(addresses: &str, credentials: &Path) -> Result<ClusterClient, Box<dyn Error>> {
+fn create_client(addresses: &str, credentials: &Path, uses_replicas: bool) -> Result<ClusterClient, Box<dyn Error>> {
     let read_file = |name| std::fs::read_to_string(credentials.join(name)).map(|text| text.trim().to_owned());
-    let client = ClusterClient::builder(addresses.split(',').map(|address| format!("rediss://{address}")))
+    let builder = ClusterClient::builder(addresses.split(',').map(|address| format!("rediss://{address}")))
         .username(read_file("username")?)
         .password(read_file("password")?)
         .certs(TlsCertificates { client_tls: None, root_cert: Some(read_file("ca.pem")?.into_bytes()) })
         .connection_timeout(Duration::from_secs(1))
         .response_timeout(Duration::from_secs(1))
         .min_retry_wait(50)
-        .max_retry_wait(200)
-        .build()?;
-    Ok(client)
+        .max_retry_wait(200);
+    Ok(if uses_replicas { builder.read_routing_strategy(RandomReplicaStrategy) } else { builder }.build()?)
 }
 
 async fn check_commands(connection: &mut ClusterConnection) -> RedisResult<()> {
@@ -43,7 +43,7 @@ async fn check_commands(connection: &mut ClusterConnection) -> RedisResult<()> {
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().collect();
-    let client = create_client(&arguments[1], arguments[2].as_ref())?;
+    let client = create_client(&arguments[1], arguments[2].as_ref(), arguments.len() > 3)?;
     let mut connection = client.get_async_connection().await?;
     check_commands(&mut connection).await?;
     println!("ready");
@@ -55,8 +55,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
             continue;
         }
         let (key, request_id) = line.split_once(' ').ok_or("expected a key and a request id")?;
-        let mut command = redis::cmd("RKV.ONCE");
-        match command.arg(&[key, request_id, "INCR", key]).query_async::<i64>(&mut connection).await {
+        let command = match key {
+            "get" => redis::Cmd::get(request_id),
+            _ => redis::cmd("RKV.ONCE").arg(&[key, request_id, "INCR", key]).clone(),
+        };
+        match command.query_async::<i64>(&mut connection).await {
             Ok(count) => println!("{count}"),
             Err(error) => {
                 println!("error {error}");
