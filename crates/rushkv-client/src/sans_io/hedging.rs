@@ -135,6 +135,15 @@ impl<Token> ClientCore<Token> {
         self.mark_dirty(server);
     }
 
+    /// Sends another hedge if the connection of the call's hedge has ended.
+    pub(super) fn replace_lost_hedge(&mut self, now: Instant, index: CallIndex) {
+        let is_lost = |hedge: Hedge| self.links[hedge.server as usize].generation != hedge.generation;
+        if self.calls.get_call(index).hedge.is_some_and(is_lost) {
+            self.end_hedge(index);
+            self.send_hedge(now, index);
+        }
+    }
+
     /// Stops waiting for the call's hedge, if it has one.
     #[inline]
     pub(super) fn end_hedge(&mut self, index: CallIndex) {

@@ -124,6 +124,7 @@ impl<Token> ClientCore<Token> {
                     self.route_call(index);
                 }
             }
+            self.replace_lost_hedge(now, index);
         }
     }
 

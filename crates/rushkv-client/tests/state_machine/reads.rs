@@ -162,6 +162,17 @@ fn declined_reads_go_to_the_other_backup_or_wait_for_the_primary() {
 }
 
 #[test]
+fn hedge_whose_connection_ends_is_replaced() {
+    let mut cluster = Cluster::start_connected();
+    (cluster.servers[3].is_frozen, cluster.servers[4].is_frozen) = (true, true);
+    let call = cluster.submit_call(3, false);
+    cluster.advance_time(10);
+    cluster.servers[4].is_down = true;
+    cluster.advance_time(2);
+    assert_reply(&cluster, call, ":0");
+}
+
+#[test]
 fn error_of_a_backup_is_not_the_result() {
     let mut cluster = Cluster::start_configured(|settings| settings.zone = Some("z1".to_owned()));
     cluster.servers[4].call_error = Some("-ERR damaged table\r\n");
