@@ -5,7 +5,7 @@
 //! express that it follows several primaries. Many clients reload the whole topology after each `MOVED`, so each encoded
 //! reply is cached until a member or an address in it may have changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::num::NonZero;
 use std::ops::Range;
@@ -197,6 +197,7 @@ fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap, replica_port_offs
         let members = std::iter::once(configuration.primary).chain(backups);
         members.map(|member| member.store).collect::<Vec<_>>()
     });
+    let ranges = separate_first_slots(ranges);
     writer.write_array_header(ranges.len());
     for (stores, range) in ranges {
         writer.write_array_header(2 + stores.len());
@@ -212,6 +213,20 @@ fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap, replica_port_offs
             writer.write_map_header(0);
         }
     }
+}
+
+/// Removes the backups from the first slot of each primary. GLIDE assumes that those serve all slots of that primary, and
+/// would miss keys in a scan. It then uses no backup. The first of each range's stores is the primary.
+fn separate_first_slots(ranges: Vec<(Vec<StoreId>, Range<Slot>)>) -> Vec<(Vec<StoreId>, Range<Slot>)> {
+    let (mut primaries, mut separated) = (BTreeSet::new(), Vec::new());
+    for (stores, mut range) in ranges {
+        if primaries.insert(stores[0]) && stores.len() > 1 {
+            separated.push((vec![stores[0]], range.start..range.start + 1));
+            range.start += 1;
+        }
+        separated.extend((!range.is_empty()).then_some((stores, range)));
+    }
+    separated
 }
 
 fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap, is_down: impl Fn(StoreId) -> bool) {
@@ -358,10 +373,11 @@ mod tests {
             let get_ports = |range: &Reply<'_>| range.as_array().unwrap()[2..].iter().map(get_port).collect();
             reply.as_array().unwrap().iter().map(get_ports).collect::<Vec<Vec<_>>>()
         };
-        assert_eq!(list_ports(&map), [[7001, 7103], [7002, 7103]]);
+        assert_eq!(list_ports(&map), [&[7001][..], &[7001, 7103], &[7002], &[7002, 7103]]);
         (map.revision, map.partitions[3].log_replicas) = (2, vec![StoreId(3)]);
         map.partitions[0].backups.push(create_member(2));
-        assert_eq!(list_ports(&map), [&[7001, 7103, 7102][..], &[7001, 7103], &[7002, 7103], &[7002]]);
+        let expected = [&[7001][..], &[7001, 7103, 7102], &[7001, 7103], &[7002], &[7002, 7103], &[7002]];
+        assert_eq!(list_ports(&map), expected);
     }
 
     #[test]

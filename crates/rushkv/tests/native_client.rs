@@ -91,3 +91,32 @@ async fn a_write_larger_than_a_checkpoint_survives_a_restart_of_all_servers() {
     assert!(client.execute_command(&["HGETALL", "{u}new"]).await.unwrap().reply == expected);
     wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
 }
+
+#[tokio::test]
+async fn backup_answers_reads_of_a_frozen_primary_that_is_not_replaced() {
+    let extra_arguments =
+        ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=60000")).to_vec();
+    let settings = ClusterSettings {
+        server_count: 3,
+        partition_count: 1,
+        extra_arguments,
+        ..ClusterSettings::default()
+    };
+    let cluster = TestCluster::start_with_settings(settings);
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    client.execute_command(&["SET", "key", "value"]).await.unwrap();
+    // A later entry tells the backups that the first one has committed.
+    client.execute_command(&["SET", "other", "value"]).await.unwrap();
+    let primary = cluster.fetch_status().unwrap().partitions[0].primary.clone();
+    cluster.freeze_node(&cluster.find_node(&primary).unwrap()).unwrap();
+    let mut reads = JoinSet::new();
+    let result = loop {
+        let client = client.clone();
+        reads.spawn(async move { client.execute_command(&["GET", "key"]).await });
+        if let Ok(result) = tokio::time::timeout(std::time::Duration::from_secs(1), reads.join_next()).await {
+            break result.unwrap().unwrap();
+        }
+    };
+    assert_eq!(result.unwrap().reply.as_bytes(), Some(&b"value"[..]));
+    assert!(client.get_counters().backup_reply_count > 0);
+}
