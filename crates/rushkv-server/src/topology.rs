@@ -14,8 +14,8 @@ use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::control::ClusterHealth;
 use rushkv_types::frame::take_value;
 use rushkv_types::{
-    ClusterId, ClusterMap, Configuration, Duration, Epoch, Instant, Member, PartitionId, SLOT_COUNT, Slot,
-    StoreId, StoreInfo, get_slot_range,
+    ClusterId, ClusterMap, Configuration, Duration, Epoch, Instant, Member, PartitionId, REPLICA_COUNT,
+    SLOT_COUNT, Slot, StoreId, StoreInfo, get_slot_range,
 };
 
 /// A manager repeats its report every 2 s.
@@ -189,21 +189,16 @@ fn get_endpoint(map: &ClusterMap, store: StoreId) -> (&str, u64) {
 }
 
 fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap, replica_port_offset: Option<NonZero<u16>>) {
-    let ranges = collect_slot_ranges(map, |configuration| {
-        let is_listed = |&member: &Member| {
-            replica_port_offset.is_some() && member != configuration.primary && map.is_current(member)
-        };
-        let backups = configuration.iter_full_members().filter(is_listed);
-        let members = std::iter::once(configuration.primary).chain(backups);
-        members.map(|member| member.store).collect::<Vec<_>>()
-    });
-    let ranges = separate_first_slots(ranges);
+    let (ranges, member_count) = match replica_port_offset {
+        Some(_) => (collect_replicated_ranges(map), REPLICA_COUNT),
+        None => (collect_slot_ranges(map, |configuration| [configuration.primary.store; _]), 1),
+    };
     writer.write_array_header(ranges.len());
     for (stores, range) in ranges {
-        writer.write_array_header(2 + stores.len());
+        writer.write_array_header(2 + member_count);
         writer.write_unsigned(range.start.into());
         writer.write_unsigned((range.end - 1).into());
-        for (index, store) in stores.into_iter().enumerate() {
+        for (index, &store) in stores[..member_count].iter().enumerate() {
             let (host, port) = get_endpoint(map, store);
             let offset = replica_port_offset.filter(|_| index > 0);
             writer.write_array_header(4);
@@ -215,18 +210,26 @@ fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap, replica_port_offs
     }
 }
 
-/// Removes the backups from the first slot of each primary. GLIDE assumes that those serve all slots of that primary, and
-/// would miss keys in a scan. It then uses no backup. The first of each range's stores is the primary.
-fn separate_first_slots(ranges: Vec<(Vec<StoreId>, Range<Slot>)>) -> Vec<(Vec<StoreId>, Range<Slot>)> {
-    let (mut primaries, mut separated) = (BTreeSet::new(), Vec::new());
-    for (stores, mut range) in ranges {
-        if primaries.insert(stores[0]) && stores.len() > 1 {
-            separated.push((vec![stores[0]], range.start..range.start + 1));
+/// Returns slot ranges with their primary and two replicas. Clients assume that all ranges of a primary are alike, so
+/// the primary itself stands in for a missing backup: valkey-py fails on unequal lengths. It also does for both in its
+/// first slot, whose replicas GLIDE uses for all its slots, scans included.
+fn collect_replicated_ranges(map: &ClusterMap) -> Vec<([StoreId; REPLICA_COUNT], Range<Slot>)> {
+    let list_stores = |configuration: &Configuration| {
+        let is_backup = |&member: &Member| member != configuration.primary && map.is_current(member);
+        let mut stores = [configuration.primary.store; REPLICA_COUNT];
+        let backups = configuration.iter_full_members().filter(is_backup);
+        stores[1..].iter_mut().zip(backups).for_each(|(store, backup)| *store = backup.store);
+        stores
+    };
+    let (mut primaries, mut ranges) = (BTreeSet::new(), Vec::new());
+    for (stores, mut range) in collect_slot_ranges(map, list_stores) {
+        if primaries.insert(stores[0]) {
+            ranges.push(([stores[0]; _], range.start..range.start + 1));
             range.start += 1;
         }
-        separated.extend((!range.is_empty()).then_some((stores, range)));
+        ranges.extend((!range.is_empty()).then_some((stores, range)));
     }
-    separated
+    ranges
 }
 
 fn write_shards(writer: &mut ReplyWriter<'_>, map: &ClusterMap, is_down: impl Fn(StoreId) -> bool) {
@@ -373,10 +376,11 @@ mod tests {
             let get_ports = |range: &Reply<'_>| range.as_array().unwrap()[2..].iter().map(get_port).collect();
             reply.as_array().unwrap().iter().map(get_ports).collect::<Vec<Vec<_>>>()
         };
-        assert_eq!(list_ports(&map), [&[7001][..], &[7001, 7103], &[7002], &[7002, 7103]]);
+        let [first, second] = [[7001, 7101, 7101], [7002, 7102, 7102]];
+        assert_eq!(list_ports(&map), [first, [7001, 7103, 7101], second, [7002, 7103, 7102]]);
         (map.revision, map.partitions[3].log_replicas) = (2, vec![StoreId(3)]);
         map.partitions[0].backups.push(create_member(2));
-        let expected = [&[7001][..], &[7001, 7103, 7102], &[7001, 7103], &[7002], &[7002, 7103], &[7002]];
+        let expected = [first, [7001, 7103, 7102], [7001, 7103, 7101], second, [7002, 7103, 7102], second];
         assert_eq!(list_ports(&map), expected);
     }
 
