@@ -91,5 +91,8 @@ Wrong guess: that keys would then also expire on time. In 2 of 2,250 plans with 
 had died or gone idle just before the stop kept their old votes for 1 s. That is the price of the majority, so the checker now allows expiry to
 be late by the stop in those plans, and no earlier than before. Scripts require timely expiry when all members answer.
 
+The audit's experiment on real processes now keeps 8 of 8 keys, with TTLs that are right within 10 ms; the former code lost 8 of 8. The simulator
+passes 5,625 plans with stops, and needs 35 seeds to catch `stop_is_taken_for_a_wrong_wall_clock`.
+
 If the wall clock stops too, only a peer's frame shows the stop. The latest time then follows the peers at once, and the earliest after
 the dispute. The swarm stops only monotonic clocks; a unit test covers this case.
