@@ -24,6 +24,9 @@ use crate::long_requests::NATIVE_QUEUE_TIMEOUT;
 use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
+/// Reads that wait less than this for a confirmation get backpressure, like the reads of a working primary.
+const CONFIRMATION_STALL_NS: u64 = 50_000_000;
+
 /// Why a request cannot execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Wait {
@@ -345,7 +348,13 @@ impl Server {
             (request.header.origin, request.header.partition, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
         let is_held = match wait {
-            Wait::Route(_) | Wait::Confirmation(_) => !self.replicator.is_serving(partition),
+            Wait::Route(_) => !self.replicator.is_serving(partition),
+            Wait::Confirmation(_) => {
+                !self.replicator.is_serving(partition)
+                    && self
+                        .waiting
+                        .has_held_request(wait, Instant(self.now.0.saturating_sub(CONFIRMATION_STALL_NS)))
+            }
             Wait::WriteCapacity(_) | Wait::Keys => true,
             Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
             _ => false,
