@@ -263,9 +263,10 @@ impl Replicator {
 
     /// Answers [`Notification::SuccessorChosen`]. The successor gets `hint` in [`Notification::PromotionExpected`].
     pub fn send_succession_hint(&mut self, partition: PartitionId, hint: &[u8]) {
-        if let Some((Primary { successor, followers, .. }, state)) = self.replicas.find_primary(partition) {
-            let peer = successor.map_or(followers[0].peer, |successor| successor.peer);
-            state.send_message(&mut self.context, peer, Message::SuccessionHint(hint));
+        if let Some((Primary { successor: Some(successor), .. }, state)) =
+            self.replicas.find_primary(partition)
+        {
+            state.send_message(&mut self.context, successor.peer, Message::SuccessionHint(hint));
         }
     }
 

@@ -104,33 +104,9 @@ impl Replicator {
         has_changes
     }
 
-    /// An experiment. With `RUSHKV_WARM_BACKUPS=1` every first backup follows the log in a cache. With 2, it also loads
-    /// its primary's recent keys every 8 s.
-    fn warm_successors(&mut self) {
-        let level: u32 = std::env::var("RUSHKV_WARM_BACKUPS").map_or(0, |level| level.parse().unwrap_or(0));
-        let context = &mut self.context;
-        let second = (context.get_run_time() - Default::default()).as_secs();
-        self.replicas.visit_all(|Replica { state, role }| match role {
-            crate::protocol::replica::Role::Follower(follower)
-                if level >= 1 && follower.succession_index == Some(0) && state.is_full_member(context) =>
-            {
-                state.use_cache(context);
-            }
-            crate::protocol::replica::Role::Primary(primary)
-                if level >= 2
-                    && primary.is_serving
-                    && (second + u64::from(state.partition.0)).is_multiple_of(8) =>
-            {
-                context.notify_server(Notification::SuccessorChosen(state.partition))
-            }
-            _ => {}
-        });
-    }
-
     fn run_housekeeping(&mut self) {
         self.trim_entries();
         self.limit_replay();
-        self.warm_successors();
         self.replicas.visit_all(|replica| replica.state.close_idle_cache(&mut self.context));
         self.watch_all_replicas();
         let context = &mut self.context;
