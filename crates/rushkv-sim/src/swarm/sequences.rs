@@ -136,6 +136,9 @@ impl FaultGenerator<'_> {
             }
             SequenceKind::DelayedCompletions => self.draw_delayed_completions(at_ms),
             SequenceKind::DelayedConnections => self.draw_delayed_connections(at_ms, &roles),
+            SequenceKind::SeparatedBackup if self.random.draw_chance(1, 4) => {
+                self.draw_separated_pair(at_ms, &roles)
+            }
             SequenceKind::SeparatedBackup => self.draw_separated_backup(at_ms, &roles),
             SequenceKind::LostBackups => self.draw_lost_backups(at_ms, &roles),
         };
@@ -318,6 +321,21 @@ impl FaultGenerator<'_> {
         let polling = FaultKind::PollPartition(self.partition);
         faults.push(create_fault(at_ms, backup.clone(), polling, cut_ms - at_ms + duration_ms));
         faults
+    }
+
+    /// Reads at a backup that is cut off together with its primary, until the other backup has replaced them both.
+    fn draw_separated_pair(&mut self, at_ms: u64, roles: &Roles) -> Vec<Fault> {
+        let pair = join_targets(&roles.primary, &roles.other_backup);
+        let duration_ms = self.plan.tuning.takeover_delay_ms + 6 * self.get_failover_timeout_ms() + 300;
+        vec![
+            create_cut(at_ms, &pair, LinkDirection::Both, &Target::Machines, duration_ms),
+            create_fault(
+                at_ms,
+                roles.other_backup.clone(),
+                FaultKind::PollPartition(self.partition),
+                duration_ms,
+            ),
+        ]
     }
 
     /// Takes out both backups, and delays the copy to the log replica that replaces them. Before that copy ends, the
