@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::arguments::ArgumentMap;
 use crate::context::Context;
-use crate::error::{CORRUPT_DATA, Failure, Result};
+use crate::error::{CORRUPT_DATA, Result};
 use crate::mutation::Change;
 use crate::view::{ElementScan, Header, Key, ObjectType, View};
 
@@ -200,11 +200,7 @@ impl<'a> Context<'a> {
     where
         'a: 'k,
     {
-        let header = self.get_typed_header(key, object_type).inspect_err(|failure| {
-            if matches!(failure, Failure::Miss) {
-                self.view.announce_collection_miss();
-            }
-        })?;
+        let header = self.get_typed_header(key, object_type)?;
         Ok(Collection {
             view: self.view,
             key: Key::from_user(key),

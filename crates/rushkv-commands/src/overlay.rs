@@ -147,10 +147,6 @@ impl View for Overlay<'_> {
         self.base.get_deletion_version(key)
     }
 
-    fn announce_collection_miss(&self) {
-        self.base.announce_collection_miss();
-    }
-
     fn get_remaining_work(&self) -> u64 {
         self.base.get_remaining_work()
     }

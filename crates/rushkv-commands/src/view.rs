@@ -167,10 +167,6 @@ pub trait View {
         None
     }
 
-    /// Is called if a header that the request expects to be that of a collection has missed. The view may then
-    /// load it together with its elements.
-    fn announce_collection_miss(&self) {}
-
     /// Is called after a [`Miss`]. An error refuses the request, because no more data can be loaded for it.
     fn check_load_limit(&self) -> Result<(), LimitError> {
         Ok(())

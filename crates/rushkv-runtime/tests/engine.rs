@@ -222,7 +222,7 @@ fn list_tables(directory: &Path) -> Vec<PathBuf> {
 }
 
 #[test]
-fn reused_iterators_see_every_finished_write() {
+fn object_scans_see_every_finished_write() {
     // A file system in memory does not support reads that fail instead of blocking.
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (engine, mut inline_count) = (RocksEngine::open(directory.path(), SETTINGS).unwrap(), 0);

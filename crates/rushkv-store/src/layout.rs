@@ -21,7 +21,7 @@ use rushkv_types::{ReplicaId, compute_slot};
 pub(crate) const POSITION_BITS: u32 = 46;
 const POSITION_BYTES: usize = 6;
 const POSITION_OFFSET: usize = REPLICA_PREFIX_BYTES + 2;
-const NAME_OFFSET: usize = POSITION_OFFSET + POSITION_BYTES + 4;
+pub(crate) const NAME_OFFSET: usize = POSITION_OFFSET + POSITION_BYTES + 4;
 const _: () = assert!(POSITION_OFFSET + POSITION_BYTES == OBJECT_PREFIX_BYTES);
 
 const STATE_TAG: u8 = 0;

@@ -30,14 +30,19 @@ pub(crate) struct PageRequest {
     pub limit: usize,
 }
 
+impl PageRequest {
+    /// Returns the request for all elements of a collection that has at most `element_limit`.
+    pub fn for_whole_collection(element_limit: usize) -> Self {
+        Self { start: Vec::new(), end: None, is_reverse: false, limit: element_limit + 1 }
+    }
+}
+
 /// What a request lacks: a page of elements, or else the header.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Load {
     pub keyspace: Keyspace,
     pub name: Vec<u8>,
     pub page: Option<PageRequest>,
-    /// The header is probably that of a collection.
-    pub expects_elements: bool,
 }
 
 /// All elements of `start..end`. The chunk starts at the empty key, and is unknown outside that range.
@@ -85,19 +90,7 @@ impl Load {
         replica: ReplicaId,
         whole_load_elements: usize,
     ) -> StorageResult<Loaded> {
-        let header_key = self.build_header_key(replica);
-        if let Some(request) = &self.page {
-            return read_page(engine, &header_key, request).map(Loaded::Page);
-        }
-        // A point read ends at the newest table that has the key, whereas a scan reads all of them.
-        if !self.expects_elements {
-            let value = engine.get_value(&header_key)?;
-            let header = value.as_deref().map(layout::decode_header).transpose()?;
-            if !header.is_some_and(|header| is_loaded_whole(header, whole_load_elements)) {
-                return Ok(Loaded::Header(header.map(OwnedHeader::new), None));
-            }
-        }
-        read_object(|scan, visit| engine.scan_range(scan, visit), &header_key, whole_load_elements)
+        self.read_scan(|scan, visit| engine.scan_range(scan, visit), replica, whole_load_elements)
     }
 
     /// Like [`Self::read_engine`], but on the event loop. Returns `None` if a job must do it, which also reports errors.
@@ -107,7 +100,7 @@ impl Load {
         replica: ReplicaId,
         whole_load_elements: usize,
     ) -> Option<Loaded> {
-        if self.page.is_some() {
+        if self.page.as_ref().is_some_and(|page| page.is_reverse) {
             return None;
         }
         let mut is_complete = false;
@@ -119,20 +112,26 @@ impl Load {
             }) && byte_count <= MAX_INLINE_BYTES;
             Ok(())
         };
-        read_object(run_scan, &self.build_header_key(replica), whole_load_elements)
-            .ok()
-            .filter(|_| is_complete)
+        self.read_scan(run_scan, replica, whole_load_elements).ok().filter(|_| is_complete)
     }
 
-    fn build_header_key(&self, replica: ReplicaId) -> Vec<u8> {
-        let mut header_key = Vec::new();
+    fn read_scan(
+        &self,
+        run_scan: impl FnOnce(Scan<'_>, Visit<'_>) -> StorageResult<()>,
+        replica: ReplicaId,
+        whole_load_elements: usize,
+    ) -> StorageResult<Loaded> {
+        let mut header_key = Vec::with_capacity(layout::NAME_OFFSET + self.name.len());
         layout::write_header_key(
             &mut header_key,
             replica,
             self.get_key(),
             layout::compute_position(&self.name),
         );
-        header_key
+        match &self.page {
+            Some(request) => read_page(run_scan, &header_key, request).map(Loaded::Page),
+            None => read_object(run_scan, &header_key, whole_load_elements),
+        }
     }
 }
 
@@ -171,7 +170,7 @@ impl Loaded {
     }
 }
 
-fn is_loaded_whole(header: Header<'_>, whole_load_elements: usize) -> bool {
+pub(crate) fn is_loaded_whole(header: Header<'_>, whole_load_elements: usize) -> bool {
     (1..=whole_load_elements as u64).contains(&header.get_element_count())
 }
 
@@ -181,8 +180,7 @@ fn read_object(
     header_key: &[u8],
     whole_load_elements: usize,
 ) -> StorageResult<Loaded> {
-    let request =
-        PageRequest { start: Vec::new(), end: None, is_reverse: false, limit: whole_load_elements + 1 };
+    let request = PageRequest::for_whole_collection(whole_load_elements);
     let scan = Scan {
         start: header_key,
         end: &layout::build_prefix_end(header_key),
@@ -206,13 +204,17 @@ fn read_object(
 }
 
 /// Reads a page of the elements that follow `header_key`.
-fn read_page(engine: &dyn Engine, header_key: &[u8], request: &PageRequest) -> StorageResult<Page> {
+fn read_page(
+    run_scan: impl FnOnce(Scan<'_>, Visit<'_>) -> StorageResult<()>,
+    header_key: &[u8],
+    request: &PageRequest,
+) -> StorageResult<Page> {
     let build_key = |element: &[u8]| [header_key, &[ELEMENT_TAG], element].concat();
     let end = request.end.as_deref().map_or_else(|| layout::build_prefix_end(header_key), build_key);
     let scan =
         Scan { start: &build_key(&request.start), end: &end, is_reverse: request.is_reverse, snapshot: None };
     let mut builder = PageBuilder::new(request);
-    engine.scan_range(scan, &mut |key, value| builder.push_element(&key[header_key.len() + 1..], value))?;
+    run_scan(scan, &mut |key, value| builder.push_element(&key[header_key.len() + 1..], value))?;
     Ok(builder.finish_page())
 }
 

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, View};
+use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Miss, View};
 use rushkv_resp::limits::LimitError;
 use rushkv_types::Version;
 
@@ -12,12 +12,14 @@ use crate::StoreSettings;
 use crate::cache::Cache;
 use crate::chunk::Point;
 use crate::elements::{KeyRange, ScanEnd, build_successor};
-use crate::load::{Load, PageRequest};
+use crate::load::{Load, PageRequest, is_loaded_whole};
 use crate::object::Object;
 use crate::partition::WORK_UNITS_PER_MUTATION;
 
 /// The first element misses of an attempt read ahead. A request with more names scattered elements.
 const MAX_READ_AHEAD_LOADS: usize = 4;
+/// A page of elements doubles with each wait of its request, this many times.
+const MAX_PAGE_DOUBLINGS: u32 = 6;
 /// The cost of a lookup, relative to that of one element of a scan.
 const WORK_UNITS_PER_LOOKUP: u64 = 4;
 
@@ -30,7 +32,10 @@ pub(crate) struct ViewLimits {
     value_bytes: usize,
     /// The number of elements that a load reads from the first missing one on.
     page_elements: usize,
-    /// The same for scattered elements.
+    /// A miss in a collection with at most this many elements loads all of them. That may not reach the missing one, since
+    /// the engine can have more, so only the first attempt does it.
+    whole_load_elements: usize,
+    /// The same as `page_elements` for scattered elements.
     scattered_page_elements: usize,
     /// A scan that misses loads the rest of its elements at once, instead of a growing page.
     loads_whole_scans: bool,
@@ -39,12 +44,14 @@ pub(crate) struct ViewLimits {
 }
 
 impl ViewLimits {
+    /// `wait_count` is the number of times that the request has waited.
     #[inline]
-    pub fn for_event_loop(page_elements: usize, settings: &StoreSettings) -> Self {
+    pub fn for_event_loop(wait_count: u32, settings: &StoreSettings) -> Self {
         Self {
             work_units: settings.max_inline_work,
             value_bytes: settings.max_inline_bytes,
-            page_elements,
+            page_elements: settings.page_elements << wait_count.saturating_sub(1).min(MAX_PAGE_DOUBLINGS),
+            whole_load_elements: if wait_count == 0 { settings.whole_load_elements } else { 0 },
             scattered_page_elements: 1,
             loads_whole_scans: false,
             load_count: 4096,
@@ -57,6 +64,7 @@ impl ViewLimits {
             work_units: u64::MAX,
             value_bytes: usize::MAX,
             page_elements,
+            whole_load_elements: 0,
             scattered_page_elements: 16,
             loads_whole_scans: true,
             load_count: 65_536,
@@ -82,14 +90,12 @@ pub(crate) struct CacheView<'a> {
     /// The newest pending write that was read, or 0.
     pub dependency: Cell<Version>,
     loads: RefCell<Vec<Load>>,
-    /// See [`View::announce_collection_miss`].
-    has_collection_miss: Cell<bool>,
 }
 
 impl<'a> CacheView<'a> {
     #[inline]
     pub fn new(cache: &'a Cache, sees_pending: bool, limits: ViewLimits) -> Self {
-        let (last_object, dependency, loads, has_collection_miss) = Default::default();
+        let (last_object, dependency, loads) = Default::default();
         let remaining_work = Cell::new(limits.work_units);
         Self {
             cache,
@@ -102,17 +108,12 @@ impl<'a> CacheView<'a> {
             last_object,
             dependency,
             loads,
-            has_collection_miss,
         }
     }
 
     /// Returns what the attempt lacked.
     pub fn take_loads(&self) -> Vec<Load> {
-        let mut loads = self.loads.take();
-        for load in loads.iter_mut().filter(|load| load.page.is_none() && load.keyspace == Keyspace::User) {
-            load.expects_elements = self.has_collection_miss.get();
-        }
-        loads
+        self.loads.take()
     }
 
     /// Returns whether the attempt has used up the work that its limits allow.
@@ -155,7 +156,15 @@ impl<'a> CacheView<'a> {
 
     #[cold]
     fn record_miss(&self, key: Key<'_>, page: Option<PageRequest>) -> Miss {
-        let load = Load { keyspace: key.keyspace, name: key.name.to_vec(), page, expects_elements: false };
+        let element_limit = self.limits.whole_load_elements;
+        // After a promotion, the cache has the headers of the replayed writes, but not the other elements of their keys.
+        let page = page.map(|page| match self.find_object(key).map(Object::get_header) {
+            Some(Ok(Some(header))) if is_loaded_whole(header, element_limit) => {
+                PageRequest::for_whole_collection(element_limit)
+            }
+            _ => page,
+        });
+        let load = Load { keyspace: key.keyspace, name: key.name.to_vec(), page };
         let mut loads = self.loads.borrow_mut();
         if loads.len() < self.limits.load_count && loads.last() != Some(&load) {
             loads.push(load);
@@ -245,10 +254,6 @@ impl View for CacheView<'_> {
         self.has_spare_bytes()
             && self.remaining_work.get()
                 > self.limits.work_units / 2 + mutation_count * WORK_UNITS_PER_MUTATION
-    }
-
-    fn announce_collection_miss(&self) {
-        self.has_collection_miss.set(true);
     }
 
     fn get_remaining_work(&self) -> u64 {

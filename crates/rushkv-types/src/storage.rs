@@ -107,7 +107,7 @@ pub trait Engine {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>>;
     /// Calls `visit` with each key and value in the range, until it returns false.
     fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()>;
-    /// Like [`Self::scan_range`] for all keys that start with a key of one object, but never blocks. Returns false,
+    /// Like [`Self::scan_range`] for a forward scan within one object, but never blocks. Returns false,
     /// possibly after some calls of `visit`, if the scan fails or needs the device.
     fn scan_cached_object(&self, _scan: Scan<'_>, _visit: Visit<'_>) -> bool {
         false

@@ -3,13 +3,12 @@
 mod damage;
 mod debt;
 mod garbage;
-mod iterators;
 mod metrics;
-mod nonblocking;
 mod pacing;
 mod read;
 mod reclaim;
 mod table_writer;
+mod tables;
 mod write;
 
 use std::collections::BTreeMap;
@@ -24,14 +23,14 @@ use rushkv_types::storage::{
 use rust_rocksdb::{DB, LogLevel, Options, Range, Snapshot};
 
 use self::garbage::{Garbage, GarbageCollector};
-use self::iterators::{IteratorPool, PoolListener};
 use self::pacing::{Pacer, WritePacing};
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
+use self::tables::{TableListener, TableReader};
 
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
 pub struct EngineSettings {
-    /// The size of the block cache, which also holds the indexes and the filters.
+    /// The memory for indexes, filters and blocks. RocksDB's block cache gets one half, and the table reader the other.
     pub block_cache_bytes: usize,
     /// The size of the largest usual write, from which the sizes of the levels follow.
     pub checkpoint_bytes: u64,
@@ -47,7 +46,7 @@ pub struct RocksEngine {
     collector: Option<GarbageCollector>,
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
-    iterators: Arc<IteratorPool>,
+    tables: Arc<TableReader>,
     pacer: Pacer,
     /// The formats of the tables that are written for level 0, and for the last level.
     checkpoint_options: Options,
@@ -69,10 +68,10 @@ impl RocksEngine {
         fs::create_dir_all(path).map_err(convert_io_error)?;
         damage::check_current_file(path)?;
         let import_options = build_options(settings);
-        let (iterators, pacer) =
-            (Arc::<IteratorPool>::default(), Pacer::new(write::compute_base_level_bytes(settings)));
+        let tables = Arc::new(TableReader::new(settings.block_cache_bytes / 2, settings.uses_direct_io));
+        let pacer = Pacer::new(write::compute_base_level_bytes(settings));
         let mut options = import_options.clone();
-        options.add_event_listener(PoolListener(iterators.clone()));
+        options.add_event_listener(TableListener(tables.clone()));
         options.set_compaction_filter_factory(pacer.clone());
         let database = Box::new(write::open_database(path, options)?);
         pacer.measure_debt(&database);
@@ -81,13 +80,14 @@ impl RocksEngine {
             collector: None,
             snapshots: Mutex::default(),
             database,
-            iterators,
+            tables,
             pacer,
             checkpoint_options: read::build_checkpoint_options(),
             import_options,
             uses_direct_io: settings.uses_direct_io,
             staging_file_count: AtomicU64::new(0),
         };
+        engine.tables.set_database(Some(engine.borrow_database()));
         let collector = GarbageCollector::start(engine.borrow_database(), engine.pacer.clone());
         engine.collector = Some(collector.map_err(convert_io_error)?);
         Ok(engine)
@@ -96,20 +96,19 @@ impl RocksEngine {
     /// Returns the database for a value that is stored in `self`.
     fn borrow_database(&self) -> &'static DB {
         // SAFETY: the database is boxed, so its address is stable. The field order drops the collector and the
-        // snapshots before it, and `drop` clears the iterators.
+        // snapshots before it, and `drop` takes it from the table reader.
         unsafe { &*std::ptr::from_ref(&*self.database) }
     }
 }
 
 impl Drop for RocksEngine {
     fn drop(&mut self) {
-        self.iterators.clear_iterators();
+        self.tables.set_database(None);
     }
 }
 
 impl Engine for RocksEngine {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
-        self.prepare_inline_iterator();
         self.database.get(key).map_err(convert_error)
     }
 
@@ -118,7 +117,7 @@ impl Engine for RocksEngine {
     }
 
     fn scan_cached_object(&self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
-        read::is_object_scan(scan) && self.iterators.scan_object_inline(scan, visit)
+        tables::is_object_scan(scan) && self.tables.scan_object_inline(scan, visit)
     }
 
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {

@@ -1,5 +1,6 @@
 //! Reads, and the table format and caches that serve them. The measurements are in `journal/cold-reads.md`.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
@@ -8,6 +9,7 @@ use rust_rocksdb::{
     ReadOptions, SliceTransform, Snapshot,
 };
 
+use super::tables::{FORMAT_VERSION, is_object_scan, is_within_object};
 use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
 
 impl RocksEngine {
@@ -20,17 +22,18 @@ impl RocksEngine {
         if scan.start >= scan.end {
             return Ok(());
         }
-        if is_object_scan(scan) {
-            self.prepare_inline_iterator();
-            return self.iterators.scan_object(self.borrow_database(), scan, visit).map_err(convert_error);
-        }
+        let start = match is_object_scan(scan).then(|| self.tables.scan_object(scan, visit)) {
+            Some(Ok(())) => return Ok(()),
+            Some(Err(next_key)) => Cow::Owned(next_key),
+            None => Cow::Borrowed(scan.start),
+        };
         let mut options = ReadOptions::default();
-        options.set_iterate_lower_bound(scan.start);
+        options.set_iterate_lower_bound(&*start);
         options.set_iterate_upper_bound(scan.end);
         // A scan within one object skips the tables whose filters lack it.
-        match scan.start.get(..OBJECT_PREFIX_BYTES) {
-            Some(prefix) if scan.end.starts_with(prefix) => options.set_prefix_same_as_start(true),
-            _ => options.set_total_order_seek(true),
+        match is_within_object(scan) {
+            true => options.set_prefix_same_as_start(true),
+            false => options.set_total_order_seek(true),
         }
         if let Some(snapshot) = &snapshot {
             options.set_snapshot(snapshot);
@@ -40,19 +43,12 @@ impl RocksEngine {
         if scan.is_reverse {
             iterator.seek_for_prev(scan.end)
         } else {
-            iterator.seek(scan.start)
+            iterator.seek(start)
         }
         while iterator.item().is_some_and(|(key, value)| visit(key, value)) {
             if scan.is_reverse { iterator.prev() } else { iterator.next() }
         }
         iterator.status().map_err(convert_error)
-    }
-
-    /// Direct I/O bypasses the page cache, so the event loop then reads nothing.
-    pub(super) fn prepare_inline_iterator(&self) {
-        if !self.uses_direct_io {
-            self.iterators.prepare_inline_iterator(self.borrow_database());
-        }
     }
 
     fn find_snapshot(&self, id: SnapshotId) -> StorageResult<Arc<Snapshot<'static>>> {
@@ -61,19 +57,9 @@ impl RocksEngine {
     }
 }
 
-/// Returns whether `scan` visits, in ascending order, exactly the latest keys that start with a key of one object. Without an
-/// upper bound, an iterator would skip the deleted keys beyond any other range.
-pub(super) fn is_object_scan(scan: Scan<'_>) -> bool {
-    let (Some((start_byte, start)), Some((end_byte, end))) = (scan.start.split_last(), scan.end.split_last())
-    else {
-        return false;
-    };
-    let is_prefix_range = start == end && start_byte.checked_add(1) == Some(*end_byte);
-    is_prefix_range && start.len() >= OBJECT_PREFIX_BYTES && !scan.is_reverse && scan.snapshot.is_none()
-}
-
 fn build_table_format() -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
+    table.set_format_version(FORMAT_VERSION as i32);
     // A device limits reads per second long before bytes per second. A small collection rarely spans two such blocks.
     table.set_block_size(16 << 10);
     // The filters have one entry per object, not per element. Level 0 alone has several to consult per load.
@@ -97,7 +83,7 @@ pub(super) fn build_checkpoint_options() -> Options {
 pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
     let mut table = build_table_format();
     // This cache has no locks, which a preempted background thread could hold.
-    table.set_block_cache(&Cache::new_hyper_clock_cache(settings.block_cache_bytes, 0));
+    table.set_block_cache(&Cache::new_hyper_clock_cache(settings.block_cache_bytes / 2, 0));
     // Partitioned indexes and filters keep a cache miss small when the data is much larger than the memory.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);

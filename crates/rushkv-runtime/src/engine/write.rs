@@ -55,7 +55,7 @@ impl RocksEngine {
         options.set_move_files(true);
         self.pacer.permit_compactions(&self.database);
         let result = self.database.ingest_external_file_opts(&options, vec![path]);
-        self.iterators.clear_iterators();
+        self.tables.refresh_tables();
         self.pacer.measure_debt(&self.database);
         result.map_err(convert_error)
     }

@@ -20,9 +20,9 @@ use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntrie
 const LOAD_JOBS_PER_TURN: usize = 8;
 const MAX_LOADS_PER_JOB: usize = 32;
 /// A turn with more loads than this leaves all of them to jobs. The event loop is then busy.
-const MAX_INLINE_LOADS: usize = 10;
+const MAX_INLINE_LOADS: usize = 32;
 /// While loads need no device read, waking a thread for fewer than this many costs more than it saves.
-const MIN_CACHED_LOADS_PER_JOB: usize = 6;
+const MIN_CACHED_LOADS_PER_JOB: usize = 16;
 /// Enough to occupy every thread of the read lane. Further loads wait in the store, which can still reorder them.
 const MAX_SUBMITTED_LOADS: usize = 512;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.

@@ -25,8 +25,6 @@ use crate::payload::PartitionState;
 use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
-/// A page of elements doubles with each wait of its request, this many times.
-const MAX_PAGE_DOUBLINGS: u32 = 6;
 /// The buffers keep at most this capacity after a large request.
 const MAX_BUFFER_BYTES: usize = 1 << 20;
 
@@ -175,8 +173,7 @@ impl Store {
     /// Returns the limits of an attempt on the event loop. `waiter` is that of the request, if it has waited before.
     #[inline]
     fn compute_view_limits(&self, waiter: Option<&Waiter>) -> ViewLimits {
-        let doubling_count = waiter.map_or(0, |waiter| (waiter.attempt_count - 1).min(MAX_PAGE_DOUBLINGS));
-        ViewLimits::for_event_loop(self.settings.page_elements << doubling_count, &self.settings)
+        ViewLimits::for_event_loop(waiter.map_or(0, |waiter| waiter.attempt_count), &self.settings)
     }
 
     /// Stages the mutations of the request that has just run, if `call` permits that.

@@ -77,12 +77,12 @@ impl Store {
             let has_room = partition.get_byte_count() < self.settings.get_budget_bytes() / BUDGET_DIVISOR;
             let keys =
                 std::iter::from_fn(|| take_value::<ListedKey<'_>>(&mut input).ok().filter(|_| has_room));
-            let loads = keys.map(|(is_hidden, expects_elements, name)| {
+            let loads = keys.filter_map(|(is_hidden, is_collection, name)| {
                 let keyspace = if is_hidden { Keyspace::Hidden } else { Keyspace::User };
-                Load { keyspace, name: name.to_vec(), page: None, expects_elements }
+                let load = Load { keyspace, name: name.to_vec(), page: None };
+                // The replay yields whole strings, but only the changed elements of a collection.
+                (is_collection || !load.is_cached(&partition.cache)).then_some(load)
             });
-            // The replay yields whole strings, but only the changed elements of a collection.
-            let loads = loads.filter(|load| load.expects_elements || !load.is_cached(&partition.cache));
             let loads: Vec<_> = loads.take(LOADS_PER_JOB).collect();
             if loads.is_empty() {
                 self.events.push_back((id, StoreEvent::KeysLoaded(id)));

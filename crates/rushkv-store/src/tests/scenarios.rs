@@ -95,6 +95,19 @@ fn one_round_loads_many_keys_a_small_collection_or_an_absent_key() {
 }
 
 #[test]
+fn one_load_completes_a_small_collection_whose_writes_were_replayed() {
+    let mut harness = open_harness(1 << 20);
+    (0..30).for_each(|index| append_message(&mut harness, index));
+    harness.run_checkpoint();
+    append_message(&mut harness, 30);
+    harness.promote_again();
+    harness.run_turn();
+    assert!(harness.run_command("ZREVRANGE inbox 0 19").starts_with("*20"));
+    (31..50).for_each(|index| append_message(&mut harness, index));
+    assert_eq!(count_misses(&harness), 1);
+}
+
+#[test]
 fn a_random_command_chooses_the_same_member_after_its_load() {
     let mut harness = open_harness(1 << 30);
     (0..20_000).for_each(|index| append_message(&mut harness, index));
