@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
-"""Runs a workload at each of several rates on RushKV or Valkey, and prints one line per rate.
+"""Runs a workload at each of several rates on RushKV, Valkey or Kvrocks, and prints one line per rate.
 
 Valkey needs `valkey-server` and `valkey-cli` on PATH. `valkey-durable` syncs each write on three disks.
+Kvrocks needs `kvrocks` and `valkey-cli`. It syncs each write, but does not wait for its two replicas.
 """
 
 import argparse
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 
 from clusters import (
     REPOSITORY,
@@ -20,10 +23,16 @@ from clusters import (
     start_valkey,
 )
 from dev_cluster import Cluster, DevCluster
+from kvrocks import start_kvrocks
 
-PROTOCOL_OPTIONS = {"rushkv": [], "valkey-volatile": ["--stock"], "valkey-durable": ["--stock", "--waitaof"]}
-# With fewer connections, a WAITAOF of durable Valkey can wait for up to 1 s.
-DURABLE_CONNECTION_COUNT = 96
+PROTOCOL_OPTIONS = {
+    "rushkv": [],
+    "valkey-volatile": ["--stock"],
+    "valkey-durable": ["--stock", "--waitaof"],
+    "kvrocks": ["--stock"],
+}
+# With fewer connections, a WAITAOF of durable Valkey can wait for up to 1 s, and workers of Kvrocks are idle.
+CONNECTION_COUNTS = {"valkey-durable": 96, "kvrocks": 256}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -31,7 +40,9 @@ def parse_arguments() -> argparse.Namespace:
     add_cluster_arguments(parser)
     add_tuning_argument(parser)
     parser.add_argument("--system", choices=PROTOCOL_OPTIONS, default="rushkv")
-    parser.add_argument("--servers", type=int, default=6, help="RushKV servers, or Valkey primaries")
+    parser.add_argument(
+        "--servers", type=int, default=6, help="RushKV or Kvrocks servers, or Valkey primaries"
+    )
     parser.add_argument("--memory", default="4GiB", help="the memory of each RushKV server")
     parser.add_argument("--workload", default=str(REPOSITORY / "workloads/peak.json"))
     parser.add_argument("--background-workload", help="runs unmeasured beside each rate, at its own")
@@ -52,12 +63,32 @@ def start_cluster(arguments: argparse.Namespace) -> AbstractContextManager[Clust
     return start_rushkv(arguments, options + list_tuning_options(arguments))
 
 
+def preload_keys(arguments: argparse.Namespace, cluster: Cluster) -> None:
+    options = ["--workload", arguments.workload, "--preload", "--rate", 1000, "--duration", 1]
+    start_time = time.monotonic()
+    run_bench(arguments, cluster, options + PROTOCOL_OPTIONS[arguments.system][:1])
+    print(
+        f"The preload took {time.monotonic() - start_time:.0f} s. Latencies are p50/p99/p99.9 in milliseconds."
+    )
+
+
+@contextmanager
+def start_preloaded_cluster(arguments: argparse.Namespace) -> Iterator[Cluster]:
+    if arguments.system == "kvrocks":
+        with start_kvrocks(arguments, arguments.servers, partial(preload_keys, arguments)) as cluster:
+            yield cluster
+    else:
+        with start_cluster(arguments) as cluster:
+            preload_keys(arguments, cluster)
+            yield cluster
+
+
 def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int, duration_s: int) -> str:
     options = ["--workload", arguments.workload, "--preloaded", "--rate", rate, "--seed", rate + duration_s]
     options += ["--warmup", arguments.warmup, "--duration", duration_s]
     options += [*PROTOCOL_OPTIONS[arguments.system], *arguments.bench_options.split()]
-    if arguments.system == "valkey-durable" and "--connections" not in options:
-        options += ["--connections", DURABLE_CONNECTION_COUNT]
+    if arguments.system in CONNECTION_COUNTS and "--connections" not in options:
+        options += ["--connections", CONNECTION_COUNTS[arguments.system]]
     start_time, start_cpu_seconds = time.monotonic(), read_cpu_seconds(cluster.nodes)
     with ThreadPoolExecutor() as executor:
         measured_run = executor.submit(run_bench, arguments, cluster, options)
@@ -81,10 +112,7 @@ def measure_rate(arguments: argparse.Namespace, cluster: Cluster, rate: int, dur
 
 def main() -> None:
     arguments = parse_arguments()
-    with start_cluster(arguments) as cluster:
-        options = ["--workload", arguments.workload, "--preload", "--rate", 1000, "--duration", 1]
-        run_bench(arguments, cluster, options + PROTOCOL_OPTIONS[arguments.system][:1])
-        print("Latencies are p50/p99/p99.9 in milliseconds.")
+    with start_preloaded_cluster(arguments) as cluster:
         for step in arguments.rates:
             rate, _, duration = step.partition(":")
             print(
