@@ -1,5 +1,7 @@
 //! One load thread: arrivals, the event loop, and the validation and recording of replies.
 
+use std::collections::BTreeMap;
+
 use anyhow::{anyhow, ensure};
 use rushkv_check::report::{Recorder, RequestLabel};
 use rushkv_check::workload::{Generator, Preloader, ReplyError, Workload};
@@ -17,6 +19,9 @@ const MAX_ARRIVALS_PER_TURN: usize = 512;
 /// The number of concurrent preload commands per thread.
 pub const MAX_PRELOAD_CALLS: usize = 2048;
 const MAX_PRELOAD_BYTES: usize = 16 << 20;
+/// The preload pauses while a command is older than this. The commands of all load machines would otherwise collect at the
+/// slowest server, and time out there.
+const MAX_PRELOAD_CALL_AGE: Duration = Duration::from_millis(500);
 /// Unmeasured load continues for this long, so that the last measured requests see a loaded cluster. Valkey
 /// otherwise answers the last `WAITAOF` only after up to a second.
 const COOL_DOWN: Duration = Duration::from_millis(100);
@@ -100,12 +105,16 @@ impl<'a, C: LoadClient> Worker<'a, C> {
     /// Sends every command of `preloader` in a closed loop, and stops at the first failure.
     pub fn preload_keys(&mut self, mut preloader: Preloader, counters: &Counters) -> anyhow::Result<()> {
         let (workload, mut call_limit, mut is_exhausted) = (self.workload, MAX_PRELOAD_CALLS, false);
+        let mut call_counts: BTreeMap<Instant, usize> = BTreeMap::new();
         loop {
             let now = self.clock.read_time();
-            while !is_exhausted && self.client.get_call_count() < call_limit {
+            let is_paused =
+                call_counts.first_key_value().is_some_and(|(&time, _)| now - time > MAX_PRELOAD_CALL_AGE);
+            while !is_exhausted && !is_paused && self.client.get_call_count() < call_limit {
                 self.command.clear();
                 match preloader.generate_operation(&mut self.command) {
                     Some(operation) => {
+                        *call_counts.entry(now).or_default() += 1;
                         self.client.submit_call(now, &self.command, Token { operation, scheduled_at: now })?
                     }
                     None => is_exhausted = true,
@@ -116,11 +125,16 @@ impl<'a, C: LoadClient> Worker<'a, C> {
                 return Ok(());
             }
             let mut failure = None;
-            self.run_turn(Instant::NEVER, &mut |token, result, _| match validate_result(
-                workload, token, result,
-            ) {
-                Ok(_) => counters.count_request(true, true, Duration::ZERO),
-                Err(error) => failure = Some(error),
+            self.run_turn(Instant::NEVER, &mut |token, result, _| {
+                let call_count = call_counts.get_mut(&token.scheduled_at).expect("the call was counted");
+                *call_count -= 1;
+                if *call_count == 0 {
+                    call_counts.remove(&token.scheduled_at);
+                }
+                match validate_result(workload, token, result) {
+                    Ok(_) => counters.count_request(true, true, Duration::ZERO),
+                    Err(error) => failure = Some(error),
+                }
             })?;
             if let Some(error) = failure {
                 return Err(anyhow!(error).context("a preload command failed"));
