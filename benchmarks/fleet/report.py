@@ -57,6 +57,15 @@ def merge_results(rushkv: Path, paths: list[Path]) -> tuple[dict[str, Any], list
         ]
 
 
+def read_report(rushkv: Path, path: Path) -> Any:
+    """Returns the report of the one compressed result at `path`."""
+    command: list[str | Path] = [rushkv, "bench", "merge", "--json", "/dev/stdin"]
+    result = subprocess.run(
+        command, input=gzip.decompress(path.read_bytes()), capture_output=True, check=False
+    )
+    return json.loads(result.stdout)
+
+
 def print_load(name: str, report: dict[str, Any], samples: list[Row]) -> bool:
     """Prints the figures of one load, and returns whether every request succeeded and passed the checks."""
     start = report["start_time_ms"] / 1000
@@ -79,11 +88,28 @@ def print_load(name: str, report: dict[str, Any], samples: list[Row]) -> bool:
     proposals = (
         f"{kind} {totals[f'replication_{kind}_proposed']}" for kind in ("failover", "eviction", "handover")
     )
-    print(f"  proposals: {', '.join(proposals)}")
+    print(f"  proposals: {', '.join(proposals)}; clients: {report.get('client_counts')}")
     print(
         f"  wrong replies: {report['wrong_count']}; errors: {report['errors']}; history: {report['history']}"
     )
     return bool(report["has_passed"]) and not report["errors"]
+
+
+def print_typical_ratios(rushkv: Path, directories: list[Path]) -> None:
+    """Prints the median, over the load machines, of each p99 and of its ratio to the floor of the same machine.
+
+    A saturated load machine takes fewer samples of the floor, but sends its full share of the requests.
+    """
+    results = [
+        (read_report(rushkv, path), json.loads(path.with_name("floor.json").read_text()))
+        for directory in directories
+        for path in directory.glob("quiet.json.gz")
+    ]
+    for kind, floor_name in (("reads", "round_trip"), ("writes", "write_floor")):
+        pairs = [(report[kind]["p99_ms"], floor[floor_name]["p99_ms"]) for report, floor in results]
+        latency_ms = statistics.median(latency for latency, _ in pairs)
+        ratio = statistics.median(latency / floor for latency, floor in pairs)
+        print(f"{kind} of the median load machine: p99 {latency_ms:.1f} ms, {ratio:.2f} times its floor")
 
 
 def print_trials(intervals: list[Row], markers: list[Marker], samples: list[Row]) -> None:
@@ -166,6 +192,7 @@ def run_report() -> None:
     samples = [sample for path in find_files("sample.log") for sample in read_samples(path)]
     has_passed = print_load("quiet", merge_results(arguments.rushkv, find_files("quiet.json.gz"))[0], samples)
     print_percentiles([str(path) for path in find_files("floor.json")])
+    print_typical_ratios(arguments.rushkv, arguments.directories)
     marker_fields = [line.split("\t") for line in arguments.markers.read_text().splitlines()]
     if marker_fields:
         report, intervals = merge_results(arguments.rushkv, find_files("faults.json.gz"))
