@@ -111,6 +111,10 @@ The weaker form needs two rules that "the same epoch" had implied:
 The first variant of "a backup confirms" took only the peer's epoch, and failed with three stores because the peer's map was old. That
 proved too little. With the peer's entries too, the counterexample needs both backups replaced, and so a fourth store.
 
+Reading the first implementation against these rules found one stale read that the model cannot express. A rebuild lists a log that lacks
+committed entries with incarnation 0, and a process has that incarnation until it registers, so it took itself for that member. The swarm has
+no rebuilds; a script in `manager_rebuild.rs` covers it.
+
 All 17 new broken rules are caught. The tests took 211 CPU-seconds before and 150 after; the machine's load differed, and the states grew from 15 to 18 million.
 
 | Larger search with `--write-count 1`, without a violation | States | Measured time with 4 threads on a shared machine |
