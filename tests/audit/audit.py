@@ -5,6 +5,7 @@ The episodes upgrade-one, upgrade-rolling and upgrade-killed move nodes from $RU
 """
 
 import argparse
+import contextlib
 import dataclasses
 import itertools
 import json
@@ -16,6 +17,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import backup_faults
 import lease_faults
 import log_replica_faults
 import manager_faults
@@ -35,8 +37,9 @@ from recorder import (
 )
 
 EPISODES = (
-    "many,restart-all,log-replica,wipe-two,lease-end,few,replace-managers,long,stop-monotonic-clock,many,"
-    "rebuild-managers,drain,two-lost,few,drift-clocks,restart-all,log-replica+burst,many,no-managers,"
+    "many,restart-all,log-replica,wipe-two,lease-end,stale-backup,few,replace-managers,long,unannounced-commit,"
+    "stop-monotonic-clock,isolated-pair,many,suspend,rebuild-managers,deposed-manager,drain,two-lost,few+bulk,"
+    "drift-clocks,restart-all,log-replica+burst,many,no-managers,"
     "swap+burst,damage-tables,many+burst,idle,restart-all+burst,drain+burst,"
     "undecided+pipelines,copy,many+pipelines,undecided,restart-all+pipelines,"
     "log-replica-restart,many+queue,swap+queue,long+queue"
@@ -46,11 +49,26 @@ TARGETED_EPISODES: dict[str, Callable[[FaultInjector], None]] = {
     "drift-clocks": lambda injector: lease_faults.drift_clocks(injector, ("monotonic",), -10),
     "stop-monotonic-clock": lambda injector: lease_faults.stop_clocks(injector, ("monotonic",)),
     "stop-both-clocks": lambda injector: lease_faults.stop_clocks(injector, ("monotonic", "wall")),
+    "suspend": lease_faults.suspend_cluster,
+    "stale-backup": backup_faults.evict_backup,
+    "unannounced-commit": backup_faults.hide_commit,
+    "isolated-pair": backup_faults.isolate_two_members,
+    "deposed-manager": backup_faults.isolate_member_with_manager,
     "two-lost": log_replica_faults.lose_two_members,
     "log-replica": log_replica_faults.lose_primary_of_log_replica,
     "log-replica-restart": log_replica_faults.restart_beside_log_replica,
     "replace-managers": manager_faults.replace_managers,
     "rebuild-managers": manager_faults.rebuild_managers,
+}
+# These episodes are short trials, which run several times before the members are compared.
+TRIAL_COUNTS = {"stale-backup": 4, "unannounced-commit": 4, "deposed-manager": 2}
+# Events that an audit must count, with the least duration in seconds from which that applies.
+REQUIRED_EVENTS = {
+    "backup_reads": 0,
+    "server_backup_read_confirmed_by_manager": 120,
+    "proxy_hedges": 120,
+    "proxy_backup_replies": 120,
+    "proxy_shared_reads": 120,
 }
 
 
@@ -79,7 +97,8 @@ class Audit:
             kind, _, self.recorder.extra_load = episode.partition("+")
             print(f"{get_time():.3f} episode: {episode}", flush=True)
             if kind in TARGETED_EPISODES:
-                TARGETED_EPISODES[kind](self.injector)
+                for _ in range(TRIAL_COUNTS.get(kind, 1)):
+                    TARGETED_EPISODES[kind](self.injector)
             else:
                 self.injector.run_episode(kind)
             self.cluster.verify_members()
@@ -88,6 +107,16 @@ class Audit:
             self.injector.run_schedules({self.cluster.servers[0]: [(0.5, "kill", 0.5)]})
             backup.result()
         self.cluster.verify_members()
+
+    def count_readable_constants(self) -> int:
+        """Returns the number of replies, from primaries and backups, that find a constant key."""
+        commands = [("READONLY",), *(("EXISTS", key) for key in CONSTANT_KEYS)]
+        with contextlib.ExitStack() as stack:
+            connections = [
+                stack.enter_context(contextlib.closing(Connection(each.address)))
+                for each in self.cluster.servers
+            ]
+            return sum(connection.execute_pipeline(commands).count(1) for connection in connections)
 
     def check_flush(self) -> None:
         def is_key_count_exact() -> bool:  # DBSIZE counts expired keys until the sweep has deleted them.
@@ -98,7 +127,9 @@ class Audit:
         assert self.cluster.try_admin("restore", str(self.backup_directory)).returncode != 0, (
             "restore accepted a cluster that has keys"
         )
+        assert self.count_readable_constants() > 0
         assert self.proxy.execute_command("FLUSHALL") == b"OK"
+        assert self.count_readable_constants() == 0, "a member has a key after FLUSHALL"
         self.injector.restart_all_nodes(has_disk_faults=False)
         self.cluster.verify_members()
         replies = self.proxy.execute_pipeline([("DBSIZE",), ("KEYS", "*")])
@@ -153,7 +184,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--episodes",
         default=EPISODES,
-        help="kinds of episodes, repeated; +burst, +pipelines or +queue adds load to one",
+        help="kinds of episodes, repeated; +bulk, +burst, +pipelines or +queue adds load to one",
     )
     parser.add_argument("--servers", type=int, default=5, help="number of servers")
     parser.add_argument("--managers", type=int, default=5, help="number of managers")
@@ -188,7 +219,12 @@ def main() -> int:
         except Exception:  # noqa: BLE001 - The history is checked after any failure.
             recorder.violations.append(f"aborted: {traceback.format_exc()}")
     audit.print_summary()
-    violations = recorder.violations
+    violations, event_counts = recorder.violations, cluster.count_events()
+    violations += [
+        f"coverage: no event {name}"
+        for name, min_duration in REQUIRED_EVENTS.items()
+        if arguments.duration >= min_duration and not event_counts[name]
+    ]
     if all(operation.hash_key in recorder.history.final_logs for operation in recorder.history.operations):
         violations += check_history(recorder.history)
     for log in directory.glob("cluster/*.log"):

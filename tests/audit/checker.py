@@ -39,6 +39,8 @@ class Operation:
     error: str = ""
     # The id of the pipeline, if any. The history lists the operations of a pipeline in request order.
     pipeline: str = ""
+    # Whether it is a long request by the definition of docs/storage.md.
+    is_long: bool = False
 
 
 @dataclass(slots=True)
@@ -62,6 +64,8 @@ class History:
     final_logs: dict[str, list[str]] = field(default_factory=dict)
     # Disjoint intervals in which several nodes were faulty, so that partitions were allowed to stop.
     multiple_fault_intervals: list[tuple[float, float]] = field(default_factory=list)
+    # By partition, disjoint intervals in which it had a log replica, so that its long writes were allowed to wait.
+    log_replica_intervals: dict[int, list[tuple[float, float]]] = field(default_factory=dict)
     expiry_tolerance_seconds: float = 0.05
 
 
@@ -185,11 +189,11 @@ def check_expiry(reads: Iterable[ExpiryRead], tolerance_seconds: float) -> Itera
 
 
 def compute_outage(operation: Operation, history: History) -> float:
-    """Returns the duration of `operation` outside the intervals with multiple faults."""
-    overlaps = (
-        min(end, operation.end) - max(start, operation.start)
-        for start, end in history.multiple_fault_intervals
-    )
+    """Returns the duration of `operation` outside the intervals in which it was allowed to wait."""
+    intervals = history.multiple_fault_intervals
+    if operation.is_write and operation.is_long:
+        intervals = intervals + history.log_replica_intervals.get(operation.partition, [])
+    overlaps = (min(end, operation.end) - max(start, operation.start) for start, end in intervals)
     return operation.end - operation.start - sum(overlap for overlap in overlaps if overlap > 0)
 
 

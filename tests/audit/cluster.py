@@ -15,6 +15,10 @@ from dev_cluster import DevCluster, Node, fetch_metrics, wait_until
 from machine import build_library
 from recorder import get_time
 
+EVENT_PATTERN = re.compile(
+    r'events_total{event="(\w+)"}|(backup_reads|proxy_(?:hedges|backup_replies|declines|shared_reads))_total'
+)
+
 
 class Cluster(DevCluster):
     def start_nodes(self, stack: contextlib.ExitStack) -> None:
@@ -23,14 +27,17 @@ class Cluster(DevCluster):
         self.options = [*self.options, "--faults"]
         super().start_nodes(stack)
         self.nodes = self.servers + self.managers
-        self.proxy = stack.enter_context(self.run_proxy()).address
+        host, port = self.servers[-1].metrics_address.split(":")
+        metrics_address = f"{host}:{int(port) + 1}"
+        self.proxy_node = stack.enter_context(self.run_proxy(f"--metrics-listen={metrics_address}"))
+        self.proxy, self.proxy_node.metrics_address = self.proxy_node.address, metrics_address
         host, port = self.managers[0].address.split(":")
         self.spare_manager_address = f"{host}:{int(port) + 8}"
-        # The latest sample of each event counter, by the pid of its server and its name.
+        # The latest sample of each event counter, by the pid of its process and its name.
         self.event_counts: dict[tuple[int, str], int] = {}
 
-    def fetch_partitions(self) -> list[dict[str, Any]]:
-        """Returns the status of each partition, as soon as a manager leads."""
+    def fetch_status(self) -> Any:
+        """Returns the status as soon as a manager leads."""
         results: list[subprocess.CompletedProcess[str]] = []
 
         def try_fetch_status() -> bool:
@@ -38,7 +45,14 @@ class Cluster(DevCluster):
             return results[-1].returncode == 0
 
         wait_until(try_fetch_status, "a reply to admin status")
-        return list(json.loads(results[-1].stdout)["partitions"])
+        return json.loads(results[-1].stdout)
+
+    def fetch_partitions(self) -> list[dict[str, Any]]:
+        return list(self.fetch_status()["partitions"])
+
+    def find_leader(self) -> Node:
+        managers = self.fetch_status()["managers"]
+        return self.find_node(next(each["address"] for each in managers if each["state"] == "leader"))
 
     def list_members(self, partition: dict[str, Any]) -> list[Node]:
         """Returns the primary, and then the backups."""
@@ -68,13 +82,13 @@ class Cluster(DevCluster):
         self.wait_until_healthy()
         self.run_admin("verify")
         self.wait_until_healthy()
-        self.sample_events(self.servers)
+        self.sample_events([*self.servers, self.proxy_node])
 
-    def sample_events(self, servers: list[Node]) -> None:
-        for server in servers:
-            for series, count in fetch_metrics([server]).items():
-                if match := re.fullmatch(r'events_total{event="(\w+)"}', series):
-                    self.event_counts[server.pid, match[1]] = int(count)
+    def sample_events(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            for series, count in fetch_metrics([node]).items():
+                if match := EVENT_PATTERN.fullmatch(series):
+                    self.event_counts[node.pid, match[1] or match[2]] = int(count)
 
     def count_events(self) -> Counter[str]:
         """Returns lower bounds, because a killed server loses the events since its last sample."""

@@ -65,7 +65,7 @@ class FaultInjector:
 
     def log_fault(self, node: Node, fault: str, seconds: float) -> None:
         duration = f" for {seconds:.2f} s" if seconds else ""
-        print(f"{get_time():.3f} {node.name}: {fault}{duration}", flush=True)
+        print(f"{get_time():.3f} {node.name}: {', '.join(fault.splitlines())}{duration}", flush=True)
         self.fault_counts[f"{node.name.split('-')[0]} {fault.split(' 127.')[0]}"] += 1
 
     @contextlib.contextmanager
@@ -85,6 +85,15 @@ class FaultInjector:
                     change_disk(node, fault)
             else:
                 stack.enter_context(node.keep_frozen() if fault == "freeze" else node.keep_fault(fault))
+            yield
+
+    @contextlib.contextmanager
+    def isolate_nodes(self, nodes: list[Node], verb: str = "block") -> Iterator[None]:
+        """Applies `verb` to the links from `nodes` to all other nodes. They still reach each other and clients."""
+        rules = [f"{verb} {each.peer_address}" for each in self.cluster.nodes if each not in nodes]
+        with contextlib.ExitStack() as stack:
+            for node in nodes:
+                stack.enter_context(self.apply_fault(node, "\n".join(rules)))
             yield
 
     def inject_faults(self, node: Node, schedule: list[tuple[float, str, float]]) -> None:

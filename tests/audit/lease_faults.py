@@ -1,11 +1,11 @@
-"""Episodes that read from a former primary as soon as its successor has acknowledged a write."""
+"""Episodes of pauses and clock faults. Most read from a former primary once its successor has acknowledged a write."""
 
 import contextlib
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
-from checker import Operation
+from checker import ExpiryRead, Operation
 from dev_cluster import Node
 from faults import FaultInjector
 from machine import Machine
@@ -17,6 +17,9 @@ FREEZE_COUNT = 8
 BLOCK_DELAY_SECONDS = 0.012
 # The time in which a thread sends a read, or a server that has a valid lease answers it.
 READ_SECONDS = 0.1
+SUSPENSION_SECONDS = 1.5
+# Longer than the 2 s for which a server disputes a jump of the wall clocks.
+TTL_SECONDS = 2.6
 
 
 class StaleReadProbe(contextlib.ExitStack):
@@ -107,3 +110,30 @@ def drift_clocks(injector: FaultInjector, clock_names: tuple[str, ...], primary_
         with probe.isolate_primary(), Machine(probe.primary).drift_clocks(clock_names, primary_drift_percent):
             probe.start_requests()
             probe.wait_for_writes()
+
+
+def suspend_cluster(injector: FaultInjector) -> None:
+    """Pauses all nodes and their monotonic clocks, as a suspended host does. Later TTLs must not end early."""
+    recorder, start = injector.recorder, get_time()
+    with contextlib.ExitStack() as stack:
+        for node in injector.cluster.nodes:
+            stack.enter_context(injector.apply_fault(node, "freeze"))
+        for node in injector.cluster.nodes:
+            stack.enter_context(Machine(node).drift_clocks(("monotonic",), -100))
+        time.sleep(SUSPENSION_SECONDS)
+    injector.history.multiple_fault_intervals.append((start, get_time()))
+    with contextlib.closing(Client("proxy", [injector.cluster.proxy], 60, 0)) as client:
+        deadlines = {}
+        for _ in range(5):
+            key, start = f"expiring:{recorder.create_token()}", get_time()
+            if client.execute_request(0, [("SET", key, 1, "PX", int(TTL_SECONDS * 1000))])[0] == "ok":
+                deadlines[key] = (start + TTL_SECONDS, get_time() + TTL_SECONDS)
+            time.sleep(0.02)
+        end_time = get_time() + TTL_SECONDS + 0.2
+        while get_time() < end_time:
+            for key, (earliest, latest) in deadlines.items():
+                start, (outcome, count) = get_time(), client.execute_request(0, [("EXISTS", key)])
+                if outcome == "ok":
+                    read = ExpiryRead(key, latest if count else earliest, start, get_time(), bool(count))
+                    injector.history.expiry_reads.append(read)
+            time.sleep(0.05)

@@ -3,6 +3,7 @@
 import contextlib
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from checker import MAX_OUTAGE_SECONDS
@@ -74,14 +75,34 @@ def find_primary_and_log_replica(injector: FaultInjector) -> list[Node]:
     return [members[0], log_replicas[0]] if log_replicas else []
 
 
+def fill_log_replica(injector: FaultInjector, end_time: float) -> None:
+    """Writes values of 1 MiB to the partition of IMPORTED_HASH_KEY until `end_time`."""
+    recorder = injector.recorder
+    hash_key = recorder.create_hash_key(recorder.get_partition(IMPORTED_HASH_KEY), "value")
+    with contextlib.closing(Client("proxy", [injector.cluster.proxy], 60, 0)) as client:
+        while get_time() < end_time:
+            operation = recorder.record_operation(client, hash_key, recorder.create_token())
+            injector.situation_counts["long write held by a log replica"] += (
+                operation.end - operation.start > MAX_OUTAGE_SECONDS / 2
+            )
+
+
 def lose_two_members(injector: FaultInjector) -> None:
     """The loss outlasts the permitted outage and counts as outage time, so only a log replica can end it."""
-    start = get_time()
-    # A log replica that is full makes its partition hold writes, and with the least --memory that takes a few MiB.
-    with injector.recorder.pause_large_writes(), start_loss(injector) as loss:
-        if loss.has_survivors:
-            time.sleep(max(0, MAX_OUTAGE_SECONDS + 2 - write_to_imported_partition(injector)))
-            injector.situation_counts["log replica for 12 s"] += bool(find_primary_and_log_replica(injector))
+    start, partitions = get_time(), set[int]()
+    with ThreadPoolExecutor(1) as executor, start_loss(injector) as loss:
+        end_time = get_time() + MAX_OUTAGE_SECONDS + 2
+        writer = executor.submit(fill_log_replica, injector, end_time if loss.has_survivors else 0)
+        while loss.has_survivors and get_time() < end_time:
+            write_to_imported_partition(injector)
+            statuses = injector.cluster.fetch_partitions()
+            partitions |= {each["id"] for each in statuses if "has only the log" in each.get("problem", "")}
+            time.sleep(0.2)
+        injector.situation_counts["log replica for 12 s"] += bool(find_primary_and_log_replica(injector))
+        interval = (start, get_time())
+    writer.result()
+    for partition in partitions:
+        injector.history.log_replica_intervals.setdefault(partition, []).append(interval)
     if not loss.has_survivors:
         injector.history.multiple_fault_intervals.append((start, get_time()))
 

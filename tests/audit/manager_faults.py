@@ -14,7 +14,7 @@ from recorder import get_time
 def move_manager(cluster: Cluster, manager: Node) -> str:
     """Gives `manager` another address in the command of every node, and returns the old address."""
     old_address, manager.address = manager.address, cluster.spare_manager_address
-    cluster.spare_manager_address = old_address
+    cluster.spare_manager_address, manager.peer_address = old_address, manager.address
     # A manager refuses a directory from another address, so no roll-back may restore this one.
     shutil.rmtree(get_old_directory(manager), ignore_errors=True)
     for node in cluster.nodes:

@@ -46,7 +46,7 @@ def main() -> int:
     recorder.start_clients(arguments.address.split(","), arguments.proxy)
     print(f"{get_time():.3f} phase: recording", flush=True)
     end_time = get_time() + arguments.duration
-    extra_loads = itertools.cycle(("", "pipelines", "", "burst"))
+    extra_loads = itertools.cycle(("", "pipelines", "", "burst", "", "bulk"))
     while get_time() < end_time:
         recorder.extra_load = next(extra_loads)
         time.sleep(max(0, min(EXTRA_LOAD_SECONDS, end_time - get_time())))

@@ -17,7 +17,6 @@ from connection import Command, Connection, ErrorReply, compute_slot
 TOKEN_BYTES = 8
 LARGE_VALUE_REPETITIONS = 1 << 17  # 1 MiB
 LARGE_MEMBER_COUNT = 17_000  # Above the 16,384 elements that a request may visit on the event loop.
-LARGE_WRITE_SHARE = 0.5
 LARGE_HASH_KEYS = ("collection-0", "collection-1", "collection-renamed", "value-0", "value-1")
 # 64 MiB of constant values, which exceeds the object caches at the minimum --memory.
 CONSTANT_KEYS = [f"constant:{index}" for index in range(2048)]
@@ -39,6 +38,7 @@ return replies
 RETRYABLE_ERRORS = ("MOVED", "TRYAGAIN", "TIMEDOUT", "CLUSTERDOWN")
 FAILOVER_SECONDS = 0.04
 PIPELINE_SLOT_COUNT = 128
+SHARING_CONNECTION_COUNT = 4
 QUEUE_HASH_KEY = LARGE_HASH_KEYS[0]
 QUEUE_WRITER_COUNT = 6
 CHANGING_TTL_HASH_KEY = "changing-ttl"
@@ -51,6 +51,7 @@ def get_time() -> float:
     return time.monotonic() + CLOCK_OFFSET
 
 
+@functools.cache
 def build_constant_value(key: str) -> bytes:
     return random.Random(key).randbytes(32 << 10)
 
@@ -187,7 +188,7 @@ def list_pipeline_hash_keys(period: int, partition: int, partition_count: int) -
 
 
 class Client:
-    """`kind` is proxy, cluster (follows MOVED) or fixed (ignores MOVED, to find a deposed primary)."""
+    """`kind` is proxy, cluster (follows MOVED), fixed (ignores MOVED) or readonly (fixed, and sends READONLY)."""
 
     def __init__(self, kind: str, addresses: list[str], timeout_seconds: float, seed: float) -> None:
         self.kind, self.addresses, self.timeout_seconds = kind, addresses, timeout_seconds
@@ -212,6 +213,8 @@ class Client:
         try:
             if address not in self.connections:
                 self.connections[address] = Connection(address, self.timeout_seconds)
+                if self.kind == "readonly":
+                    assert self.connections[address].execute_command("READONLY") == b"OK"
             outcome = "unknown"
             replies = iter(self.connections[address].execute_pipeline(list(itertools.chain(*requests))))
         except OSError as error:
@@ -241,12 +244,12 @@ class Recorder:
         self.is_stopping = threading.Event()
         self.is_running = threading.Event()
         self.is_running.set()
-        self.extra_load = ""  # Empty, "burst", "pipelines" or "queue".
-        self.large_write_share = LARGE_WRITE_SHARE
+        self.extra_load = ""  # Empty, "bulk", "burst", "pipelines" or "queue".
         self.threads: list[threading.Thread] = []
         self.token_numbers = itertools.count()
         self.once_requests: list[tuple[str, str]] = []
         self.expiring_keys: list[tuple[str, float]] = []
+        self.latest_hash_key = ""
         self.delayed_hash_key = ""
         self.changing_ttl_key = ""
         self.scan_count = 0
@@ -258,8 +261,8 @@ class Recorder:
     def create_token(self) -> str:
         return f"{next(self.token_numbers):0{TOKEN_BYTES}x}"
 
-    def create_hash_key(self, partition: int) -> str:
-        return next(iterate_hash_keys(f"probe-{self.create_token()}", partition, self.partition_count))
+    def create_hash_key(self, partition: int, prefix: str = "probe") -> str:
+        return next(iterate_hash_keys(f"{prefix}-{self.create_token()}", partition, self.partition_count))
 
     def read_final_logs(self, proxy: str) -> None:
         with contextlib.closing(Client("proxy", [proxy], 60, 0)) as client:
@@ -291,8 +294,11 @@ class Recorder:
         operation = Operation(
             hash_key, partition, client.kind, bool(token), start, get_time(), outcome, token
         )
+        operation.is_long = hash_key.startswith(("collection", "value"))
         if outcome == "ok":
             (parse_write if token else parse_read)(operation, reply)
+            if token:
+                self.latest_hash_key = hash_key
             if token and operation.end - start > FAILOVER_SECONDS:
                 self.delayed_hash_key = hash_key
         else:
@@ -303,7 +309,7 @@ class Recorder:
 
     def send_small_request(self, client: Client) -> None:
         hash_key = self.choose_hash_key(client)
-        if client.kind == "fixed" or client.random.random() < 0.4:
+        if client.kind in ("fixed", "readonly") or client.random.random() < 0.4:
             self.record_operation(client, hash_key, is_log_only=client.random.random() < 0.5)
         elif not hash_key.startswith("once"):
             self.record_operation(client, hash_key, self.create_token())
@@ -321,17 +327,55 @@ class Recorder:
         if self.delayed_hash_key:
             self.record_operation(client, self.delayed_hash_key, is_log_only=True)
 
-    @contextlib.contextmanager
-    def pause_large_writes(self) -> Iterator[None]:
-        self.large_write_share = 0
-        try:
-            yield
-        finally:
-            self.large_write_share = LARGE_WRITE_SHARE
+    def read_latest_write(self, client: Client) -> None:
+        """Reads the write whose commit a backup is the least likely to know."""
+        if self.latest_hash_key:
+            self.record_operation(client, self.latest_hash_key, is_log_only=client.random.random() < 0.5)
+
+    def send_backup_read(self, client: Client) -> None:
+        reads = {
+            self.read_latest_write: 8,
+            self.read_delayed_write: 3,
+            self.send_small_request: 4,
+            self.send_expiry_request: 3,
+            self.read_changing_ttl: 2,
+            self.read_constant: 1,
+            self.send_large_request: 0.3,
+        }
+        client.random.choices(list(reads), list(reads.values()))[0](client)
+
+    def send_shared_reads(self, client: Client) -> None:
+        """Pipelines on one hash key from several connections. The proxy may share the reads that are identical."""
+        hash_key, requests = self.choose_hash_key(client), []
+        for index in range(SHARING_CONNECTION_COUNT):
+            if (name := f"sharing-{index}") not in client.connections:
+                client.connections[name] = Connection(client.addresses[0])
+        pipelines = {connection: self.create_token() for connection in client.connections.values()}
+        # The second round is sent while the proxy may be waiting for the first.
+        for connection in [*pipelines, *pipelines]:
+            is_write = client.random.random() < 0.15 and not hash_key.startswith("once")
+            token = self.create_token() if is_write else ""
+            commands = build_write(hash_key, token) if token else build_read(hash_key, True)
+            requests.append((connection, token, len(commands), get_time()))
+            connection.send_commands(commands)
+        partition = self.get_partition(hash_key)
+        for connection, token, command_count, start in requests:
+            result = client.classify_replies(
+                partition, [connection.read_reply() for _ in range(command_count)]
+            )
+            self.record_result(client, hash_key, token, start, result).pipeline = pipelines[connection]
 
     def send_large_request(self, client: Client) -> None:
-        token = self.create_token() if client.random.random() < self.large_write_share else ""
-        self.record_operation(client, client.random.choice(LARGE_HASH_KEYS), token)
+        is_write = client.kind != "readonly" and client.random.random() < 0.5
+        self.record_operation(
+            client, client.random.choice(LARGE_HASH_KEYS), self.create_token() if is_write else ""
+        )
+
+    def send_bulk_writes(self, client: Client) -> None:
+        """Rewrites the constants without a pause, so that the engines fall behind and limit the rate of writes."""
+        while self.extra_load == "bulk":
+            keys = client.random.sample(CONSTANT_KEYS, 64)
+            client.execute_requests(0, [[("SET", key, build_constant_value(key))] for key in keys])
 
     def send_burst_requests(self, client: Client) -> None:
         """Writes large objects without a pause, so that faults interrupt them and checkpoints fall behind."""
@@ -416,7 +460,7 @@ class Recorder:
         self.record_list_operation(client, ("BLPOP", key, client.random.choice(("0.02", "2"))))
 
     def send_expiry_request(self, client: Client) -> None:
-        if not self.expiring_keys or client.random.random() < 0.1:
+        if not self.expiring_keys or (client.kind != "readonly" and client.random.random() < 0.1):
             key, deadline = f"expiring:{self.create_token()}", get_time() + client.random.uniform(0.05, 3)
             command = ("SET", key, 1, "PXAT", int(deadline * 1000))
             if client.execute_request(self.get_partition(key), [command])[0] == "ok":
@@ -440,6 +484,15 @@ class Recorder:
             self.history.expiry_reads.append(ExpiryRead(key, None, start, get_time(), reply == 1))
             self.changing_ttl_key = key if reply == 1 else ""
         client.execute_request(partition, [("PERSIST", key)])
+
+    def read_changing_ttl(self, client: Client) -> None:
+        if key := self.changing_ttl_key:
+            start = get_time()
+            outcome, reply = client.execute_request(
+                self.get_partition(CHANGING_TTL_HASH_KEY), [("EXISTS", key)]
+            )
+            if outcome == "ok":
+                self.history.expiry_reads.append(ExpiryRead(key, None, start, get_time(), reply == 1))
 
     def scan_changing_ttl(self, client: Client) -> None:
         key, partition, start = self.changing_ttl_key, self.get_partition(CHANGING_TTL_HASH_KEY), get_time()
@@ -507,6 +560,12 @@ class Recorder:
         for server in servers:
             self.start_client(self.send_small_request, 0.002, "fixed", [server])
             self.start_client(self.read_delayed_write, 0.01, "fixed", [server])
+            # The short timeout keeps the reads coming while an earlier one waits for a confirmation.
+            for timeout_seconds in (0.1, 20):
+                self.start_client(self.send_backup_read, 0.002, "readonly", [server], timeout_seconds)
+        for _ in range(2):
+            self.start_client(self.read_latest_write, 0.002, "proxy", [proxy])
+            self.start_client(self.send_shared_reads, 0.01, "proxy", [proxy])
         for kind, addresses, timeout_seconds in (("cluster", servers, 2), ("proxy", [proxy], 60)):
             self.start_client(self.send_large_request, 0.1, kind, addresses, timeout_seconds)
             self.start_client(self.send_expiry_request, 0.003, kind, addresses, timeout_seconds)
@@ -524,6 +583,7 @@ class Recorder:
         for _ in range(2):
             self.start_client(self.send_burst_requests, 0.05, "cluster", servers, 2)
             self.start_client(self.send_burst_requests, 0.05, "proxy", [proxy])
+            self.start_client(self.send_bulk_writes, 0.05, "proxy", [proxy])
             self.start_client(self.send_request_beside_queue, 0.02, "proxy", [proxy])
             self.start_client(self.send_mixed_pipeline, 0.05, "cluster", servers, 20)
 

@@ -121,6 +121,16 @@ class CheckerTest(unittest.TestCase):
         self.history.multiple_fault_intervals.append((9, 12))
         self.assert_violations()
 
+    def test_only_long_writes_may_wait_for_the_log_replica_of_their_partition(self) -> None:
+        self.other_write.end = 21
+        for self.other_write.is_long, partition, expected in (
+            (False, 0, ["availability"]),
+            (True, 1, ["availability"]),
+            (True, 0, []),
+        ):
+            self.history.log_replica_intervals = {partition: [(9, 12)]}
+            self.assert_violations(*expected)
+
     def test_proxy_error(self) -> None:
         self.other_write.outcome = "unknown"
         self.assert_violations("availability")
