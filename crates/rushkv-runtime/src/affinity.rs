@@ -1,12 +1,16 @@
 //! The assignment of threads to cores.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
-/// The cores of all threads except the event loop, once one is reserved for it.
-static WORKER_CPUS: OnceLock<Vec<usize>> = OnceLock::new();
+/// The cores of all threads except the event loop, once they have been restricted.
+static WORKER_CPUS: Mutex<Option<Vec<usize>>> = Mutex::new(None);
+
+fn lock_worker_cpus() -> MutexGuard<'static, Option<Vec<usize>>> {
+    WORKER_CPUS.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Returns the cores on which the calling thread may run, in ascending order.
 pub fn list_allowed_cpus() -> anyhow::Result<Vec<usize>> {
@@ -16,9 +20,25 @@ pub fn list_allowed_cpus() -> anyhow::Result<Vec<usize>> {
 
 /// Restricts the calling thread, and the threads and processes that it starts, to `cpus`.
 pub fn set_allowed_cpus(cpus: &[usize]) -> anyhow::Result<()> {
+    set_thread_cpus(gettid(), cpus)
+}
+
+fn set_thread_cpus(thread_id: Pid, cpus: &[usize]) -> anyhow::Result<()> {
     let mut set = CpuSet::new();
     cpus.iter().filter(|&&cpu| cpu < CpuSet::MAX_CPU).for_each(|&cpu| set.set(cpu));
-    sched_setaffinity(None, &set).with_context(|| format!("cannot run on the cores {cpus:?}"))
+    sched_setaffinity(Some(thread_id), &set).with_context(|| format!("cannot run on the cores {cpus:?}"))
+}
+
+/// Restricts `loop_thread` to `loop_cpus`, and every other thread except the calling one to `worker_cpus`.
+pub(crate) fn assign_thread_cpus(loop_thread: Pid, loop_cpus: &[usize], worker_cpus: &[usize]) {
+    let mut new_thread_cpus = lock_worker_cpus();
+    *new_thread_cpus = Some(worker_cpus.to_vec());
+    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let thread_ids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+    for thread_id in thread_ids.filter(|&thread_id| thread_id != gettid()) {
+        // The thread may have ended.
+        set_thread_cpus(thread_id, if thread_id == loop_thread { loop_cpus } else { worker_cpus }).ok();
+    }
 }
 
 /// Converts `cpus` to the type that io_uring takes.
@@ -42,7 +62,7 @@ impl LoopCpu {
         worker_cpus.retain(|&worker_cpu| worker_cpu != cpu);
         ensure!(!worker_cpus.is_empty(), "loop-cpu {cpu} leaves no core for the other threads");
         Self(cpu).pin_thread()?;
-        set_allowed_cpus(WORKER_CPUS.get_or_init(|| worker_cpus))?;
+        set_allowed_cpus(lock_worker_cpus().insert(worker_cpus))?;
         Ok(Self(cpu))
     }
 
@@ -53,7 +73,7 @@ impl LoopCpu {
 
 /// Undoes the affinity that a new thread has inherited from the event loop.
 pub(crate) fn leave_loop_cpu() {
-    if let Some(Err(error)) = WORKER_CPUS.get().map(|cpus| set_allowed_cpus(cpus)) {
+    if let Some(Err(error)) = lock_worker_cpus().as_deref().map(set_allowed_cpus) {
         tracing::warn!("a worker thread shares the core of the event loop: {error:#}");
     }
 }

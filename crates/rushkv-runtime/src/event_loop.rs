@@ -18,6 +18,7 @@ use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, LARGE_OUTPUT_BYTES, 
 
 use crate::affinity::LoopCpu;
 use crate::clients::Clients;
+use crate::core_reservation::start_core_reservation;
 use crate::delays::DelayLogger;
 use crate::faults::{DiskFaults, watch_fault_file};
 use crate::lanes::{Lanes, SharedStorage};
@@ -60,6 +61,8 @@ pub struct DriverSettings {
     pub fault_file: Option<PathBuf>,
     /// The core on which the event loop runs alone.
     pub loop_cpu: Option<LoopCpu>,
+    /// Reserve any core for the event loop while it is busy.
+    pub reserves_busy_cpu: bool,
     /// Submit log writes from the event loop instead of the log thread, which saves a sixth of a core at full load and
     /// shortens the tail of writes. See `journal/throughput.md`.
     pub uses_io_uring: bool,
@@ -200,6 +203,7 @@ pub struct Driver {
     client_share: TurnShare,
     host: RuntimeHost,
     loop_cpu: Option<LoopCpu>,
+    reserves_busy_cpu: bool,
     shutdown_deadline: Instant,
 }
 
@@ -255,6 +259,7 @@ impl Driver {
             client_share: TurnShare::default(),
             host,
             loop_cpu: settings.loop_cpu,
+            reserves_busy_cpu: settings.reserves_busy_cpu,
             shutdown_deadline: Instant::NEVER,
         })
     }
@@ -273,6 +278,11 @@ impl Driver {
         let mut node_deadline = Instant::ZERO;
         system::request_time_slice(TIME_SLICE);
         self.loop_cpu.map(LoopCpu::pin_thread).transpose()?;
+        if self.reserves_busy_cpu
+            && let Err(error) = start_core_reservation()
+        {
+            tracing::info!(%error, "the event loop cannot reserve a core");
+        }
         let mut delay_logger = DelayLogger::open();
 
         loop {

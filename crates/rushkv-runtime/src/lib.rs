@@ -8,6 +8,7 @@ mod absent_engine;
 mod affinity;
 mod certificates;
 mod clients;
+mod core_reservation;
 mod data_directory;
 mod delays;
 mod disk;

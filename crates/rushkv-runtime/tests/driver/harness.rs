@@ -109,6 +109,7 @@ impl RunningNode {
             security,
             fault_file: Some(fault_file.clone()),
             loop_cpu: None,
+            reserves_busy_cpu: false,
             space_monitor: None,
             uses_io_uring,
         };

@@ -176,6 +176,7 @@ impl<'a> NodeProcess<'a> {
             security,
             fault_file: options.fault_file.clone(),
             loop_cpu: None,
+            reserves_busy_cpu: false,
             uses_io_uring: false,
             space_monitor: None,
         };

@@ -91,11 +91,15 @@ struct TuningOptions {
     /// Always copy at --max-copy-rate instead of adapting to latency.
     #[arg(long)]
     fixed_copy_rate: bool,
-    /// Reserve this core for the event loop. The other threads use the remaining cores of the process.
-    // It is off by default, because only the operator knows that a core is free. Turn it on when several busy
-    // servers share a host: it removes their waits for a core. See `journal/throughput.md`.
+    /// Always reserve this core for the event loop, instead of any core while the loop is busy. The other threads use the
+    /// remaining cores of the process.
     #[arg(long, value_name = "CORE")]
     loop_cpu: Option<usize>,
+    /// Never reserve a core for the event loop, and leave the affinity of all threads unchanged.
+    // It is off by default, because a busy loop without its own core falls behind by tens of milliseconds. Turn it on if
+    // another program assigns the threads to cores. See `journal/core-reservation.md`.
+    #[arg(long, conflicts_with = "loop_cpu")]
+    no_loop_cpu: bool,
     /// Refuse to start where io_uring is unavailable, instead of writing the log from a thread.
     #[arg(long)]
     io_uring: bool,
@@ -195,6 +199,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     }
     process.driver_settings.loop_cpu = loop_cpu;
     process.driver_settings.uses_io_uring = options.tuning.select_io_uring();
+    process.driver_settings.reserves_busy_cpu = loop_cpu.is_none() && !options.tuning.no_loop_cpu;
     if let Err(error) = enable_idle_priority() {
         tracing::info!(%error, "background work cannot use SCHED_IDLE, which needs an RLIMIT_NICE of 20");
     }
