@@ -15,6 +15,7 @@ use rushkv_types::driver::Host;
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
 use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId, WallTime};
+use smallvec::SmallVec;
 
 use crate::clock::RunTime;
 use crate::cluster::map_relay::MapRelay;
@@ -29,6 +30,8 @@ use crate::storage::catalog::UNKNOWN_INCARNATION;
 use crate::storage::quarantine::write_store_marker;
 use crate::storage::shared_log::SharedLog;
 use crate::{ReplicationSettings, mark_damage, read_store};
+
+const PREFETCHED_MESSAGES: usize = 16;
 
 /// Readings of two clocks that are closer than this count as simultaneous.
 const MAX_READING_GAP: Duration = Duration::from_millis(1);
@@ -219,23 +222,20 @@ impl Replicator {
             self.request_immediate_tick(true);
         }
         while !body.is_empty() {
-            let Ok(Envelope { partition, primary_epoch, message }) = take_value(&mut body) else {
-                // A later release may append messages that this one does not know.
-                self.context.count_event("replication_unknown_message_ignored");
-                break;
-            };
-            if matches!(message, Message::ConfirmationRequest { .. }) {
-                self.check_clocks(host, self.context.clock.now);
-            }
-            match self.replicas.get_mut(partition) {
-                Some(replica) if replica.state.primary_epoch == primary_epoch => {
-                    if !replica.check_message(&mut self.context, &message) {
-                        return Err(FrameError::InvalidValue);
-                    }
-                    replica.handle_message(&mut self.context, peer, message);
+            for Envelope { partition, primary_epoch, message } in self.take_envelopes(&mut body) {
+                if matches!(message, Message::ConfirmationRequest { .. }) {
+                    self.check_clocks(host, self.context.clock.now);
                 }
-                replica => {
-                    needs_map |= replica.is_none_or(|replica| replica.state.primary_epoch < primary_epoch)
+                match self.replicas.get_mut(partition) {
+                    Some(replica) if replica.state.primary_epoch == primary_epoch => {
+                        if !replica.check_message(&mut self.context, &message) {
+                            return Err(FrameError::InvalidValue);
+                        }
+                        replica.handle_message(&mut self.context, peer, message);
+                    }
+                    replica => {
+                        needs_map |= replica.is_none_or(|replica| replica.state.primary_epoch < primary_epoch)
+                    }
                 }
             }
         }
@@ -246,6 +246,22 @@ impl Replicator {
             self.fetch_map(host, &header);
         }
         Ok(())
+    }
+
+    /// Takes the next messages from the `body` of a frame and prefetches their replicas, so that those cache misses overlap.
+    fn take_envelopes<'a>(&mut self, body: &mut &'a [u8]) -> SmallVec<[Envelope<'a>; PREFETCHED_MESSAGES]> {
+        let mut envelopes = SmallVec::new();
+        while !body.is_empty() && envelopes.len() < PREFETCHED_MESSAGES {
+            let Ok(envelope) = take_value::<Envelope<'_>>(body) else {
+                // A later release may append messages that this one does not know.
+                self.context.count_event("replication_unknown_message_ignored");
+                *body = &[];
+                break;
+            };
+            self.prefetch_replica(envelope.partition);
+            envelopes.push(envelope);
+        }
+        envelopes
     }
 
     fn resume_header_waiters(&mut self) {
