@@ -53,8 +53,8 @@ pub(super) struct Link {
     pub is_in_zone: bool,
     /// Whether a read would have used the connection, which did not exist.
     is_requested: bool,
-    /// The time until which the server gets only the reads of its own partitions.
-    pub avoided_until: Instant,
+    /// The times until which the server gets no spread reads, and no hedges. A busy one declines only hedges.
+    pub avoided_until: [Instant; 2],
     /// Increases whenever bytes of the output may leave the client.
     pub flush_count: u64,
     pub primary_count: u32,
@@ -93,11 +93,11 @@ impl Link {
             && self.is_window_open()
     }
 
-    /// Returns whether the server can take a hedge or a spread read without delay.
+    /// Returns whether the server can take a spread read or a hedge without delay.
     #[inline]
-    pub fn accepts_extra_read(&self, now: Instant) -> bool {
+    pub fn accepts_extra_read(&self, now: Instant, is_hedge: bool) -> bool {
         !self.is_silent
-            && now >= self.avoided_until
+            && now >= self.avoided_until[usize::from(is_hedge)]
             && self.queue.is_empty()
             && self.can_send()
             && !self.admission.is_late()

@@ -52,13 +52,14 @@ impl<Token> ClientCore<Token> {
         if !(is_spread || is_silent || is_remote) {
             return false;
         }
-        let hedge_target = is_silent.then(|| self.reserve_hedge(now, partition_index, primary)).flatten();
+        let hedge_target =
+            (is_silent && !is_spread).then(|| self.reserve_hedge(now, partition_index, primary)).flatten();
         let server = hedge_target.unwrap_or_else(|| self.choose_member(now, index, is_spread));
         if server == primary {
             return false;
         }
         let call = self.calls.get_call_mut(index);
-        call.read_mode = if is_silent { ReadMode::Hedge } else { ReadMode::Spread };
+        call.read_mode = if hedge_target.is_some() { ReadMode::Hedge } else { ReadMode::Spread };
         (call.server, call.route_epoch) = (server, route_epoch);
         self.encode_call(index);
         self.mark_dirty(server);
@@ -68,8 +69,10 @@ impl<Token> ClientCore<Token> {
     /// Returns the nearest member, or if the read `is_spread`, the one among the others that has the fewest calls.
     fn choose_member(&mut self, now: Instant, index: CallIndex, is_spread: bool) -> ServerIndex {
         let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
-        let (primary, members) =
-            (self.partitions[partition_index].server, self.list_available_members(now, partition_index));
+        let (primary, members) = (
+            self.partitions[partition_index].server,
+            self.list_available_members(now, partition_index, false),
+        );
         let is_in_zone = |&server: &ServerIndex| self.links[server as usize].is_in_zone;
         let nearest =
             std::iter::once(primary).chain(members.iter().copied()).find(is_in_zone).unwrap_or(primary);
@@ -90,7 +93,7 @@ impl<Token> ClientCore<Token> {
         if !self.can_hedge() {
             return None;
         }
-        let members = self.list_available_members(now, partition_index);
+        let members = self.list_available_members(now, partition_index, true);
         let server = members.into_iter().find(|&server| server != late_server)?;
         self.hedge_policy.charge_hedge();
         self.counters.hedge_count += 1;
@@ -98,7 +101,12 @@ impl<Token> ClientCore<Token> {
     }
 
     /// Returns the members that can take a read at once, the primary first. Connects to the others.
-    fn list_available_members(&mut self, now: Instant, partition_index: usize) -> SmallVec<[ServerIndex; 4]> {
+    fn list_available_members(
+        &mut self,
+        now: Instant,
+        partition_index: usize,
+        is_hedge: bool,
+    ) -> SmallVec<[ServerIndex; 4]> {
         let mut members = SmallVec::new();
         members.push(self.partitions[partition_index].server);
         members.extend_from_slice(self.backups.get(partition_index).map_or(&[], |known| &known.servers));
@@ -106,7 +114,7 @@ impl<Token> ClientCore<Token> {
             if self.links[server as usize].request_connection() {
                 self.mark_dirty(server);
             }
-            self.links[server as usize].accepts_extra_read(now)
+            self.links[server as usize].accepts_extra_read(now, is_hedge)
         });
         members
     }
