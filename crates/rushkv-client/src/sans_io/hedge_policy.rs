@@ -3,13 +3,17 @@
 use rushkv_types::{Duration, Instant};
 
 /// Shorter pauses of a server are ordinary scheduling, and cost less than the caches that hedges make backups build.
-const MIN_DELAY: Duration = Duration::from_millis(3);
+const MIN_DELAY: Duration = Duration::from_millis(4);
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// The delay is adjusted after each period, which has at least this length and this number of replies.
 const MIN_PERIOD: Duration = Duration::from_millis(250);
 const MIN_REPLY_COUNT: u64 = 64;
-/// The delay grows while more than one in this many reads is late.
-const LATE_READ_RATIO: u64 = 50;
+/// A read is slow if it takes longer than the delay divided by this. The delay grows while more than one in
+/// [`SLOW_READ_RATIO`] is, so it is about three times the 98th percentile.
+const SLOW_READ_DIVISOR: u32 = 3;
+const SLOW_READ_RATIO: u64 = 50;
+/// After a period in which most hedges were useless, the delay grows, and does not shrink for this long.
+const LOSS_MEMORY: Duration = Duration::from_secs(5);
 /// With more than one late read in this many, the cause is overload or distance, and hedging stops for a period.
 const OVERLOAD_RATIO: u64 = 4;
 /// Each read earns one credit, and a hedge costs this many.
@@ -23,6 +27,8 @@ struct Period {
     started_at: Instant,
     reply_count: u64,
     late_count: u64,
+    /// It omits the replies of backups, which are slow during a fault.
+    slow_count: u64,
     /// The hedged reads that the hedge answered, and those that the first attempt answered.
     won_count: u64,
     lost_count: u64,
@@ -33,6 +39,7 @@ pub(super) struct HedgePolicy {
     credit_count: u64,
     credit_limit: u64,
     is_overloaded: bool,
+    held_until: Instant,
     period: Period,
 }
 
@@ -43,6 +50,7 @@ impl HedgePolicy {
             credit_count: MIN_CREDIT_LIMIT,
             credit_limit: MIN_CREDIT_LIMIT,
             is_overloaded: false,
+            held_until: Instant::ZERO,
             period: Period::default(),
         }
     }
@@ -62,14 +70,22 @@ impl HedgePolicy {
         self.credit_count -= HEDGE_COST;
     }
 
-    /// Records the `latency` of a read from its submission on. `has_hedge_won` is present if it had two attempts.
+    /// Records the `latency` of a read from its submission on. `has_hedge_won` is present if a hedge could have
+    /// answered it.
     #[inline]
-    pub fn record_reply(&mut self, now: Instant, latency: Duration, has_hedge_won: Option<bool>) {
+    pub fn record_reply(
+        &mut self,
+        now: Instant,
+        latency: Duration,
+        is_from_backup: bool,
+        has_hedge_won: Option<bool>,
+    ) {
         self.credit_count = (self.credit_count + 1).min(self.credit_limit);
         self.period.reply_count += 1;
         self.period.won_count += u64::from(has_hedge_won == Some(true));
         self.period.lost_count += u64::from(has_hedge_won == Some(false));
         self.period.late_count += u64::from(latency > self.delay);
+        self.period.slow_count += u64::from(!is_from_backup && latency * SLOW_READ_DIVISOR > self.delay);
         if self.period.reply_count >= MIN_REPLY_COUNT && now - self.period.started_at >= MIN_PERIOD {
             self.finish_period(now);
         }
@@ -83,10 +99,13 @@ impl HedgePolicy {
         self.is_overloaded = period.late_count * OVERLOAD_RATIO > period.reply_count;
         let delay = if self.is_overloaded {
             self.delay * 2
-        } else if period.late_count * LATE_READ_RATIO > period.reply_count
-            || period.lost_count > period.won_count
-        {
+        } else if period.lost_count > period.won_count {
+            self.held_until = now + LOSS_MEMORY;
+            self.delay * 3 / 2
+        } else if period.slow_count * SLOW_READ_RATIO > period.reply_count {
             self.delay * 5 / 4
+        } else if now < self.held_until {
+            self.delay
         } else {
             self.delay * 9 / 10
         };

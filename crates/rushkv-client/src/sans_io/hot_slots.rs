@@ -15,12 +15,12 @@ const LEVEL_DENOMINATOR: i8 = 24;
 /// More than two thirds, so that a primary can work off its backlog.
 const MAX_LEVEL: i8 = 18;
 /// Spreading starts only after this many slow periods, which one short pause of the primary does not cause.
-const MIN_LEVEL: i8 = -4;
+const MIN_LEVEL: i8 = -8;
 /// A period ends once it has this length, and this many replies to reads that were not spread.
 const MIN_PERIOD: Duration = Duration::from_millis(2);
 const MIN_SAMPLE_COUNT: u32 = 4;
 /// Spread reads must be faster by this much, because they cost the servers more.
-const MIN_GAIN: Duration = Duration::from_micros(500);
+const MIN_GAIN: Duration = Duration::from_millis(1);
 /// Without samples, the estimate for spread reads decays with this time constant, which causes a new trial.
 const ESTIMATE_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -46,13 +46,15 @@ struct Observations {
     /// The current period's reads that were not spread, and the spread ones.
     sums: [LatencySum; 2],
     spread_latency: Duration,
-    /// The shortest latency of any read. A spread read needs two such round trips.
+    /// The shortest latency of any read.
     min_latency: Option<Duration>,
 }
 
 pub(super) struct HotSlots {
     buckets: Box<[Bucket; BUCKET_COUNT]>,
     observations: Box<[Observations; BUCKET_COUNT]>,
+    /// The moving average of the latencies of all other slots.
+    ordinary_latency_ns: u64,
 }
 
 impl HotSlots {
@@ -60,6 +62,7 @@ impl HotSlots {
         Self {
             buckets: Box::new([Bucket::default(); _]),
             observations: Box::new([Observations::default(); _]),
+            ordinary_latency_ns: 0,
         }
     }
 
@@ -89,6 +92,7 @@ impl HotSlots {
         let bucket_index = usize::from(slot) % BUCKET_COUNT;
         let bucket = &mut self.buckets[bucket_index];
         if bucket.slot != slot || (bucket.vote_count < HOT_VOTE_COUNT && bucket.level <= 0) {
+            self.ordinary_latency_ns = (self.ordinary_latency_ns * 63 + latency.as_nanos() as u64) / 64;
             return;
         }
         let observations = &mut self.observations[bucket_index];
@@ -96,20 +100,23 @@ impl HotSlots {
         let sum = &mut observations.sums[usize::from(is_spread)];
         (sum.total, sum.count) = (sum.total + latency, sum.count + 1);
         if now - observations.period_start >= MIN_PERIOD && observations.sums[0].count >= MIN_SAMPLE_COUNT {
-            let step = if observations.finish_period(now) { 1 } else { -1 };
+            let ordinary_latency = Duration::from_nanos(self.ordinary_latency_ns);
+            let step = if observations.finish_period(now, ordinary_latency) { 1 } else { -1 };
             bucket.level = (bucket.level + step).clamp(MIN_LEVEL, MAX_LEVEL);
         }
     }
 }
 
 impl Observations {
-    /// Returns whether spread reads are faster than the others.
-    fn finish_period(&mut self, now: Instant) -> bool {
+    /// Returns whether spread reads are faster than the others. Without samples, each is taken to cost two ordinary ones.
+    fn finish_period(&mut self, now: Instant, ordinary_latency: Duration) -> bool {
         let length = now - std::mem::replace(&mut self.period_start, now);
         let [direct, spread] = std::mem::take(&mut self.sums);
         self.spread_latency = spread.total.checked_div(spread.count).unwrap_or_else(|| {
             let decay_factor = 1.0 - length.div_duration_f64(ESTIMATE_LIFETIME).min(1.0);
-            self.spread_latency.mul_f64(decay_factor).max(self.min_latency.unwrap_or_default() * 2)
+            self.spread_latency
+                .mul_f64(decay_factor)
+                .max(self.min_latency.unwrap_or_default().max(ordinary_latency) * 2)
         });
         self.spread_latency + MIN_GAIN < direct.total / direct.count
     }

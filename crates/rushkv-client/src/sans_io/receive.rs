@@ -208,7 +208,8 @@ impl<Token> ClientCore<Token> {
             };
             return self.handle_decline(now, server, index, reason);
         }
-        let has_hedge_won = self.calls.get_call(index).hedge.map(|hedge| hedge.server == server);
+        let call = self.calls.get_call(index);
+        let has_hedge_won = (call.was_hedged && !call.needs_primary).then_some(is_optional);
         self.end_attempt(index, refusal_code != Some(b"UNCERTAIN"));
         if let Some(code) = refusal_code {
             let call = self.calls.get_call_mut(index);
@@ -230,11 +231,13 @@ impl<Token> ClientCore<Token> {
         }
         let call = self.calls.get_call(index);
         let latency = now - self.get_submission_time(call);
+        let is_from_backup =
+            is_optional && server != self.partitions[self.get_partition_index(call.slot)].server;
         if !call.is_write {
-            self.hedge_policy.record_reply(now, latency, has_hedge_won);
+            self.hedge_policy.record_reply(now, latency, is_from_backup, has_hedge_won);
             self.hot_slots.record_reply(now, call.slot, call.is_spread, latency);
         }
-        if is_optional && server != self.partitions[self.get_partition_index(call.slot)].server {
+        if is_from_backup {
             self.counters.backup_reply_count += 1;
         } else {
             *self.get_next_retry_time(index) = None;
