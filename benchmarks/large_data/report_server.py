@@ -39,7 +39,7 @@ def format_row(samples: list[Sample], start_time: float) -> str:
         f"{last['engine_bytes'] / 1e9:.2f}",
         f"{(last['engine_bytes'] - first['engine_bytes']) / 1e6 / duration:.0f}",
         f"{increments['written_bytes'] / 1e6 / duration:.0f}",
-        f"{max(sample['engine_level0_tables'] for sample in samples):.0f}",
+        f"{max(sample['engine_sorted_runs'] for sample in samples):.0f}",
         f"{last['resident_bytes'] / 2**20:.0f}",
         f"{last['keys'] / 1e6:.2f}",
         f"{increments['swept_keys_total'] / duration:.0f}",
@@ -55,7 +55,7 @@ def print_report(path: str, interval_s: str, start_time: str = "0", end_time: st
     samples: list[Sample] = [json.loads(line) for line in Path(path).read_text().splitlines()]
     samples = [sample for sample in samples if float(start_time) <= sample["time"] <= float(end_time)]
     print(
-        "s | GB | growth MB/s | written MB/s | level 0 | MiB | M keys | swept/s | cores | ops/s | read p99 | write p99"
+        "s | GB | growth MB/s | written MB/s | runs | MiB | M keys | swept/s | cores | ops/s | read p99 | write p99"
     )
     for index in range(0, len(samples) - 1, int(interval_s)):
         print(format_row(samples[index : index + int(interval_s) + 1], samples[0]["time"]))

@@ -62,8 +62,12 @@ struct Decision {
 }
 
 /// A compaction of a small store rewrites all of it, so the working space grows with the data up to `max_working_bytes`.
+pub(crate) fn compute_working_bytes(data_bytes: u64, max_working_bytes: u64) -> u64 {
+    (data_bytes + MIN_WORKING_BYTES).min(max_working_bytes)
+}
+
 fn assess_sample(sample: Sample, previous_level: SpaceLevel, max_working_bytes: u64) -> Decision {
-    let working_bytes = (sample.data_bytes + MIN_WORKING_BYTES).min(max_working_bytes);
+    let working_bytes = compute_working_bytes(sample.data_bytes, max_working_bytes);
     let reserve_bytes = working_bytes / 4 / STEP_BYTES * STEP_BYTES;
     let threshold_bytes = working_bytes - reserve_bytes;
     // Releasing or restoring the reserve file does not change this sum.

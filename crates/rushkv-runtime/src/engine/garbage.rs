@@ -1,151 +1,175 @@
-//! Returns the space of deleted data. RocksDB compacts only as further writes arrive, so an idle server would keep it.
+//! Estimates the stored bytes that later writes have deleted or overwritten, by shard.
 
-use std::io;
-use std::ops::Range;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::collections::VecDeque;
 
 use rushkv_types::storage::{Engine, WriteBatch};
-use rust_rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
+use rust_rocksdb::DB;
 
-use super::pacing::Pacer;
-use crate::space::read_free_bytes;
+use super::shards::Boundaries;
 
-/// All levels are compacted once this fraction of the tables, or of the free space if that is less, is deleted data.
-const GARBAGE_DIVISOR: u64 = 20;
-const MIN_GARBAGE_BYTES: u64 = 1 << 20;
-/// A deleted range with this fraction of the tables, such as a large replica, is compacted by itself.
-const RANGE_DIVISOR: u64 = 64;
-/// Above this many bytes per second, writes cause enough compaction.
-const MAX_WRITE_RATE: f64 = (4 << 20) as f64;
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_secs(15);
-/// Each sample stands for this fraction of the point deletions before it, so a million need about 200 reads.
-const SAMPLE_DIVISOR: u64 = 16;
+/// Each sample stands for this fraction of the operations before it, so 10,000 need about 35 reads.
+const SAMPLE_DIVISOR: u64 = 4;
+/// The sequence number and the lengths of a stored entry.
+const ENTRY_OVERHEAD_BYTES: usize = 11;
 
-/// An estimate of the stored data that writes delete.
-#[derive(Default)]
-pub(super) struct Garbage {
-    point_bytes: u64,
-    ranges: Vec<(Range<Vec<u8>>, u64)>,
-    deletion_count: u64,
+/// Selects a logarithmic sample. The mean size of an entry would miss a few large values among many small ones.
+#[derive(Clone, Copy, Default)]
+struct Sampler {
+    total_count: u64,
     sampled_count: u64,
 }
 
-impl Garbage {
-    /// Adds the deletions of `batch`, which has not been written yet.
-    pub fn record_batch(&mut self, engine: &dyn Engine, batch: &WriteBatch) {
-        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
-            self.ranges.push((range.clone(), engine.estimate_size(&range.start, &range.end)));
-        }
-        for (key, _) in batch.iter_operations().filter(|(_, value)| value.is_none()) {
-            self.deletion_count += 1;
-            let weight = self.deletion_count - self.sampled_count;
-            if weight > self.sampled_count / SAMPLE_DIVISOR {
-                self.sampled_count = self.deletion_count;
-                let value = engine.get_value(key).ok().flatten();
-                self.point_bytes += weight * value.map_or(0, |value| key.len() + value.len()) as u64;
-            }
+impl Sampler {
+    /// Counts one operation. If it is sampled, returns the number of operations for which it stands.
+    fn count_operation(&mut self) -> Option<u64> {
+        self.total_count += 1;
+        let weight = self.total_count - self.sampled_count;
+        (weight > self.sampled_count / SAMPLE_DIVISOR)
+            .then(|| self.sampled_count = self.total_count)
+            .map(|()| weight)
+    }
+}
+
+/// The garbage that one write makes.
+pub(super) struct WriteGarbage {
+    boundaries: Boundaries,
+    shard_bytes: Vec<u64>,
+    /// The shard of the latest operation, and its samplers for deletions and for puts.
+    shard_index: usize,
+    samplers: [Sampler; 2],
+}
+
+impl WriteGarbage {
+    pub fn new(boundaries: Boundaries) -> Self {
+        Self {
+            shard_bytes: vec![0; boundaries.0.len() + 1],
+            boundaries,
+            shard_index: 0,
+            samplers: Default::default(),
         }
     }
 
-    /// Estimates the deletions that an earlier process has not compacted, from the mean size of an entry.
-    fn estimate_from_tables(database: &DB) -> Self {
+    /// Adds the operations of `batch`, which has not been written yet.
+    pub fn record_batch(&mut self, engine: &dyn Engine, batch: &WriteBatch) {
+        for (index, range) in
+            batch.get_deleted_ranges().iter().flat_map(|range| self.boundaries.split_range(range))
+        {
+            self.shard_bytes[index] += engine.estimate_size(&range.start, &range.end);
+        }
+        let mut previous_key = &[][..];
+        for (key, value) in batch.iter_operations() {
+            if self.boundaries.is_beyond_shard(self.shard_index, key) {
+                (self.shard_index, self.samplers) = (self.boundaries.find_shard(key), Default::default());
+            }
+            if let Some(weight) = self.samplers[usize::from(value.is_some())].count_operation()
+                && let Ok(Some(old_value)) = engine.get_value(key)
+            {
+                let shared_bytes =
+                    key.iter().zip(previous_key).take_while(|(left, right)| left == right).count();
+                // A deletion is garbage too.
+                let key_bytes =
+                    (key.len() - shared_bytes + ENTRY_OVERHEAD_BYTES) * (1 + usize::from(value.is_none()));
+                self.shard_bytes[self.shard_index] += weight * (key_bytes + old_value.len()) as u64;
+            }
+            previous_key = key;
+        }
+    }
+}
+
+/// The garbage in the tables.
+pub(super) struct GarbageLedger {
+    /// What a compaction of each whole shard would drop.
+    shard_bytes: Vec<u64>,
+    /// The garbage that an open snapshot may still read, with the sequence number of its write.
+    retained_writes: VecDeque<(u64, WriteGarbage)>,
+}
+
+impl GarbageLedger {
+    /// Estimates the deletions that an earlier process has not compacted, from the mean size of an entry. Its
+    /// overwritten values are not counted, and are dropped together with later garbage.
+    pub fn estimate_from_tables(database: &DB, boundaries: &Boundaries) -> Self {
         let tables = database.live_files().unwrap_or_default();
         let byte_count: u64 = tables.iter().map(|table| table.size as u64).sum();
-        let entry_count: u64 = tables.iter().map(|table| table.num_entries).sum();
-        let deletion_count: u64 = tables.iter().map(|table| table.num_deletions).sum();
-        Self { point_bytes: deletion_count * (byte_count / entry_count.max(1)), ..Self::default() }
-    }
-}
-
-/// Owns the thread that compacts deleted data. It must be dropped before the database.
-pub(super) struct GarbageCollector {
-    database: &'static DB,
-    /// `None` only during `drop`.
-    worker: Option<(Sender<Garbage>, JoinHandle<()>)>,
-}
-
-impl GarbageCollector {
-    pub fn start(database: &'static DB, pacer: Pacer) -> io::Result<Self> {
-        let (sender, receiver) = channel();
-        sender.send(Garbage::estimate_from_tables(database)).expect("the receiver exists");
-        let run_thread = move || collect_garbage(database, &pacer, &receiver);
-        let thread = thread::Builder::new().name("garbage".to_owned()).spawn(run_thread)?;
-        Ok(Self { database, worker: Some((sender, thread)) })
+        let entry_bytes = byte_count / tables.iter().map(|table| table.num_entries).sum::<u64>().max(1);
+        let mut shard_bytes = vec![0; boundaries.0.len() + 1];
+        for table in tables {
+            shard_bytes[boundaries.find_shard_by_end(table.end_key.as_ref())] +=
+                table.num_deletions * entry_bytes;
+        }
+        Self { shard_bytes, retained_writes: VecDeque::new() }
     }
 
-    /// Reports the deletions of a finished write.
-    pub fn add_garbage(&self, garbage: Garbage) {
-        if let Some((sender, _)) = &self.worker {
-            sender.send(garbage).expect("the collector runs until it is dropped");
+    pub fn get_shard_bytes(&self) -> &[u64] {
+        &self.shard_bytes
+    }
+
+    pub fn add_write(&mut self, sequence: u64, garbage: WriteGarbage) {
+        self.retained_writes.push_back((sequence, garbage));
+    }
+
+    /// Counts the garbage of the writes that the snapshot at `oldest_sequence` already sees.
+    pub fn release_writes(&mut self, oldest_sequence: Option<u64>, boundaries: &Boundaries) {
+        let is_released =
+            |(sequence, _): &mut (u64, _)| oldest_sequence.is_none_or(|oldest| *sequence <= oldest);
+        while let Some((_, garbage)) = self.retained_writes.pop_front_if(is_released) {
+            self.distribute_bytes(&garbage.shard_bytes, &garbage.boundaries, boundaries);
+        }
+    }
+
+    pub fn remove_bytes(&mut self, shard_index: usize, byte_count: u64) {
+        self.shard_bytes[shard_index] = self.shard_bytes[shard_index].saturating_sub(byte_count);
+    }
+
+    pub fn restore_bytes(&mut self, shard_index: usize, byte_count: u64) {
+        self.shard_bytes[shard_index] += byte_count;
+    }
+
+    pub fn move_to_shards(&mut self, old_boundaries: &Boundaries, boundaries: &Boundaries) {
+        let old_bytes = std::mem::replace(&mut self.shard_bytes, vec![0; boundaries.0.len() + 1]);
+        self.distribute_bytes(&old_bytes, old_boundaries, boundaries);
+    }
+
+    /// Divides each of `old_bytes` evenly among the shards that overlap its former one.
+    fn distribute_bytes(&mut self, old_bytes: &[u64], old_boundaries: &Boundaries, boundaries: &Boundaries) {
+        let mut first_index = 0;
+        for (old_index, byte_count) in old_bytes.iter().enumerate() {
+            let end_key = old_boundaries.0.get(old_index);
+            let last_index = boundaries.find_shard_by_end(end_key);
+            let shards = &mut self.shard_bytes[first_index..=last_index];
+            let share = byte_count / shards.len() as u64;
+            shards.iter_mut().for_each(|shard_bytes| *shard_bytes += share);
+            first_index = last_index + usize::from(boundaries.0.get(last_index) == end_key);
         }
     }
 }
 
-impl Drop for GarbageCollector {
-    fn drop(&mut self) {
-        self.database.disable_manual_compaction();
-        if let Some((sender, thread)) = self.worker.take() {
-            drop(sender);
-            thread.join().expect("the collector does not panic");
-        }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_boundaries(keys: &[u8]) -> Boundaries {
+        Boundaries(keys.iter().map(|key| vec![*key]).collect())
     }
-}
 
-fn count_background_errors(database: &DB) -> Option<u64> {
-    database.property_int_value("rocksdb.background-errors").ok().flatten()
-}
+    #[test]
+    fn garbage_follows_splits_and_joins() {
+        let mut ledger = GarbageLedger { shard_bytes: vec![10, 20, 40], retained_writes: VecDeque::new() };
+        ledger.move_to_shards(&create_boundaries(&[2, 4]), &create_boundaries(&[4, 6]));
+        assert_eq!(ledger.get_shard_bytes(), [30, 20, 20]);
+    }
 
-fn collect_garbage(database: &DB, pacer: &Pacer, receiver: &Receiver<Garbage>) {
-    pacer.permit_compactions(database);
-    let mut options = CompactOptions::default();
-    options.set_exclusive_manual_compaction(false);
-    options.set_bottommost_level_compaction(BottommostLevelCompaction::Skip);
-    let (mut garbage_bytes, mut large_ranges, mut retry_time) = (0, Vec::new(), Instant::now());
-    loop {
-        let timeout = if garbage_bytes >= MIN_GARBAGE_BYTES { CHECK_INTERVAL } else { Duration::MAX };
-        let message = receiver.recv_timeout(timeout);
-        let state = pacer.lock_state();
-        let (table_bytes, write_rate) = (state.debt.table_bytes, state.debt.get_write_rate());
-        drop(state);
-        match message {
-            Err(RecvTimeoutError::Disconnected) => return,
-            Err(RecvTimeoutError::Timeout) => {}
-            Ok(garbage) => {
-                garbage_bytes += garbage.point_bytes;
-                for (range, byte_count) in garbage.ranges {
-                    match byte_count >= (table_bytes / RANGE_DIVISOR).max(MIN_GARBAGE_BYTES) {
-                        true => large_ranges.push(range),
-                        false => garbage_bytes += byte_count,
-                    }
-                }
-            }
+    #[test]
+    fn garbage_counts_once_no_snapshot_can_read_it() {
+        let mut ledger = GarbageLedger { shard_bytes: vec![0], retained_writes: VecDeque::new() };
+        for sequence in [5, 7] {
+            ledger.add_write(
+                sequence,
+                WriteGarbage { shard_bytes: vec![1], ..WriteGarbage::new(Boundaries::default()) },
+            );
         }
-        let free_bytes = read_free_bytes(database.path()).unwrap_or(u64::MAX);
-        let threshold_bytes = (table_bytes.min(free_bytes) / GARBAGE_DIVISOR).max(MIN_GARBAGE_BYTES);
-        if !large_ranges.is_empty() {
-            for range in large_ranges.drain(..) {
-                database.compact_range_opt(Some(range.start), Some(range.end), &options);
-            }
-        } else if write_rate <= MAX_WRITE_RATE
-            && garbage_bytes >= threshold_bytes
-            && Instant::now() >= retry_time
-        {
-            // A compaction that ran out of space stops all later ones until this call.
-            let is_resumed = database.resume().is_ok();
-            let error_count = count_background_errors(database);
-            database.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
-            if is_resumed && count_background_errors(database) == error_count {
-                garbage_bytes = 0;
-            } else {
-                retry_time = Instant::now() + RETRY_INTERVAL;
-            }
-        } else {
-            continue;
+        for (oldest_sequence, expected_bytes) in [(Some(4), 0), (Some(5), 1), (None, 2)] {
+            ledger.release_writes(oldest_sequence, &Boundaries::default());
+            assert_eq!(ledger.get_shard_bytes(), [expected_bytes]);
         }
-        pacer.measure_debt(database);
-        pacer.permit_compactions(database);
     }
 }

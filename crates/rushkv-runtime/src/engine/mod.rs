@@ -1,12 +1,15 @@
 //! The [`Engine`] implementation on RocksDB.
 
+mod compactor;
 mod damage;
 mod debt;
 mod garbage;
 mod metrics;
 mod pacing;
+mod picker;
 mod read;
 mod reclaim;
+mod shards;
 mod table_writer;
 mod tables;
 mod write;
@@ -22,17 +25,19 @@ use rushkv_types::storage::{
 };
 use rust_rocksdb::{DB, LogLevel, Options, Range, Snapshot};
 
-use self::garbage::{Garbage, GarbageCollector};
+use self::compactor::{Compactor, WriteLayout};
+use self::garbage::WriteGarbage;
 use self::pacing::{Pacer, WritePacing};
+use self::shards::Boundaries;
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
-use self::tables::{TableListener, TableReader};
+use self::tables::TableReader;
 
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
 pub struct EngineSettings {
     /// The memory for indexes, filters and blocks. RocksDB's block cache gets one half, and the table reader the other.
     pub block_cache_bytes: usize,
-    /// The size of the largest usual write, from which the sizes of the levels follow.
+    /// The size of the largest usual write, from which the size of a compaction follows.
     pub checkpoint_bytes: u64,
     /// Keep tables out of the page cache, so that the memory budget covers all cached data. It is off by default,
     /// because spare memory makes loads several times faster. Turn it on when the machine is shared, or to measure
@@ -42,17 +47,17 @@ pub struct EngineSettings {
 
 /// One RocksDB instance with one column family.
 pub struct RocksEngine {
-    // Declared before `database`, because the collector and the snapshots borrow from it and must be dropped first.
-    collector: Option<GarbageCollector>,
+    // Declared before `database`, because the compactor and the snapshots borrow from it and must be dropped first.
+    compactor: Option<Compactor>,
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
     tables: Arc<TableReader>,
     pacer: Pacer,
-    /// The formats of the tables that are written for level 0, and for the last level.
+    /// The formats of the tables that are written by checkpoints and by imports.
     checkpoint_options: Options,
     import_options: Options,
     uses_direct_io: bool,
-    /// Gives each write its own file name.
+    /// Gives each table its own file name.
     staging_file_count: AtomicU64,
 }
 
@@ -69,15 +74,13 @@ impl RocksEngine {
         damage::check_current_file(path)?;
         let import_options = build_options(settings);
         let tables = Arc::new(TableReader::new(settings.block_cache_bytes / 2, settings.uses_direct_io));
-        let pacer = Pacer::new(write::compute_base_level_bytes(settings));
+        let pacer = Pacer::new();
         let mut options = import_options.clone();
-        options.add_event_listener(TableListener(tables.clone()));
         options.set_compaction_filter_factory(pacer.clone());
-        let database = Box::new(write::open_database(path, options)?);
-        pacer.measure_debt(&database);
+        let database = Box::new(DB::open(&options, path).map_err(convert_error)?);
         write::remove_staging_files(path).map_err(convert_io_error)?;
         let mut engine = Self {
-            collector: None,
+            compactor: None,
             snapshots: Mutex::default(),
             database,
             tables,
@@ -88,14 +91,19 @@ impl RocksEngine {
             staging_file_count: AtomicU64::new(0),
         };
         engine.tables.set_database(Some(engine.borrow_database()));
-        let collector = GarbageCollector::start(engine.borrow_database(), engine.pacer.clone());
-        engine.collector = Some(collector.map_err(convert_io_error)?);
+        let compactor =
+            Compactor::start(engine.borrow_database(), settings, engine.pacer.clone(), engine.tables.clone());
+        engine.compactor = Some(compactor.map_err(convert_io_error)?);
         Ok(engine)
+    }
+
+    fn get_compactor(&self) -> &Compactor {
+        self.compactor.as_ref().expect("an open engine has a compactor")
     }
 
     /// Returns the database for a value that is stored in `self`.
     fn borrow_database(&self) -> &'static DB {
-        // SAFETY: the database is boxed, so its address is stable. The field order drops the collector and the
+        // SAFETY: the database is boxed, so its address is stable. The field order drops the compactor and the
         // snapshots before it, and `drop` takes it from the table reader.
         unsafe { &*std::ptr::from_ref(&*self.database) }
     }
@@ -122,22 +130,22 @@ impl Engine for RocksEngine {
 
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
         let direct_write_bytes = self.uses_direct_io.then_some(WRITEBACK_BYTES);
-        let pacing = Some(WritePacing::start(&self.pacer, &self.database));
+        let pacing = Some(WritePacing::start(&self.pacer));
         let options = &self.checkpoint_options;
-        let mut garbage = Garbage::default();
+        let WriteLayout { boundaries, table_bytes } = self.get_compactor().get_layout();
+        let mut garbage = WriteGarbage::new(boundaries.clone());
+        let (boundaries, table_bytes) =
+            table_bytes.map_or((Boundaries::default(), u64::MAX), |size| (boundaries, size));
         let mut measured_parts = |append_part: AppendPart<'_>| {
             parts(&mut |batch| {
                 garbage.record_batch(self, batch);
                 append_part(batch)
             })
         };
-        self.ingest_table(
-            &mut measured_parts,
-            TableOutput { options, direct_write_bytes, max_rate: None, pacing },
-        )?;
-        if let Some(collector) = &self.collector {
-            collector.add_garbage(garbage);
-        }
+        let output =
+            TableOutput { options, direct_write_bytes, max_rate: None, pacing, boundaries, table_bytes };
+        self.ingest_tables(&mut measured_parts, output)?;
+        self.get_compactor().record_write(Some(garbage));
         Ok(())
     }
 
@@ -147,7 +155,13 @@ impl Engine for RocksEngine {
         // An import usually enters the last level, and then adds no debt.
         let max_write_rate = self.pacer.lock_state().debt.get_max_write_rate() as u64;
         let (options, max_rate) = (&self.import_options, max_rate.map(|rate| rate.min(max_write_rate)));
-        self.ingest_table(parts, TableOutput { options, direct_write_bytes, max_rate, pacing: None })
+        let (boundaries, table_bytes) = (self.get_compactor().get_layout().boundaries, u64::MAX);
+        self.ingest_tables(
+            parts,
+            TableOutput { options, direct_write_bytes, max_rate, pacing: None, boundaries, table_bytes },
+        )?;
+        self.get_compactor().record_write(None);
+        Ok(())
     }
 
     fn open_snapshot(&self) -> SnapshotId {

@@ -8,26 +8,20 @@ use std::time::{Duration, Instant};
 
 use rust_rocksdb::compaction_filter::{CompactionFilter, Decision};
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
-use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 
-use super::debt::{Debt, LEVEL_COUNT, MIN_COMPACTION_RATE, TreeShape};
+use super::debt::{Debt, MIN_COMPACTION_RATE};
 use super::lock_mutex;
 use crate::idle_priority::{IdlePriority, are_cores_saturated};
-use crate::space::read_free_bytes;
 use crate::system::read_clock;
 
 /// Threads report their progress, and possibly sleep, after this many bytes.
 const STEP_BYTES: u64 = 256 << 10;
 /// A thread that was delayed may exceed its rate until it has regained this much time.
 const MAX_CREDIT: Duration = Duration::from_millis(20);
-/// The interval at which a writer measures the debt.
-const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(200);
-/// Each table counts as at least this many bytes, since a small one lengthens level 0 as much as a large one.
-const MIN_TABLE_BYTES: u64 = 1 << 20;
+/// Each write counts as at least this many bytes, since a small one adds a run just as a large one does.
+const MIN_WRITE_BYTES: u64 = 1 << 20;
 /// Writers count as held for this long after a report. It covers the gaps between the reports of an overload.
 const BACKLOG_DURATION: Duration = Duration::from_millis(700);
-/// A compaction that returns deleted space processes this many bytes per second.
-const MANUAL_COMPACTION_RATE: f64 = (128 << 20) as f64;
 
 /// The time until which the bytes processed so far have used up a rate.
 struct RateClock(Instant);
@@ -51,22 +45,21 @@ pub(super) struct Pacer {
     state: Arc<Mutex<PacerState>>,
     /// The clock reading until which writers count as held. The event loop sets it, and so must not need the lock.
     backlog_end: Arc<AtomicU64>,
-    are_compactions_permitted: Arc<Mutex<bool>>,
 }
 
 impl Pacer {
-    pub fn new(base_level_bytes: u64) -> Self {
+    pub fn new() -> Self {
         let now = Instant::now();
-        let debt = Debt::new(base_level_bytes, now);
+        let debt = Debt::new(now);
         let state = Arc::new(Mutex::new(PacerState { debt, compaction_clock: RateClock(now) }));
-        Self { state, backlog_end: Arc::default(), are_compactions_permitted: Arc::default() }
+        Self { state, backlog_end: Arc::default() }
     }
 
     pub fn record_backlog(&self) {
         self.backlog_end.store((read_clock() + BACKLOG_DURATION).0, Ordering::Relaxed);
     }
 
-    fn are_writers_held(&self) -> bool {
+    pub fn are_writers_held(&self) -> bool {
         read_clock().0 < self.backlog_end.load(Ordering::Relaxed)
     }
 
@@ -76,58 +69,23 @@ impl Pacer {
         state.debt.advance_time(Instant::now());
         state
     }
-
-    /// Permits automatic compactions only while the disk has room for one. After a compaction has run out of space,
-    /// RocksDB refuses even those that would only drop deleted data.
-    pub fn permit_compactions(&self, database: &DB) {
-        let required_bytes = self.lock_state().debt.compaction_bytes;
-        let has_room =
-            read_free_bytes(database.path()).map_or(true, |free_bytes| free_bytes >= required_bytes);
-        let mut is_permitted = lock_mutex(&self.are_compactions_permitted);
-        if *is_permitted != has_room {
-            let option = ("disable_auto_compactions", if has_room { "false" } else { "true" });
-            match database.set_options(&[option]) {
-                Ok(()) => *is_permitted = has_room,
-                Err(error) => tracing::warn!(%error, has_room, "cannot start or stop compactions"),
-            }
-        }
-    }
-
-    /// Records the current shape of `database`.
-    pub fn measure_debt(&self, database: &DB) {
-        let levels = database.get_column_family_metadata_with_options(&ColumnFamilyMetaDataOptions::new());
-        let mut shape = TreeShape { level_zero_table_count: 0, level_bytes: vec![0; LEVEL_COUNT] };
-        // Empty levels are not listed.
-        for level in levels {
-            shape.level_bytes[level.level() as usize] = level.size();
-            if level.level() == 0 {
-                shape.level_zero_table_count = level.file_count();
-            }
-        }
-        self.lock_state().debt.record_shape(&shape);
-    }
 }
 
 /// Limits the rate and the priority of one write, other than an import, until it is dropped.
 pub(super) struct WritePacing<'a> {
     pacer: &'a Pacer,
-    database: &'a DB,
     clock: RateClock,
-    measured_at: Instant,
     byte_count: u64,
     charged_bytes: u64,
     priority: Option<IdlePriority>,
 }
 
 impl<'a> WritePacing<'a> {
-    pub fn start(pacer: &'a Pacer, database: &'a DB) -> Self {
-        pacer.measure_debt(database);
-        let now = Instant::now();
-        let clock = RateClock(now);
-        Self { pacer, database, clock, measured_at: now, byte_count: 0, charged_bytes: 0, priority: None }
+    pub fn start(pacer: &'a Pacer) -> Self {
+        Self { pacer, clock: RateClock(Instant::now()), byte_count: 0, charged_bytes: 0, priority: None }
     }
 
-    /// Records that the table has reached `byte_count` bytes, and sleeps if that exceeds the rate.
+    /// Records that the tables have reached `byte_count` bytes, and sleeps if that exceeds the rate.
     #[inline]
     pub fn record_progress(&mut self, byte_count: u64) {
         self.byte_count = byte_count;
@@ -138,10 +96,6 @@ impl<'a> WritePacing<'a> {
 
     fn charge_progress(&mut self) {
         let now = Instant::now();
-        if now - self.measured_at >= MEASUREMENT_INTERVAL {
-            self.measured_at = now;
-            self.pacer.measure_debt(self.database);
-        }
         let step_bytes = self.byte_count - std::mem::replace(&mut self.charged_bytes, self.byte_count);
         let mut state = self.pacer.lock_state();
         state.debt.record_write(step_bytes);
@@ -156,7 +110,7 @@ impl Drop for WritePacing<'_> {
     fn drop(&mut self) {
         let rate = self.pacer.lock_state().debt.get_max_write_rate();
         sleep(self.clock.charge_bytes(
-            MIN_TABLE_BYTES.saturating_sub(self.charged_bytes),
+            MIN_WRITE_BYTES.saturating_sub(self.charged_bytes),
             rate,
             Instant::now(),
         ));
@@ -167,7 +121,6 @@ impl Drop for WritePacing<'_> {
 /// and it exists only while its thread does not hold the mutex of the database.
 pub(super) struct CompactionPacing {
     pacer: Pacer,
-    is_manual: bool,
     uncharged_bytes: u64,
     priority: Option<IdlePriority>,
 }
@@ -175,9 +128,8 @@ pub(super) struct CompactionPacing {
 impl CompactionFilterFactory for Pacer {
     type Filter = CompactionPacing;
 
-    fn create(&mut self, context: CompactionFilterContext) -> CompactionPacing {
-        let is_manual = context.is_manual_compaction;
-        CompactionPacing { pacer: self.clone(), is_manual, uncharged_bytes: 0, priority: None }
+    fn create(&mut self, _: CompactionFilterContext) -> CompactionPacing {
+        CompactionPacing { pacer: self.clone(), uncharged_bytes: 0, priority: None }
     }
 
     fn name(&self) -> &CStr {
@@ -189,12 +141,8 @@ impl CompactionPacing {
     fn charge_progress(&mut self) {
         let byte_count = std::mem::take(&mut self.uncharged_bytes);
         let mut state = self.pacer.lock_state();
-        let rate =
-            state.debt.get_compaction_rate(self.pacer.are_writers_held()).map(|rate| match self.is_manual {
-                true => rate.max(MANUAL_COMPACTION_RATE),
-                false if are_cores_saturated() && !self.pacer.are_writers_held() => MIN_COMPACTION_RATE,
-                false => rate,
-            });
+        let rate = state.debt.get_compaction_rate(self.pacer.are_writers_held());
+        let rate = rate.map(|rate| if are_cores_saturated() { MIN_COMPACTION_RATE } else { rate });
         let delay = rate.map(|rate| state.compaction_clock.charge_bytes(byte_count, rate, Instant::now()));
         drop(state);
         IdlePriority::update(&mut self.priority, delay.is_some());

@@ -3,48 +3,54 @@
 //! A file system that is mounted with `discard` passes a deletion to the device, where 64 MB delay every log write
 //! by 25 ms. An open descriptor keeps the space of a deleted table allocated until it is truncated here.
 
-use std::ffi::OsStr;
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
-
-use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 
 use crate::system::spawn_thread;
 
 const STEP_BYTES: u64 = 1 << 20;
 const STEP_INTERVAL: Duration = Duration::from_millis(8);
-/// The inputs of further compactions are freed at once.
-const MAX_QUEUED_COMPACTIONS: usize = 2;
-/// An input that still has a name after this time was moved to another level, or is being scanned.
+/// Further tables are freed at once.
+const MAX_QUEUED_TABLES: usize = 48;
+/// An input that still has a name after this time is being scanned, or was in the tree when another compaction began.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(500);
 
-pub(super) struct TableReclaimer(SyncSender<(Vec<File>, Instant)>);
+pub(super) struct TableReclaimer(SyncSender<(File, Instant)>);
 
 impl TableReclaimer {
     /// Starts a thread, which ends when the value is dropped.
     pub fn start() -> io::Result<Self> {
-        let (sender, receiver) = sync_channel::<(Vec<File>, Instant)>(MAX_QUEUED_COMPACTIONS);
+        let (sender, receiver) = sync_channel::<(File, Instant)>(MAX_QUEUED_TABLES);
         spawn_thread("reclaim", move || {
-            for (tables, deadline) in receiver {
-                if let Err(error) = tables.iter().try_for_each(|table| truncate_if_deleted(table, deadline)) {
+            for (table, deadline) in receiver {
+                if let Err(error) = truncate_if_deleted(&table, deadline) {
                     tracing::debug!(%error, "cannot truncate a deleted table");
                 }
             }
         })?;
         Ok(Self(sender))
     }
-}
 
-impl EventListener for TableReclaimer {
-    fn on_compaction_completed(&self, compaction: &CompactionJobInfo) {
-        let open_table = |path| OpenOptions::new().write(true).open(OsStr::from_bytes(path)).ok();
-        let tables = compaction.input_files().filter_map(open_table).collect();
-        self.0.try_send((tables, Instant::now() + DELETION_TIMEOUT)).ok();
+    /// Opens the inputs of a compaction that need more than one step.
+    pub fn open_tables(&self, directory: &Path, names: &[String]) -> Vec<File> {
+        let open_table = |name: &String| {
+            OpenOptions::new().write(true).open(directory.join(name.trim_start_matches('/'))).ok()
+        };
+        names
+            .iter()
+            .filter_map(open_table)
+            .filter(|table| table.metadata().is_ok_and(|metadata| metadata.len() > STEP_BYTES))
+            .collect()
+    }
+
+    /// Frees the inputs of a compaction that has succeeded.
+    pub fn reclaim_tables(&self, tables: Vec<File>) {
+        tables.into_iter().for_each(|table| _ = self.0.try_send((table, Instant::now() + DELETION_TIMEOUT)));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Writes one table file. Several threads may do so at once.
+//! Writes the table files of one atomic write. Several threads may do so at once.
 //!
 //! RocksDB's writer evicts its file from the page cache, and the C API cannot turn that off. Every load after a
 //! failover, and every compaction, would then read the newest data from the device. So it writes into a file in
@@ -7,8 +7,9 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,7 @@ use rust_rocksdb::{EnvOptions, Options, SstFileWriter};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
 use super::pacing::WritePacing;
+use super::shards::Boundaries;
 use super::{convert_error, convert_io_error};
 
 /// The size of one write to the device. A sync of the log may have to wait behind it.
@@ -34,14 +36,32 @@ pub(super) struct TableOutput<'a> {
     /// The limit in bytes per second.
     pub max_rate: Option<u64>,
     pub pacing: Option<WritePacing<'a>>,
+    /// Each shard gets its own table.
+    pub boundaries: Boundaries,
+    /// A shard without a range deletion gets further tables beyond this size.
+    pub table_bytes: u64,
+}
+
+/// Divides a write among the shards.
+struct ShardWriter<'a, 'b> {
+    output: TableOutput<'a>,
+    direct_options: Option<&'a EnvOptions>,
+    create_path: &'b mut dyn FnMut() -> PathBuf,
+    shard_index: usize,
+    /// The table of that shard, once it has an operation.
+    table: Option<TableWriter<'a>>,
+    /// The deleted ranges of each shard, and whether its boundary must be deleted too.
+    deletions: Vec<(Vec<Range<Vec<u8>>>, bool)>,
+    /// The last key of the latest table that ended because of its size.
+    split_key: Option<Vec<u8>>,
+    finished_bytes: u64,
+    unsynced_files: Vec<File>,
 }
 
 struct TableWriter<'a> {
     writer: SstFileWriter<'a>,
     /// `None` if `writer` has opened the real file.
     mover: Option<PieceMover>,
-    pacing: Option<WritePacing<'a>>,
-    is_empty: bool,
 }
 
 struct PieceMover {
@@ -50,29 +70,106 @@ struct PieceMover {
     moved_bytes: u64,
 }
 
-/// Writes `parts` as a durable table at `path`. Returns false if it has no operation, and so is no valid table.
-pub(super) fn write_table(
-    path: &Path,
+/// Writes `parts` as durable tables, none of them empty, at the paths that `create_path` returns.
+pub(super) fn write_tables(
+    create_path: &mut dyn FnMut() -> PathBuf,
     parts: PartSource<'_>,
     output: TableOutput<'_>,
-) -> StorageResult<bool> {
+) -> StorageResult<()> {
     let direct_options = output.direct_write_bytes.map(|byte_count| {
         let mut direct_options = EnvOptions::default();
         direct_options.set_use_direct_writes(true);
         direct_options.set_writable_file_max_buffer_size(byte_count as usize);
         direct_options
     });
-    let mut table = TableWriter::create(output.options, direct_options.as_ref(), path)?;
-    table.pacing = output.pacing;
+    let (max_rate, shard_count) = (output.max_rate, output.boundaries.0.len() + 1);
+    let mut writer = ShardWriter {
+        output,
+        direct_options: direct_options.as_ref(),
+        create_path,
+        shard_index: 0,
+        table: None,
+        deletions: vec![Default::default(); shard_count],
+        split_key: None,
+        finished_bytes: 0,
+        unsynced_files: Vec::new(),
+    };
     let mut next_part_time = Instant::now();
     parts(&mut |part| {
-        if let Some(rate) = output.max_rate {
+        if let Some(rate) = max_rate {
             thread::sleep(next_part_time.saturating_duration_since(Instant::now()));
             next_part_time += Duration::from_secs_f64(part.get_byte_count() as f64 / rate.max(1) as f64);
         }
-        table.append_batch(part)
+        writer.append_batch(part)
     })?;
-    table.finish_table()
+    while writer.shard_index < shard_count {
+        writer.finish_shard()?;
+    }
+    // A journaling file system commits the metadata of all files with the first sync.
+    writer.unsynced_files.iter().try_for_each(File::sync_data).map_err(convert_io_error)
+}
+
+impl<'a> ShardWriter<'a, '_> {
+    fn open_table(&mut self) -> StorageResult<&mut TableWriter<'a>> {
+        if self.table.is_none() {
+            self.table =
+                Some(TableWriter::create(self.output.options, self.direct_options, &(self.create_path)())?);
+        }
+        Ok(self.table.as_mut().expect("the table has been created"))
+    }
+
+    fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
+        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
+            let boundaries = &self.output.boundaries;
+            let (first_index, last_index) =
+                (boundaries.find_shard(&range.start), boundaries.find_shard(&range.end));
+            assert!(
+                first_index >= self.shard_index && self.split_key.as_ref() < Some(&range.start),
+                "the deleted range {range:?} precedes an earlier part"
+            );
+            boundaries.split_range(range).for_each(|(index, part)| self.deletions[index].0.push(part));
+            self.deletions[first_index..last_index].iter_mut().for_each(|deletion| deletion.1 = true);
+        }
+        for (key, value) in batch.iter_operations() {
+            while self.output.boundaries.is_beyond_shard(self.shard_index, key) {
+                self.finish_shard()?;
+            }
+            // A range deletion does not cover the point operations of its own write.
+            let deletes_boundary = &mut self.deletions[self.shard_index].1;
+            *deletes_boundary = *deletes_boundary && key != self.output.boundaries.0[self.shard_index];
+            let byte_count = self.open_table()?.append_operation(key, value)?;
+            if let Some(pacing) = &mut self.output.pacing {
+                pacing.record_progress(self.finished_bytes + byte_count);
+            }
+            // The tables of one write must not overlap, or a range deletion would cover the puts of another.
+            if byte_count >= self.output.table_bytes && self.deletions[self.shard_index].0.is_empty() {
+                self.split_key = Some(key.to_vec());
+                self.finish_table()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_shard(&mut self) -> StorageResult<()> {
+        let (ranges, deletes_boundary) = std::mem::take(&mut self.deletions[self.shard_index]);
+        for range in ranges {
+            self.open_table()?.writer.delete_range(&range.start, &range.end).map_err(convert_error)?;
+        }
+        if deletes_boundary {
+            let key = self.output.boundaries.0[self.shard_index].clone();
+            self.open_table()?.append_operation(&key, None)?;
+        }
+        self.shard_index += 1;
+        self.finish_table()
+    }
+
+    fn finish_table(&mut self) -> StorageResult<()> {
+        if let Some(table) = self.table.take() {
+            self.finished_bytes += table.writer.file_size();
+            self.unsynced_files.extend(table.finish_table()?);
+        }
+        Ok(())
+    }
 }
 
 /// Returns whether `message` reports `EINVAL`, with which a file system refuses `O_DIRECT`. RocksDB exposes no `errno`.
@@ -89,7 +186,7 @@ impl<'a> TableWriter<'a> {
         if let Some(direct_options) = direct_options {
             let mut writer = SstFileWriter::create_with_env_options(options, direct_options);
             match writer.open(path) {
-                Ok(()) => return Ok(Self { writer, mover: None, pacing: None, is_empty: true }),
+                Ok(()) => return Ok(Self { writer, mover: None }),
                 Err(error) if is_direct_io_unsupported(error.as_ref()) => {}
                 Err(error) => return Err(convert_error(error)),
             }
@@ -97,50 +194,32 @@ impl<'a> TableWriter<'a> {
         let mover = PieceMover::create(path).map_err(convert_io_error)?;
         let mut writer = SstFileWriter::create(options);
         writer.open(format!("/proc/self/fd/{}", mover.memory_file.as_raw_fd())).map_err(convert_error)?;
-        Ok(Self { writer, mover: Some(mover), pacing: None, is_empty: true })
+        Ok(Self { writer, mover: Some(mover) })
     }
 
-    fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
-        // A range deletion does not cover the point operations of its own file.
-        for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
-            self.writer.delete_range(&range.start, &range.end).map_err(convert_error)?;
-            self.finish_operation()?;
-        }
-        for (key, value) in batch.iter_operations() {
-            let result = match value {
-                Some(value) => self.writer.put(key, value),
-                None => self.writer.delete(key),
-            };
-            result.map_err(convert_error)?;
-            self.finish_operation()?;
-        }
-        Ok(())
-    }
-
-    fn finish_operation(&mut self) -> StorageResult<()> {
-        self.is_empty = false;
+    /// Returns the size of the table so far.
+    #[inline]
+    fn append_operation(&mut self, key: &[u8], value: Option<&[u8]>) -> StorageResult<u64> {
+        let result = match value {
+            Some(value) => self.writer.put(key, value),
+            None => self.writer.delete(key),
+        };
+        result.map_err(convert_error)?;
         let byte_count = self.writer.file_size();
-        if let Some(pacing) = &mut self.pacing {
-            pacing.record_progress(byte_count);
-        }
         if let Some(mover) = &mut self.mover
             && byte_count >= mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES
         {
             mover.move_piece().map_err(convert_io_error)?;
         }
-        Ok(())
+        Ok(byte_count)
     }
 
-    fn finish_table(mut self) -> StorageResult<bool> {
-        if self.is_empty {
-            return Ok(false);
-        }
+    /// Returns the file if it still needs a sync.
+    fn finish_table(mut self) -> StorageResult<Option<File>> {
         self.writer.finish().map_err(convert_error)?;
-        if let Some(mut mover) = self.mover {
-            while mover.move_piece().map_err(convert_io_error)? {}
-            mover.file.sync_data().map_err(convert_io_error)?;
-        }
-        Ok(true)
+        let Some(mut mover) = self.mover else { return Ok(None) };
+        while mover.move_piece().map_err(convert_io_error)? {}
+        Ok(Some(mover.file))
     }
 }
 
@@ -176,13 +255,12 @@ mod tests {
 
     use super::*;
 
-    fn write_empty_direct_table(path: &Path) -> StorageResult<bool> {
-        let (options, direct_write_bytes) = (&Options::default(), Some(WRITEBACK_BYTES));
-        write_table(
-            path,
-            &mut |_| Ok(()),
-            TableOutput { options, direct_write_bytes, max_rate: None, pacing: None },
-        )
+    /// Returns whether the table uses direct I/O.
+    fn create_direct_table(path: &Path) -> StorageResult<bool> {
+        let mut direct_options = EnvOptions::default();
+        direct_options.set_use_direct_writes(true);
+        TableWriter::create(&Options::default(), Some(&direct_options), path)
+            .map(|table| table.mover.is_none())
     }
 
     #[test]
@@ -190,13 +268,13 @@ mod tests {
         // Linux refuses to open a pipe with `O_DIRECT`, as it does on a file system without direct I/O.
         let (_reader, writer) = io::pipe().unwrap();
         let path = format!("/proc/self/fd/{}", writer.as_raw_fd());
-        assert_eq!(write_empty_direct_table(path.as_ref()), Ok(false));
+        assert_eq!(create_direct_table(path.as_ref()), Ok(false));
     }
 
     #[test]
     fn direct_write_reports_any_other_error_of_its_open() {
         let directory = tempfile::tempdir().unwrap();
-        let result = write_empty_direct_table(directory.path());
+        let result = create_direct_table(directory.path());
         // Only RocksDB's errors have this prefix, so the fallback did not run.
         assert!(
             matches!(&result, Err(StorageError::Io(message)) if message.starts_with("IO error")),

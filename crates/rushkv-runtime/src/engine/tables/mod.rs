@@ -15,7 +15,6 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, Visit};
-use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 
 pub(super) use self::block::FORMAT_VERSION;
@@ -107,14 +106,5 @@ impl TableReader {
             }
         }
         runs
-    }
-}
-
-/// Refreshes a reader after each compaction.
-pub(super) struct TableListener(pub Arc<TableReader>);
-
-impl EventListener for TableListener {
-    fn on_compaction_completed(&self, _: &CompactionJobInfo) {
-        self.0.refresh_tables();
     }
 }
