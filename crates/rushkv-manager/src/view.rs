@@ -62,10 +62,13 @@ impl ClusterView {
         self.state.map.iter_partition_ids()
     }
 
-    /// Returns a hash of the planner's input, in which sizes are rounded to 64 MiB.
+    /// Returns a hash of the planner's input, in which sizes are rounded to 64 MiB and capacities to 1 GiB.
     pub fn hash_plan_input(&self) -> u64 {
         let header = [self.state.map.revision, u64::from(self.state.is_balance_paused)];
-        let stores = self.stores.values().map(|store| store.availability as u64);
+        let stores = self.stores.values().flat_map(|store| {
+            let disk = store.report.disk_space;
+            [store.availability as u64, disk.level as u64, disk.capacity_bytes.unwrap_or(0) >> 30]
+        });
         let loads = self.loads.iter().flat_map(|load| [load.operation_rate, load.size_bytes >> 26]);
         header
             .into_iter()
@@ -82,6 +85,7 @@ impl ClusterView {
         plan_moves(PlanInput {
             map: &self.state.map,
             availability: &self.stores.iter().map(|(store, view)| (*store, view.availability)).collect(),
+            disks: &self.stores.iter().map(|(store, view)| (*store, view.report.disk_space)).collect(),
             loads: &self.loads,
             failed_stores: &self.failed_stores,
             former_members: &self.state.former_members,

@@ -8,13 +8,14 @@
 //! |---|---|---|
 //! | Repair | a target is lost or draining, or fewer than two work | missing replicas |
 //! | Spread | two replicas share a host or a zone | pairs in one host, then in one zone |
+//! | Space | the replicas of a store exceed 80% of its disk | the bytes above that limit |
 //! | Primary load | a store exceeds the load limit by a margin | the sorted loads above the limit |
 //! | Primary count | two stores differ by two primaries | the sum of squared primary counts |
 //! | Replica count | two stores differ by two replicas | the sum of squared replica counts |
 //! | Bytes | a store exceeds the mean size by a margin | the sum of squared sizes |
 //!
 //! No pass raises the cost of an earlier one: swaps move no replica, the count pass keeps every load within
-//! the limit, the last two passes move only backups and add no shared domain, and the byte pass exchanges
+//! the limit, no copy for balance adds a shared domain or fills a disk beyond 70%, the last two passes move only backups, and the byte pass exchanges
 //! replicas in pairs. The costs are integers in lexicographic order, so with constant input the moves end.
 
 mod initial;
@@ -26,6 +27,7 @@ mod replicas;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use rushkv_types::storage::DiskSpace;
 use rushkv_types::{ClusterMap, Epoch, PartitionId, StoreId};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +70,8 @@ pub struct PlanInput<'a> {
     pub map: &'a ClusterMap,
     /// The availability of each store. A missing store is absent.
     pub availability: &'a BTreeMap<StoreId, Availability>,
+    /// The disk of each store. A missing store has unlimited space.
+    pub disks: &'a BTreeMap<StoreId, DiskSpace>,
     /// The load, indexed by partition. Missing partitions have none.
     pub loads: &'a [PartitionLoad],
     /// Evicted stores that still hold a partition's data.
@@ -78,7 +82,7 @@ pub struct PlanInput<'a> {
     pub is_balance_paused: bool,
 }
 
-/// Why a partition moves.
+/// Why a partition moves. The manager stores the index of the variant, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MoveReason {
     /// Fewer than two targets work.
@@ -99,6 +103,8 @@ pub enum MoveReason {
     ReplicaCount,
     /// Stored bytes are uneven.
     Bytes,
+    /// The disk of a store is almost full.
+    Space,
 }
 
 impl fmt::Display for MoveReason {
@@ -109,6 +115,7 @@ impl fmt::Display for MoveReason {
             Self::Drain => "move off a departing server",
             Self::Cancellation => "cancellation of a move that is not needed or not possible",
             Self::Spread => "spread over hosts and zones",
+            Self::Space => "move off an almost full disk",
             Self::PrimaryLoad => "balance of primary load",
             Self::PrimaryCount => "balance of primary counts",
             Self::ReplicaCount => "balance of replica counts",
@@ -152,6 +159,7 @@ pub fn plan_moves(input: PlanInput<'_>) -> Plan {
     // The copy to a log replica restores redundancy, so nothing competes with it.
     if !input.is_balance_paused && !model.partitions.iter().any(Partition::is_filling_log_replica) {
         replicas::spread_replicas(&mut model);
+        replicas::relieve_full_disks(&mut model);
         primaries::balance_primaries(&mut model);
         replicas::balance_replica_counts(&mut model);
         // These copies are a last resort, so they wait until all other moves have finished.

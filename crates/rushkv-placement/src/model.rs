@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rushkv_types::storage::{DiskSpace, SpaceLevel};
 use rushkv_types::{Configuration, Epoch, PartitionId, REPLICA_COUNT, Random, StoreId, StoreState};
 use smallvec::SmallVec;
 
@@ -14,6 +15,11 @@ const COPY_BUDGET_BYTES: u64 = 512 << 20;
 const MIN_COPY_BYTES: u64 = 8 << 20;
 /// The bound on the moves of one plan. Urgent repairs are exempt.
 const MAX_MOVE_COUNT: usize = 2048;
+
+/// A store gives replicas away above this percentage of its capacity, at which its server warns too.
+const MAX_FILL_PERCENT: u64 = 80;
+/// A store receives a replica up to this percentage. Only a repair or a drain without another receiver exceeds it.
+const MAX_RECEIVER_FILL_PERCENT: u64 = 70;
 
 /// Indexes into [`Model::stores`].
 pub type StoreList = SmallVec<[usize; 4]>;
@@ -49,6 +55,9 @@ pub struct Store {
     pub primaries: Vec<usize>,
     pub load: u64,
     pub bytes: u64,
+    /// The replicas that are no longer in `bytes`, but stay on the disk until their moves have finished.
+    pub leaving_bytes: u64,
+    pub disk: DiskSpace,
     pub copies: CopyBudget,
 }
 
@@ -64,6 +73,29 @@ impl Store {
     /// Returns whether the store may receive a repaired replica.
     pub fn accepts_repairs(&self) -> bool {
         self.is_working() && self.state == StoreState::Active
+    }
+
+    fn exceeds_fill(&self, added_bytes: u64, percent: u64) -> bool {
+        self.disk
+            .capacity_bytes
+            .is_some_and(|capacity_bytes| self.bytes + added_bytes > capacity_bytes / 100 * percent)
+    }
+
+    /// Returns whether the store should give replicas away. The sizes of the replicas decide, because the free space
+    /// follows a move only after a compaction.
+    pub fn is_almost_full(&self) -> bool {
+        self.exceeds_fill(0, MAX_FILL_PERCENT)
+    }
+
+    /// Returns whether the store has ample space after receiving `size_bytes`.
+    pub fn has_room(&self, size_bytes: u64) -> bool {
+        self.disk.level == SpaceLevel::Ample
+            && !self.exceeds_fill(self.leaving_bytes + size_bytes, MAX_RECEIVER_FILL_PERCENT)
+    }
+
+    /// Returns whether the store still accepts writes after receiving `size_bytes`.
+    pub fn can_hold(&self, size_bytes: u64) -> bool {
+        self.disk.level != SpaceLevel::Full && !self.exceeds_fill(size_bytes, 100)
     }
 
     /// Returns whether the store takes part in balancing.
@@ -144,6 +176,7 @@ impl Model {
         self.partitions.push(partition);
         self.attach_partition(index);
         self.charge_copies(index, &[]);
+        self.charge_departures(index, &self.partitions[index].members.clone());
     }
 
     pub fn is_idle(&self) -> bool {
@@ -171,15 +204,19 @@ impl Model {
         })
     }
 
-    /// Returns whether `receiver` can take the backup of `donor` in a partition without a higher domain cost.
-    pub fn can_move_backup(&self, index: usize, donor: usize, receiver: usize) -> bool {
+    /// Returns whether `receiver` has room for the replica of `donor` in a partition, without a higher domain cost.
+    pub fn can_move_replica(&self, index: usize, donor: usize, receiver: usize) -> bool {
         let partition = &self.partitions[index];
         let others = partition.targets.iter().copied().filter(|store| *store != donor);
         partition.is_settled
-            && partition.primary != donor
             && partition.members.len() == REPLICA_COUNT
             && !partition.targets.contains(&receiver)
+            && self.stores[receiver].has_room(partition.size_bytes)
             && self.compute_domain_cost(receiver, others.clone()) <= self.compute_domain_cost(donor, others)
+    }
+
+    pub fn can_move_backup(&self, index: usize, donor: usize, receiver: usize) -> bool {
+        self.partitions[index].primary != donor && self.can_move_replica(index, donor, receiver)
     }
 
     /// Builds the table that [`Self::count_shared_partitions`] reads.
@@ -215,9 +252,12 @@ impl Model {
         });
         let best = candidates.min_by_key(|&(candidate, store)| {
             let (host_cost, zone_cost) = self.compute_domain_cost(candidate, others.iter().copied());
+            let is_copy = !partition.holders.contains(&candidate);
             (
+                is_copy && !store.can_hold(partition.size_bytes),
                 host_cost,
-                !partition.holders.contains(&candidate),
+                is_copy,
+                !store.has_room(partition.size_bytes),
                 self.is_overfull(candidate),
                 zone_cost,
                 store.partitions.len() >= self.fair_share,
@@ -273,6 +313,7 @@ impl Model {
         partition.preferred = preferred;
         partition.is_settled = false;
         self.attach_partition(index);
+        self.charge_departures(index, &old_targets);
         if is_ready {
             self.charge_copies(index, &old_targets);
             self.plan.ready.push(planned);
@@ -341,6 +382,13 @@ impl Model {
         }
     }
 
+    fn charge_departures(&mut self, index: usize, former_stores: &[usize]) {
+        let partition = &self.partitions[index];
+        for &store in former_stores.iter().filter(|store| !partition.targets.contains(store)) {
+            self.stores[store].leaving_bytes += partition.size_bytes;
+        }
+    }
+
     fn attach_partition(&mut self, index: usize) {
         let partition = &self.partitions[index];
         for &store in &partition.targets {
@@ -404,6 +452,8 @@ fn build_stores(input: PlanInput<'_>) -> Vec<Store> {
             primaries: Vec::new(),
             load: 0,
             bytes: 0,
+            leaving_bytes: 0,
+            disk: input.disks.get(&id).copied().unwrap_or_default(),
             copies: CopyBudget::default(),
         }
     });

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use rushkv_types::{REPLICA_COUNT, StoreState};
 
-use crate::model::{Model, StoreList};
+use crate::model::{Model, Partition, Store, StoreList};
 use crate::{Availability, MoveReason};
 
 const MAX_TARGET_COUNT: usize = 5;
@@ -116,10 +116,12 @@ fn reinstate_holders(model: &Model, index: usize, targets: &mut StoreList) {
         if !is_usable(model, index, holder) {
             continue;
         }
-        // A working member that is not a target is the donor of a move, which should continue.
+        // A working member that is not a target is the donor of a move, which continues unless its receiver fails or is full.
         let has_returned = !partition.members.contains(&holder);
         let replaceable = targets.iter_mut().find(|store| {
-            !partition.holders.contains(store) && (has_returned || !model.stores[**store].is_working())
+            let receiver = &model.stores[**store];
+            !partition.holders.contains(store)
+                && (has_returned || !receiver.is_working() || !receiver.can_hold(0))
         });
         if let Some(target) = replaceable {
             *target = holder;
@@ -168,7 +170,11 @@ fn replace_targets(model: &mut Model, index: usize, targets: &mut StoreList, rea
     let mut leaving: StoreList = targets.iter().copied().filter(|store| is_leaving(model, *store)).collect();
     let kept_count = staying.len();
     while staying.len() < REPLICA_COUNT && (is_repair || !leaving.is_empty()) {
-        let Some(receiver) = model.choose_receiver(index, &staying, is_repair, |_, _| true) else { break };
+        // A full member would make the partition refuse writes, which a missing one does not.
+        let Partition { holders, size_bytes, .. } = &model.partitions[index];
+        let (holders, size_bytes) = (holders.clone(), *size_bytes);
+        let has_space = |candidate, store: &Store| holders.contains(&candidate) || store.can_hold(size_bytes);
+        let Some(receiver) = model.choose_receiver(index, &staying, is_repair, has_space) else { break };
         staying.push(receiver);
         leaving.pop();
     }

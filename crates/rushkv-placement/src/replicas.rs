@@ -62,7 +62,10 @@ fn spread_partition(model: &mut Model, index: usize) {
     });
     let Some(donor) = donor else { return };
     let others: StoreList = partition.targets.iter().copied().filter(|store| *store != donor).collect();
-    let filter = |candidate: usize, store: &Store| candidate != donor && store.is_balanced();
+    let size_bytes = partition.size_bytes;
+    let filter = |candidate: usize, store: &Store| {
+        candidate != donor && store.is_balanced() && store.has_room(size_bytes)
+    };
     let Some(receiver) = model.choose_receiver(index, &others, false, filter) else { return };
     let old_cost = model.compute_domain_cost(donor, others.iter().copied());
     let new_cost = model.compute_domain_cost(receiver, others.iter().copied());
@@ -71,6 +74,37 @@ fn spread_partition(model: &mut Model, index: usize) {
         let preferred = choose_preferred(model, index, &targets);
         let is_ready = model.has_copy_capacity(index, &targets);
         model.record_move(index, targets, preferred, MoveReason::Spread, is_ready);
+    }
+}
+
+/// Moves replicas off each almost full disk, the largest backups first, to the stores with the fewest replicas.
+pub fn relieve_full_disks(model: &mut Model) {
+    let mut receivers = model.list_balanced_stores();
+    for donor in receivers.clone() {
+        if !model.stores[donor].is_almost_full() {
+            continue;
+        }
+        let mut indexes = model.stores[donor].partitions.clone();
+        indexes.sort_by_key(|&index| {
+            (model.partitions[index].primary == donor, Reverse(model.partitions[index].size_bytes))
+        });
+        receivers.retain(|&store| model.stores[store].has_room(0));
+        for index in indexes {
+            if !model.stores[donor].is_almost_full()
+                || model.is_plan_full()
+                || model.partitions[index].size_bytes == 0
+            {
+                continue;
+            }
+            let candidates =
+                receivers.iter().filter(|&&receiver| model.can_move_replica(index, donor, receiver));
+            if let Some(&receiver) = candidates.min_by_key(|&&store| model.stores[store].partitions.len()) {
+                let targets = model.replace_target(index, donor, receiver);
+                let preferred = choose_preferred(model, index, &targets);
+                let is_ready = model.has_copy_capacity(index, &targets);
+                model.record_move(index, targets, preferred, MoveReason::Space, is_ready);
+            }
+        }
     }
 }
 
@@ -89,7 +123,10 @@ pub fn balance_replica_counts(model: &mut Model) {
         && !model.is_plan_full()
     {
         let failure_count = &mut zone_failure_counts[model.stores[receiver].zone];
-        if *failure_count >= MAX_ZONE_FAILURE_COUNT {
+        let store = &model.stores[receiver];
+        // A lack of space says nothing about the other stores of the zone.
+        let has_usual_room = store.has_room(store.bytes / count.max(1) as u64);
+        if *failure_count >= MAX_ZONE_FAILURE_COUNT || !store.has_room(0) {
             continue;
         }
         model.prepare_shared_counts();
@@ -97,7 +134,7 @@ pub fn balance_replica_counts(model: &mut Model) {
             choose_backup(model, donor, receiver, &mut examined_count).map(|index| (donor, index))
         });
         let Some((donor, index)) = found else {
-            *failure_count += 1;
+            *failure_count += u32::from(has_usual_room);
             continue;
         };
         for store in [donor, receiver] {

@@ -35,11 +35,17 @@ pub(crate) fn read_free_bytes(path: &Path) -> io::Result<u64> {
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
-/// Returns the size of the files in the subdirectories of `path`. Files may disappear meanwhile.
-fn measure_data_bytes(path: &Path) -> u64 {
+/// Returns the size of all files in the subdirectories of `path`, and that of the tables among them. Files may
+/// disappear meanwhile.
+fn measure_data_bytes(path: &Path) -> (u64, u64) {
     let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
-    let files = list_entries(path).flat_map(|entry| list_entries(&entry.path()));
-    files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
+    let (mut data_bytes, mut table_bytes) = (0, 0);
+    for file in list_entries(path).flat_map(|entry| list_entries(&entry.path())) {
+        let byte_count = file.metadata().map_or(0, |metadata| metadata.len());
+        data_bytes += byte_count;
+        table_bytes += if file.path().extension() == Some("sst".as_ref()) { byte_count } else { 0 };
+    }
+    (data_bytes, table_bytes)
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,6 +70,11 @@ struct Decision {
 /// A compaction of a small store rewrites all of it, so the working space grows with the data up to `max_working_bytes`.
 pub(crate) fn compute_working_bytes(data_bytes: u64, max_working_bytes: u64) -> u64 {
     (data_bytes + MIN_WORKING_BYTES).min(max_working_bytes)
+}
+
+/// Returns the size of the data that leaves exactly its working space of `total_bytes`.
+fn compute_max_data_bytes(total_bytes: u64, max_working_bytes: u64) -> u64 {
+    (total_bytes.saturating_sub(MIN_WORKING_BYTES) / 2).max(total_bytes.saturating_sub(max_working_bytes))
 }
 
 fn assess_sample(sample: Sample, previous_level: SpaceLevel, max_working_bytes: u64) -> Decision {
@@ -91,7 +102,8 @@ struct Watcher {
     started_at: Instant,
     max_working_bytes: u64,
     data_bytes: u64,
-    /// The free bytes at which `data_bytes` was measured.
+    table_bytes: u64,
+    /// The free bytes at which these were measured.
     measured_free_bytes: Option<u64>,
     space: DiskSpace,
 }
@@ -101,7 +113,8 @@ impl Watcher {
     fn update_space(&mut self) -> io::Result<Duration> {
         let free_bytes = read_free_bytes(&self.path)?;
         if self.measured_free_bytes.is_none_or(|measured| measured.abs_diff(free_bytes) >= STEP_BYTES) {
-            (self.data_bytes, self.measured_free_bytes) = (measure_data_bytes(&self.path), Some(free_bytes));
+            (self.data_bytes, self.table_bytes) = measure_data_bytes(&self.path);
+            self.measured_free_bytes = Some(free_bytes);
         }
         let reserve_path = self.path.join(RESERVE_FILE_NAME);
         let held_bytes =
@@ -118,7 +131,10 @@ impl Watcher {
                 }
             }
         }
-        self.space = DiskSpace { level: decision.level, free_bytes: Some(free_bytes) };
+        let max_data_bytes =
+            compute_max_data_bytes(self.data_bytes + free_bytes + held_bytes, self.max_working_bytes);
+        let capacity_bytes = Some(max_data_bytes.saturating_sub(self.data_bytes - self.table_bytes));
+        self.space = DiskSpace { level: decision.level, free_bytes: Some(free_bytes), capacity_bytes };
         // A size that hovers around a step must not change the file at each sample.
         let min_bytes = if decision.level == SpaceLevel::Full { held_bytes } else { held_bytes / 4 * 3 };
         if !(min_bytes..=held_bytes).contains(&decision.held_bytes) {
@@ -152,6 +168,7 @@ impl SpaceMonitor {
             started_at: Instant::now(),
             max_working_bytes,
             data_bytes: 0,
+            table_bytes: 0,
             measured_free_bytes: None,
             space: DiskSpace::default(),
         };

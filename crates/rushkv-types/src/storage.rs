@@ -74,6 +74,8 @@ pub struct DiskSpace {
     pub level: SpaceLevel,
     /// The free bytes of the file system, or `None` if the driver does not measure them.
     pub free_bytes: Option<u64>,
+    /// The size of the tables at which the disk would be full, or `None` likewise. Compactions do not change it.
+    pub capacity_bytes: Option<u64>,
 }
 
 /// Identifies a point-in-time view of the engine. It does not survive a restart.

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use rushkv_placement::{
     Availability, PartitionLoad, Plan, PlanInput, build_first_configuration, place_partitions, plan_moves,
 };
+use rushkv_types::storage::DiskSpace;
 use rushkv_types::{ClusterMap, Member, Random, StoreId, StoreInfo, StoreRecord, StoreState};
 
 #[derive(Clone)]
 pub struct Fleet {
     pub map: ClusterMap,
     pub availability: BTreeMap<StoreId, Availability>,
+    pub disks: BTreeMap<StoreId, DiskSpace>,
     pub loads: Vec<PartitionLoad>,
     /// The stores in the order of their creation.
     pub stores: Vec<StoreId>,
@@ -39,6 +41,7 @@ impl Fleet {
         let mut fleet = Self {
             map: ClusterMap::default(),
             availability: BTreeMap::new(),
+            disks: BTreeMap::new(),
             loads: vec![
                 PartitionLoad { operation_rate: 0, size_bytes: 1_500 << 20 };
                 partition_count as usize
@@ -78,6 +81,7 @@ impl Fleet {
             failed_stores: &Default::default(),
             map: &self.map,
             availability: &self.availability,
+            disks: &self.disks,
             loads: &self.loads,
             former_members: &BTreeMap::new(),
             is_balance_paused: false,

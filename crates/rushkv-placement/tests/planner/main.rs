@@ -1,6 +1,7 @@
 //! Seeded tests of the planner's promises.
 
 mod fleet;
+mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 
