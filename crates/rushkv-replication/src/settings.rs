@@ -46,7 +46,7 @@ impl Timeouts {
 /// How a server limits the rate of snapshot copies. Copies that restore service are never limited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyPacing {
-    /// Moves between the floor and the ceiling according to the latency of log writes.
+    /// Moves between the floor and the ceiling according to the latency of log writes and of client requests.
     Latency,
     /// Always uses the ceiling, which gives predictable copy times. It is off by default because it does not yield
     /// to the log on a slow disk. Use it when the disk is much faster than the ceiling; see `journal/copy-pacing.md`.

@@ -130,6 +130,12 @@ impl Replicator {
         context.health.disk.record_jobs(has_pending_read || context.pending_job_count > 0, now);
     }
 
+    /// Records answered client requests, of which `slow_count` missed the latency target. Copies yield to them.
+    #[inline]
+    pub fn record_requests(&mut self, request_count: u64, slow_count: u64) {
+        self.context.copies.record_requests(request_count, slow_count);
+    }
+
     /// Returns the version of the next write of a partition whose route is [`Route::Serve`]. Returns
     /// `None` under backpressure, and [`Notification::RouteChanged`] follows when that ends.
     #[inline]

@@ -143,18 +143,22 @@ impl Monitor {
         self.answered_requests.extend(origin.timing);
     }
 
-    fn record_answered_requests(&mut self, now: Instant) {
+    /// Returns the number of slow ones.
+    fn record_answered_requests(&mut self, now: Instant) -> u64 {
+        let mut slow_count = 0;
         for timing in self.answered_requests.drain(..) {
             let latency = now - timing.arrived_at;
             self.latencies.record_request(timing.command_index.into(), timing.kind, latency);
             if latency > LATENCY_TARGET {
                 let cause = timing.find_cause(self.latest_pause, now);
                 self.slow_counts[cause as usize] += 1;
+                slow_count += 1;
                 if matches!(cause, DelayCause::Commit | DelayCause::Reconfiguration) {
                     self.reconfigurations.record_wait(timing.partition, timing.arrived_at, now);
                 }
             }
         }
+        slow_count
     }
 }
 
@@ -187,7 +191,8 @@ impl Server {
                 pause.duration,
             );
         }
-        self.monitor.record_answered_requests(now);
+        let request_count = self.monitor.answered_requests.len() as u64;
+        self.replicator.record_requests(request_count, self.monitor.record_answered_requests(now));
         for change in self.monitor.reconfigurations.take_settled_changes(now) {
             if change.outage > LATENCY_TARGET {
                 self.record_incident(&change.description, change.started_at, change.outage);
