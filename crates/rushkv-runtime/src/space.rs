@@ -52,6 +52,8 @@ fn measure_data_bytes(path: &Path) -> (u64, u64) {
 struct Sample {
     free_bytes: u64,
     data_bytes: u64,
+    /// The part of `data_bytes` that is not in tables.
+    log_bytes: u64,
     /// The size of the reserve file.
     held_bytes: u64,
     /// The last step of the reserve file is kept for opening the store.
@@ -79,7 +81,9 @@ fn compute_max_data_bytes(total_bytes: u64, max_working_bytes: u64) -> u64 {
 
 fn assess_sample(sample: Sample, previous_level: SpaceLevel, max_working_bytes: u64) -> Decision {
     let working_bytes = compute_working_bytes(sample.data_bytes, max_working_bytes);
-    let reserve_bytes = working_bytes / 4 / STEP_BYTES * STEP_BYTES;
+    // A start writes the entries of the log as tables.
+    let start_bytes = (sample.log_bytes + 2 * STEP_BYTES).min(max_working_bytes / 4);
+    let reserve_bytes = (working_bytes / 4).max(start_bytes) / STEP_BYTES * STEP_BYTES;
     let threshold_bytes = working_bytes - reserve_bytes;
     // Releasing or restoring the reserve file does not change this sum.
     let available_bytes = sample.free_bytes + sample.held_bytes;
@@ -120,7 +124,8 @@ impl Watcher {
         let held_bytes =
             fs::metadata(&reserve_path).map_or(0, |metadata| metadata.len().min(metadata.blocks() * 512));
         let is_starting = self.started_at.elapsed() < START_DURATION;
-        let sample = Sample { free_bytes, data_bytes: self.data_bytes, held_bytes, is_starting };
+        let log_bytes = self.data_bytes - self.table_bytes;
+        let sample = Sample { free_bytes, data_bytes: self.data_bytes, log_bytes, held_bytes, is_starting };
         let decision = assess_sample(sample, self.space.level, self.max_working_bytes);
         if decision.level != self.space.level {
             match decision.level {
@@ -133,7 +138,7 @@ impl Watcher {
         }
         let max_data_bytes =
             compute_max_data_bytes(self.data_bytes + free_bytes + held_bytes, self.max_working_bytes);
-        let capacity_bytes = Some(max_data_bytes.saturating_sub(self.data_bytes - self.table_bytes));
+        let capacity_bytes = Some(max_data_bytes.saturating_sub(log_bytes));
         self.space = DiskSpace { level: decision.level, free_bytes: Some(free_bytes), capacity_bytes };
         // A size that hovers around a step must not change the file at each sample.
         let min_bytes = if decision.level == SpaceLevel::Full { held_bytes } else { held_bytes / 4 * 3 };
@@ -208,7 +213,7 @@ mod tests {
             free_bytes: free_mib << 20,
             data_bytes: 30_000 << 20,
             held_bytes: held_mib << 20,
-            is_starting: false,
+            ..Sample::default()
         };
         let decision = assess_sample(sample, previous_level, 1 << 30);
         (decision.level, decision.held_bytes >> 20)
@@ -231,6 +236,13 @@ mod tests {
         assert_eq!(assess_mib(1_100, 0, Full), (Full, 256));
         assert_eq!(assess_mib(1_152, 0, Full), (Low, 256));
         assert_eq!(assess_mib(1_152 - 256, 256, Low), (Low, 256));
+    }
+
+    #[test]
+    fn the_reserve_of_a_small_store_holds_its_log() {
+        let sample =
+            Sample { free_bytes: 200 << 20, data_bytes: 60 << 20, log_bytes: 40 << 20, ..Sample::default() };
+        assert_eq!(assess_sample(sample, Ample, 1 << 30).held_bytes, 48 << 20);
     }
 
     #[test]
