@@ -285,3 +285,23 @@ fn an_idle_engine_returns_the_space_of_deleted_data() {
     let value_counts = [0, 1, 2_001].map(|index| scan_object(&engine, index, false).unwrap().len());
     assert_eq!(value_counts, [0, 1, 0]);
 }
+
+#[test]
+fn a_scan_can_give_up_at_many_deletions() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
+    write_objects(&engine, 0..6_000, Some(1));
+    // This snapshot keeps the deletions from being compacted.
+    engine.open_snapshot();
+    write_objects(&engine, 10..5_990, None);
+    let (start, end) = (build_object_key(0), build_object_key(6_000));
+    let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: None };
+    let mut entry_count = 0;
+    let mut count_entry = |_: &[u8], _: &[u8]| {
+        entry_count += 1;
+        true
+    };
+    assert_eq!(engine.scan_until_deletions(scan, &mut count_entry), Ok(false));
+    engine.scan_range(scan, &mut count_entry).unwrap();
+    assert_eq!(entry_count, 10 + 20);
+}

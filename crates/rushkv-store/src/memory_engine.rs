@@ -83,6 +83,21 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
+    /// Acts as if many deletions followed the third entry of each scan.
+    #[cfg(test)]
+    fn scan_until_deletions(
+        &self,
+        scan: Scan<'_>,
+        visit: rushkv_types::storage::Visit<'_>,
+    ) -> StorageResult<bool> {
+        let mut entry_count = 0;
+        self.scan_range(scan, &mut |key, value| {
+            entry_count += 1;
+            entry_count <= 3 && visit(key, value)
+        })?;
+        Ok(entry_count <= 3)
+    }
+
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
         WriteBatch::join_parts(parts).map(|batch| self.apply_batch(&batch))
     }

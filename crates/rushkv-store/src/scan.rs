@@ -62,20 +62,51 @@ pub(crate) fn scan_headers(
         engine_key.clone_into(&mut header_key);
         Ok(None)
     };
-    let mut start = range.start;
+    let (mut start, mut end, mut end_position) = (range.start, range.end, None);
+    let (mut last_key, mut is_bounded) = (Vec::new(), false);
     loop {
-        let scan = Scan { start: &start, end: &range.end, is_reverse: false, snapshot: Some(snapshot) };
+        let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: Some(snapshot) };
         let mut interruption: StorageResult<_> = Ok(None);
-        engine.scan_range(scan, &mut |engine_key, value| {
+        let visit = &mut |engine_key: &[u8], value: &[u8]| {
             interruption = visit_entry(engine_key, value);
+            engine_key.clone_into(&mut last_key);
             matches!(interruption, Ok(None))
-        })?;
+        };
+        let is_complete = match is_bounded {
+            true => engine.scan_range(scan, visit).map(|()| true)?,
+            false => engine.scan_until_deletions(scan, visit)?,
+        };
         match interruption? {
             Some(Interruption::Seek(engine_key)) => start = engine_key,
             Some(Interruption::Finish(position)) => return Ok(Some(position)),
-            None => return Ok(None),
+            None if is_complete => return Ok(end_position),
+            // Deleted entries are not visited, so a range of the step's stored size limits the work instead.
+            None => {
+                last_key.push(0);
+                start = start.max(std::mem::take(&mut last_key));
+                let build_key =
+                    |position| layout::build_keyspace_range(replica, step.keyspace, position).start;
+                end_position = find_step_end(engine, &start, build_key, step);
+                (end, is_bounded) = (end_position.map_or(end, build_key), true);
+            }
         }
     }
+}
+
+/// Returns the first position beyond the key `start` before which the engine stores the bytes of `step`, if there is one.
+fn find_step_end(
+    engine: &dyn Engine,
+    start: &[u8],
+    build_key: impl Fn(u64) -> Vec<u8>,
+    step: HeaderScan,
+) -> Option<u64> {
+    let (mut low, mut high) = (step.cursor, 1 << layout::POSITION_BITS);
+    while low + 1 < high {
+        let (middle, key) = (low.midpoint(high), build_key(low.midpoint(high)));
+        let is_beyond = *key > *start && engine.estimate_size(start, &key) > step.byte_count as u64;
+        *(if is_beyond { &mut high } else { &mut low }) = middle;
+    }
+    (high < 1 << layout::POSITION_BITS).then_some(high)
 }
 
 /// The reason why [`scan_headers`] stops an engine scan.
@@ -264,4 +295,38 @@ pub(crate) fn find_expired_keys(
         expired_keys.len() < MAX_EXPIRED_KEYS_PER_STEP
     })?;
     Ok(SweepPage { keyspace, expired_keys, header_count, next_cursor: next_cursor.unwrap_or(0) })
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_commands::Key;
+    use rushkv_types::storage::WriteBatch;
+
+    use super::*;
+    use crate::MemoryEngine;
+
+    #[test]
+    fn entries_that_are_not_visited_count_toward_the_size_of_a_step() {
+        // Elements without a header stand for deletions: the engine stores them, and they end no step.
+        let (engine, replica, mut keys) = (MemoryEngine::new(), ReplicaId(1), Vec::new());
+        for name in (0..1_000).map(|index| format!("{index:03}")) {
+            let (key, mut engine_key) = (Key { keyspace: Keyspace::User, name: name.as_bytes() }, Vec::new());
+            layout::write_header_key(&mut engine_key, replica, key, layout::compute_position(key.name));
+            keys.push([&engine_key[..], &[layout::ELEMENT_TAG]].concat());
+        }
+        keys.sort();
+        let mut batch = WriteBatch::default();
+        keys.iter().for_each(|key| batch.push_operation(&[key], Some(&[])));
+        engine.write_batch(&batch).unwrap();
+        let step = HeaderScan {
+            keyspace: Keyspace::User,
+            cursor: 0,
+            header_count: 10,
+            byte_count: 96 * keys[0].len(),
+        };
+        let scan_step = |&cursor: &u64| {
+            scan_latest_headers(&engine, replica, HeaderScan { cursor, ..step }, |_, _, _| true).unwrap()
+        };
+        assert_eq!(std::iter::successors(Some(0), scan_step).count(), 1 + 1_000 / (3 + 97));
+    }
 }

@@ -109,6 +109,10 @@ pub trait Engine {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>>;
     /// Calls `visit` with each key and value in the range, until it returns false.
     fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()>;
+    /// Like [`Self::scan_range`], but gives up and returns false at a long sequence of deleted entries.
+    fn scan_until_deletions(&self, scan: Scan<'_>, visit: Visit<'_>) -> StorageResult<bool> {
+        self.scan_range(scan, visit).map(|()| true)
+    }
     /// Like [`Self::scan_range`] for a forward scan within one object, but never blocks. Returns false,
     /// possibly after some calls of `visit`, if the scan fails or needs the device.
     fn scan_cached_object(&self, _scan: Scan<'_>, _visit: Visit<'_>) -> bool {
@@ -130,7 +134,7 @@ pub trait Engine {
     fn open_snapshot(&self) -> SnapshotId;
     /// Releases a snapshot. A later scan of it returns an error.
     fn close_snapshot(&self, snapshot: SnapshotId);
-    /// Returns the approximate number of stored bytes in `start..end`.
+    /// Returns the approximate number of stored bytes in `start..end`, with deleted entries that it still stores.
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64;
     /// Records that clients wait for engine writes, so that these and compaction get priority. It does not block.
     fn record_backlog(&self) {}

@@ -32,6 +32,9 @@ use self::shards::Boundaries;
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
 use self::tables::TableReader;
 
+/// [`Engine::scan_until_deletions`] skips this many entries in a row, which takes about a millisecond.
+const MAX_SKIPPED_ENTRIES: u64 = 4_096;
+
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
 pub struct EngineSettings {
@@ -121,7 +124,11 @@ impl Engine for RocksEngine {
     }
 
     fn scan_range(&self, scan: Scan<'_>, visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> StorageResult<()> {
-        self.scan_tables(scan, visit)
+        self.scan_tables(scan, 0, visit).map(drop)
+    }
+
+    fn scan_until_deletions(&self, scan: Scan<'_>, visit: Visit<'_>) -> StorageResult<bool> {
+        self.scan_tables(scan, MAX_SKIPPED_ENTRIES, visit)
     }
 
     fn scan_cached_object(&self, scan: Scan<'_>, visit: Visit<'_>) -> bool {

@@ -5,31 +5,34 @@ use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, Options,
-    ReadOptions, SliceTransform, Snapshot,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, ErrorKind,
+    Options, ReadOptions, SliceTransform, Snapshot,
 };
 
 use super::tables::{FORMAT_VERSION, is_object_scan, is_within_object};
 use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
 
 impl RocksEngine {
+    /// Returns false if it has met more than `max_skipped_count` deleted or overwritten entries in a row, unless that is 0.
     pub(super) fn scan_tables(
         &self,
         scan: Scan<'_>,
+        max_skipped_count: u64,
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
-    ) -> StorageResult<()> {
+    ) -> StorageResult<bool> {
         let snapshot = scan.snapshot.map(|id| self.find_snapshot(id)).transpose()?;
         if scan.start >= scan.end {
-            return Ok(());
+            return Ok(true);
         }
         let start = match is_object_scan(scan).then(|| self.tables.scan_object(scan, visit)) {
-            Some(Ok(())) => return Ok(()),
+            Some(Ok(())) => return Ok(true),
             Some(Err(next_key)) => Cow::Owned(next_key),
             None => Cow::Borrowed(scan.start),
         };
         let mut options = ReadOptions::default();
         options.set_iterate_lower_bound(&*start);
         options.set_iterate_upper_bound(scan.end);
+        options.set_max_skippable_internal_keys(max_skipped_count);
         // A scan within one object skips the tables whose filters lack it.
         match is_within_object(scan) {
             true => options.set_prefix_same_as_start(true),
@@ -48,7 +51,10 @@ impl RocksEngine {
         while iterator.item().is_some_and(|(key, value)| visit(key, value)) {
             if scan.is_reverse { iterator.prev() } else { iterator.next() }
         }
-        iterator.status().map_err(convert_error)
+        match iterator.status() {
+            Err(error) if error.kind() == ErrorKind::Incomplete && max_skipped_count > 0 => Ok(false),
+            result => result.map(|()| true).map_err(convert_error),
+        }
     }
 
     fn find_snapshot(&self, id: SnapshotId) -> StorageResult<Arc<Snapshot<'static>>> {
