@@ -40,9 +40,6 @@ impl Replicator {
         if let Role::Follower(follower) = role {
             follower.request_confirmation(state, context, arrival);
             needs_manager = is_hedge || context.is_answer_late(follower.primary, arrival);
-            if is_hedge && !context.confirmation.is_confirmed(arrival.round) {
-                context.peers.queue_probe(follower.primary, &context.clock);
-            }
         }
         state.await_confirmation(context, needs_manager.then_some(arrival));
         match context.confirmation.is_confirmed(arrival.round) {
