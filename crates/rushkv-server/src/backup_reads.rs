@@ -85,6 +85,7 @@ impl Server {
         let route = self.replicator.get_backup_route(partition, header.ready_at, is_hedge);
         match route {
             BackupRoute::NotMember => return Err(DeclineReason::NotBackup),
+            BackupRoute::NeedsPrimary => return Err(DeclineReason::NeedsPrimary),
             BackupRoute::Serve | BackupRoute::ServeUntouched if has_cache => {}
             _ => return Ok(Some(Wait::Confirmation(partition))),
         }

@@ -193,6 +193,11 @@ impl PeerMonitor {
         self.window.get_pending_duration(now) <= self.window.get_floor() + self.timeout / 4
     }
 
+    /// Returns the local time at which the peer's latest frame arrived.
+    pub fn get_receipt_time(&self) -> Instant {
+        self.received_at
+    }
+
     /// Returns whether any frame of this incarnation has arrived.
     pub fn has_sent_frame(&self) -> bool {
         self.peer_sent_at > Instant::ZERO

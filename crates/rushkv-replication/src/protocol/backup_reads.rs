@@ -19,12 +19,14 @@ use super::primary::Primary;
 use super::state::{BackupCache, ReplicaState};
 use crate::{Arrival, Notification};
 
-/// A cache that no read and no expected promotion has needed for this long is dropped.
-const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a cache is kept after a read that any member may answer, or after the news of a planned promotion.
+pub(crate) const LONG_CACHE_LIFETIME: Duration = Duration::from_secs(10);
+/// The same after a sign of a silent primary. Most of these are false, and a cache applies every write once more.
+pub(crate) const SHORT_CACHE_LIFETIME: Duration = Duration::from_secs(1);
 
 impl ReplicaState {
-    /// Makes the server keep a cache of this full member for a while.
-    pub fn use_cache(&mut self, context: &mut Context) -> &mut BackupCache {
+    /// Makes the server keep a cache of this full member for at least `lifetime`.
+    pub fn use_cache(&mut self, context: &mut Context, lifetime: Duration) -> &mut BackupCache {
         if self.cache.is_none() {
             let version = self.find_last_complete_version();
             context.count_event("replication_backup_cache_opened");
@@ -32,7 +34,7 @@ impl ReplicaState {
             self.announce_payloads(context, version);
         }
         let cache = self.cache.get_or_insert_default();
-        cache.used_at = context.get_run_time();
+        cache.expires_at = cache.expires_at.max(context.get_run_time() + lifetime);
         cache
     }
 
@@ -51,22 +53,25 @@ impl ReplicaState {
     }
 
     pub fn close_idle_cache(&mut self, context: &mut Context) {
-        if self
-            .cache
-            .as_ref()
-            .is_some_and(|cache| context.get_run_time() - cache.used_at >= CACHE_IDLE_TIMEOUT)
-        {
+        if self.cache.as_ref().is_some_and(|cache| context.get_run_time() >= cache.expires_at) {
             self.close_cache(context);
         }
     }
 }
 
 impl Follower {
+    /// Lets the first backup of an unreachable primary build its cache.
+    pub fn prepare_failover(&self, state: &mut ReplicaState, context: &mut Context) {
+        if self.succession_index == Some(0) && state.is_full_member(context) {
+            state.use_cache(context, SHORT_CACHE_LIFETIME);
+        }
+    }
+
     /// Asks the primary to confirm the read of `arrival`, unless a recent request covers it.
     pub fn request_confirmation(&self, state: &mut ReplicaState, context: &mut Context, arrival: Arrival) {
         let (round, now, timeout) =
             (context.round, context.get_run_time(), context.get_answer_timeout(self.primary));
-        let cache = state.use_cache(context);
+        let cache = state.cache.as_mut().expect("a read has opened the cache");
         if cache.requested_round < arrival.round || now - cache.requested_at >= timeout * 2 {
             (cache.requested_round, cache.requested_at) = (round, now);
             state.send_message(context, self.primary, Message::ConfirmationRequest { round });

@@ -165,9 +165,7 @@ impl Follower {
             context.watch_peer(self.primary);
         }
         if self.expects_failover(context) {
-            if self.succession_index == Some(0) && state.is_full_member(context) {
-                state.use_cache(context);
-            }
+            self.prepare_failover(state, context);
         } else if std::mem::take(&mut self.has_held_request) {
             context.notify_server(Notification::RouteChanged(state.partition));
         }

@@ -10,7 +10,7 @@
 //! | Only the primary adds a member, and only one that has every entry that may have committed | [`membership`] |
 //! | A log replica counts for commits and leases, but applies nothing and serves nothing | [`log_replica`] |
 
-mod backup_reads;
+pub(crate) mod backup_reads;
 mod classification;
 pub(crate) mod context;
 mod copy_receiver;

@@ -19,7 +19,7 @@ use crate::{Arrival, CommittedEntries, Notification};
 /// The state of a replica whose server has a backup's cache.
 #[derive(Default)]
 pub(crate) struct BackupCache {
-    pub used_at: RunTime,
+    pub expires_at: RunTime,
     /// The latest round for which a primary has been asked, and when.
     pub requested_round: u64,
     pub requested_at: RunTime,

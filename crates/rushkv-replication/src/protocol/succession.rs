@@ -7,6 +7,7 @@
 use rushkv_types::Duration;
 use rushkv_types::control::ChangeReason;
 
+use super::backup_reads::LONG_CACHE_LIFETIME;
 use super::context::Context;
 use super::follower::Follower;
 use super::peers::PeerIndex;
@@ -116,7 +117,7 @@ impl Follower {
     /// Tells the server of a backup that it is about to become the primary.
     pub fn prepare_promotion(&self, state: &mut ReplicaState, context: &mut Context, hint: &[u8]) {
         if state.is_full_member(context) {
-            state.use_cache(context);
+            state.use_cache(context, LONG_CACHE_LIFETIME);
             context.notify_server(Notification::PromotionExpected {
                 partition: state.partition,
                 hint: hint.to_vec(),

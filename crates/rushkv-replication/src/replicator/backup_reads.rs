@@ -2,10 +2,15 @@
 
 use rushkv_types::control::ManagerRequest;
 use rushkv_types::driver::Host;
-use rushkv_types::{Instant, PartitionId};
+use rushkv_types::{Duration, Instant, PartitionId};
 
+use crate::protocol::backup_reads::{LONG_CACHE_LIFETIME, SHORT_CACHE_LIFETIME};
 use crate::protocol::replica::{Replica, Role};
 use crate::{Arrival, BackupRoute, Notification, Replicator};
+
+/// A hedge builds a cache only once the primary has sent nothing for this long. A shorter pause ends before the cache
+/// is ready. See `journal/backup-reads.md`.
+const MIN_SILENCE: Duration = Duration::from_millis(6);
 
 impl Replicator {
     /// Returns the arrival of a request that was received before the clock reading `time`.
@@ -33,7 +38,22 @@ impl Replicator {
             !matches!(role, Role::Primary(primary) if primary.is_serving),
             "partition {partition} is served as a primary and as a backup"
         );
-        if arrival.round <= state.use_cache(context).confirmed_round {
+        if let Role::Follower(follower) = role
+            && is_hedge
+            && state.cache.is_none()
+        {
+            let heard_at = context.peers[follower.primary].monitor.get_receipt_time();
+            if heard_at > arrival.time {
+                return BackupRoute::NeedsPrimary;
+            }
+            if context.clock.now < heard_at + MIN_SILENCE {
+                context.wake_at = context.wake_at.min(heard_at + MIN_SILENCE);
+                state.await_confirmation(context, None);
+                return BackupRoute::AwaitConfirmation;
+            }
+        }
+        let lifetime = if is_hedge { SHORT_CACHE_LIFETIME } else { LONG_CACHE_LIFETIME };
+        if arrival.round <= state.use_cache(context, lifetime).confirmed_round {
             return BackupRoute::Serve;
         }
         let mut needs_manager = true;
