@@ -7,33 +7,55 @@ use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use rustix::fs::fstatvfs;
+
 use crate::system::spawn_thread;
 
 const STEP_BYTES: u64 = 1 << 20;
-const STEP_INTERVAL: Duration = Duration::from_millis(8);
-/// Further tables are freed at once.
-const MAX_QUEUED_TABLES: usize = 48;
+/// The backlog is freed at the rate that would end it in this time, but at least at [`MIN_RATE`] bytes per second.
+const DRAIN_TIME: Duration = Duration::from_secs(4);
+const MIN_RATE: u64 = 32 << 20;
+/// A backlog beyond this fraction of the free space is freed without pauses.
+const MAX_BACKLOG_DIVISOR: u64 = 8;
+/// Each queued table needs a descriptor. Further tables are freed at once.
+const MAX_QUEUED_TABLES: usize = 512;
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(8);
 /// An input that still has a name after this time is being scanned, or was in the tree when another compaction began.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(500);
 
-pub(super) struct TableReclaimer(SyncSender<(File, Instant)>);
+struct QueuedTable {
+    file: File,
+    byte_count: u64,
+    deletion_deadline: Instant,
+}
+
+pub(super) struct TableReclaimer {
+    sender: SyncSender<QueuedTable>,
+    /// The size of the queued tables, without the one that is being truncated.
+    queued_bytes: Arc<AtomicU64>,
+}
 
 impl TableReclaimer {
     /// Starts a thread, which ends when the value is dropped.
     pub fn start() -> io::Result<Self> {
-        let (sender, receiver) = sync_channel::<(File, Instant)>(MAX_QUEUED_TABLES);
+        let (sender, receiver) = sync_channel::<QueuedTable>(MAX_QUEUED_TABLES);
+        let reclaimer = Self { sender, queued_bytes: Arc::default() };
+        let queued_bytes = reclaimer.queued_bytes.clone();
         spawn_thread("reclaim", move || {
-            for (table, deadline) in receiver {
-                if let Err(error) = truncate_if_deleted(&table, deadline) {
+            for table in receiver {
+                queued_bytes.fetch_sub(table.byte_count, Ordering::Relaxed);
+                if let Err(error) = truncate_if_deleted(&table.file, table.deletion_deadline, &queued_bytes) {
                     tracing::debug!(%error, "cannot truncate a deleted table");
                 }
             }
         })?;
-        Ok(Self(sender))
+        Ok(reclaimer)
     }
 
     /// Opens the inputs of a compaction that need more than one step.
@@ -50,21 +72,39 @@ impl TableReclaimer {
 
     /// Frees the inputs of a compaction that has succeeded.
     pub fn reclaim_tables(&self, tables: Vec<File>) {
-        tables.into_iter().for_each(|table| _ = self.0.try_send((table, Instant::now() + DELETION_TIMEOUT)));
+        let deletion_deadline = Instant::now() + DELETION_TIMEOUT;
+        for file in tables {
+            let byte_count = file.metadata().map_or(0, |metadata| metadata.len());
+            self.queued_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            if self.sender.try_send(QueuedTable { file, byte_count, deletion_deadline }).is_err() {
+                self.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+            }
+        }
     }
 }
 
+/// Returns the pause after one step.
+fn compute_pause(backlog_bytes: u64, free_bytes: u64) -> Duration {
+    if backlog_bytes > free_bytes / MAX_BACKLOG_DIVISOR {
+        return Duration::ZERO;
+    }
+    let rate = (backlog_bytes / DRAIN_TIME.as_secs()).max(MIN_RATE);
+    Duration::from_secs_f64(STEP_BYTES as f64 / rate as f64)
+}
+
 /// RocksDB deletes a table only when no reader can reach it, so a table without a name may be truncated.
-fn truncate_if_deleted(table: &File, deadline: Instant) -> io::Result<()> {
+fn truncate_if_deleted(table: &File, deadline: Instant, queued_bytes: &AtomicU64) -> io::Result<()> {
     while table.metadata()?.nlink() > 0 {
         if Instant::now() >= deadline {
             return Ok(());
         }
-        sleep(STEP_INTERVAL);
+        sleep(DELETION_POLL_INTERVAL);
     }
     for step_index in (0..table.metadata()?.len().div_ceil(STEP_BYTES)).rev() {
         table.set_len(step_index * STEP_BYTES)?;
-        sleep(STEP_INTERVAL);
+        let backlog_bytes = queued_bytes.load(Ordering::Relaxed) + step_index * STEP_BYTES;
+        let disk = fstatvfs(table)?;
+        sleep(compute_pause(backlog_bytes, disk.f_bavail.saturating_mul(disk.f_frsize)));
     }
     Ok(())
 }
@@ -74,14 +114,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn steps_accelerate_with_the_backlog_and_on_a_full_disk() {
+        let pauses_us = [(1 << 20, 1 << 40), (1 << 30, 1 << 40), (1 << 30, 4 << 30)]
+            .map(|(backlog_bytes, free_bytes)| compute_pause(backlog_bytes, free_bytes).as_micros());
+        assert_eq!(pauses_us, [31_250, 3_906, 0]);
+    }
+
+    #[test]
     fn truncates_only_a_table_without_a_name() {
         let named_file = tempfile::NamedTempFile::new().unwrap();
         let table = named_file.reopen().unwrap();
         table.set_len(STEP_BYTES + 1).unwrap();
-        truncate_if_deleted(&table, Instant::now()).unwrap();
+        truncate_if_deleted(&table, Instant::now(), &AtomicU64::new(0)).unwrap();
         assert_eq!(table.metadata().unwrap().len(), STEP_BYTES + 1);
         named_file.close().unwrap();
-        truncate_if_deleted(&table, Instant::now()).unwrap();
+        truncate_if_deleted(&table, Instant::now(), &AtomicU64::new(0)).unwrap();
         assert_eq!(table.metadata().unwrap().len(), 0);
     }
 }
