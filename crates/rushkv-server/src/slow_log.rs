@@ -11,6 +11,9 @@ use crate::request::{Request, RequestHeader};
 
 /// The number of entries that the log keeps.
 pub(crate) const SLOW_LOG_CAPACITY: usize = 128;
+/// After a burst that fills the log, it takes one entry per interval. Under overload every request is slow, and copying
+/// them all would cost 6% of the throughput.
+const ENTRY_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_ARGUMENT_COUNT: usize = 32;
 const MAX_ARGUMENT_BYTES: usize = 128;
 /// The part of its first argument that a request keeps while it waits for a commit.
@@ -30,9 +33,20 @@ struct SlowRequest {
 pub(crate) struct SlowLog {
     entries: VecDeque<SlowRequest>,
     next_id: u64,
+    /// The time until which the entries so far have used up the rate.
+    charged_until: Instant,
 }
 
 impl SlowLog {
+    #[inline]
+    fn accepts_entry(&self, now: Instant) -> bool {
+        self.charged_until < now + ENTRY_INTERVAL * SLOW_LOG_CAPACITY as u32
+    }
+
+    fn charge_entry(&mut self, now: Instant) {
+        self.charged_until = self.charged_until.max(now) + ENTRY_INTERVAL;
+    }
+
     pub(crate) fn get_entry_count(&self) -> usize {
         self.entries.len()
     }
@@ -102,15 +116,15 @@ fn abbreviate_request(request: &Request<'_>) -> Vec<Vec<u8>> {
 
 impl Server {
     #[inline]
-    fn is_slow_request(&self, arrived_at: Instant) -> bool {
-        self.now - arrived_at >= self.settings.slow_log_threshold
+    fn should_log_request(&self, arrived_at: Instant) -> bool {
+        self.now - arrived_at >= self.settings.slow_log_threshold && self.slow_log.accepts_entry(self.now)
     }
 
     /// Logs a request that has just been answered, if it was slow.
     #[inline]
     pub(crate) fn log_answered_request(&mut self, request: &Request<'_>) {
         let arrived_at = get_arrival_time(&request.header);
-        if self.is_slow_request(arrived_at) {
+        if self.should_log_request(arrived_at) {
             self.log_slow_request(request.header.origin.connection, arrived_at, abbreviate_request(request));
         }
     }
@@ -120,7 +134,7 @@ impl Server {
     pub(crate) fn summarize_request(&self, request: &Request<'_>) -> RequestSummary {
         let arrived_at = get_arrival_time(&request.header);
         let arguments = match request.commands.first().map(|command| (command.spec.name, command.arguments)) {
-            Some((name, [_, first, rest @ ..])) if !self.is_slow_request(arrived_at) => {
+            Some((name, [_, first, rest @ ..])) if !self.should_log_request(arrived_at) => {
                 let (mut prefix, kept_count) = ([0; SUMMARY_BYTES], first.len().min(SUMMARY_BYTES));
                 prefix[..kept_count].copy_from_slice(&first[..kept_count]);
                 let (byte_count, omitted_count) = (first.len() as u32, rest.len() as u32);
@@ -134,7 +148,7 @@ impl Server {
     /// Logs a request whose wait for a commit has ended, if it was slow.
     #[inline]
     pub(crate) fn log_committed_request(&mut self, connection: ConnectionId, summary: &RequestSummary) {
-        if !self.is_slow_request(summary.arrived_at) {
+        if !self.should_log_request(summary.arrived_at) {
             return;
         }
         let arguments = match &summary.arguments {
@@ -164,5 +178,25 @@ impl Server {
             client_name: client.description.name.clone(),
         });
         log.next_id += 1;
+        log.charge_entry(self.now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_fills_the_log_and_then_its_rate_is_limited() {
+        let mut log = SlowLog::default();
+        let entry_counts = [1_000, 1_005, 9_000].map(|time_ms| {
+            let (now, mut entry_count) = (Instant::ZERO + Duration::from_millis(time_ms), 0);
+            while log.accepts_entry(now) {
+                log.charge_entry(now);
+                entry_count += 1;
+            }
+            entry_count
+        });
+        assert_eq!(entry_counts, [SLOW_LOG_CAPACITY, 5, SLOW_LOG_CAPACITY]);
     }
 }
