@@ -21,6 +21,9 @@ use crate::space::{compute_working_bytes, read_free_bytes};
 use crate::system::lower_thread_priority;
 
 const THREAD_COUNT: usize = 4;
+/// Unless compaction is urgent or keeps up with a bulk load, only this many may exceed the size of a checkpoint. They can
+/// take minutes, during which new runs keep arriving in all shards.
+const MAX_LARGE_COMPACTIONS: usize = 2;
 /// Outside `SCHED_IDLE`, compaction has the priority of checkpoints.
 const NICE_INCREMENT: i32 = 5;
 /// This fraction of the tables may be garbage. A byte of it then costs about four bytes of compaction.
@@ -180,6 +183,7 @@ impl Tree {
             .saturating_sub(compute_working_bytes(table_bytes, self.settings.get_max_working_bytes()));
         let pacer = self.pacer.lock_state();
         let (is_idle, is_bulk_load) = (pacer.debt.is_idle(), pacer.debt.is_bulk_load());
+        let is_urgent = pacer.debt.get_compaction_rate(self.pacer.are_writers_held()).is_none();
         drop(pacer);
         let usual_garbage_bytes = match is_idle {
             true => table_bytes / MIN_GARBAGE_DIVISOR,
@@ -188,7 +192,11 @@ impl Tree {
         // A compaction keeps all tables that existed at its start, also those that others have replaced since.
         let held_bytes: u64 = state.jobs.iter().map(|job| 2 * job.compaction.input_bytes).sum();
         let small_bytes = free_bytes.saturating_sub(held_bytes).min(SMALL_COMPACTION_BYTES);
+        let large_jobs =
+            state.jobs.iter().filter(|job| job.compaction.input_bytes > self.settings.checkpoint_bytes);
+        let allows_large = is_urgent || is_bulk_load || large_jobs.count() < MAX_LARGE_COMPACTIONS;
         PickerLimits {
+            max_start_bytes: if allows_large { u64::MAX } else { self.settings.checkpoint_bytes },
             max_runs: if self.pacer.are_writers_held() || is_bulk_load { MAX_BACKLOG_RUNS } else { MAX_RUNS },
             max_garbage_bytes: usual_garbage_bytes
                 .min((spare_bytes / 2).max(free_bytes / MIN_GARBAGE_DIVISOR))

@@ -18,6 +18,8 @@ const MAX_SHALLOW_LEVEL: usize = 6;
 /// A merge frees the levels below the runs that arrive meanwhile. Those are moved down while they are still small,
 /// unless the empty levels below them number at most this.
 const MAX_EMPTY_LEVELS: usize = 12;
+/// While a shard waits for a large merge, its small runs are merged when there are more than this.
+const MAX_SMALL_RUNS: usize = 3;
 pub(super) const MIN_GARBAGE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -38,13 +40,16 @@ pub(super) struct PickerLimits {
     pub max_garbage_bytes: u64,
     /// A larger compaction is replaced by steps, if its tables allow that.
     pub max_input_bytes: u64,
+    /// A larger compaction must wait, so that small ones always have a thread.
+    pub max_start_bytes: u64,
     /// The disk space for the output.
     pub max_output_bytes: u64,
 }
 
 impl PickerLimits {
-    fn has_space(self, compaction: &Compaction) -> bool {
-        compaction.input_bytes.saturating_sub(compaction.garbage_bytes) <= self.max_output_bytes
+    fn can_start(self, compaction: &Compaction) -> bool {
+        compaction.input_bytes <= self.max_start_bytes
+            && compaction.input_bytes.saturating_sub(compaction.garbage_bytes) <= self.max_output_bytes
     }
 }
 
@@ -98,29 +103,49 @@ impl Shard<'_> {
         self.runs.iter().rev().enumerate().filter(is_detached).count()
     }
 
-    /// Returns how many of the newest runs to merge: enough to leave `max_runs`, and then the number that moves the
-    /// most bytes per byte of its oldest run. The root favors new runs, which are merged more often.
+    /// Returns the number of newest runs that a merge can take without making a table that crosses a boundary.
+    fn count_inner_runs(&self) -> usize {
+        self.runs.iter().take_while(|run| !run.is_busy && !run.is_crossing).count()
+    }
+
+    /// Returns the element of `run_counts` whose merge moves the most bytes per byte of its oldest run. The root favors
+    /// new runs, which are merged more often.
+    fn find_best_count(&self, run_counts: impl Iterator<Item = usize>) -> Option<usize> {
+        let compute_score = |&run_count: &usize| {
+            let (oldest_run, newer_runs) = self.runs[..run_count].split_last().expect("the count is above 1");
+            let newer_bytes: u64 = newer_runs.iter().map(|run| run.byte_count).sum();
+            newer_bytes as f64 / oldest_run.byte_count.max(1) as f64 / (newer_runs.len() as f64).sqrt()
+        };
+        let run_counts = run_counts.filter(|&run_count| run_count > 1);
+        run_counts.max_by(|left, right| compute_score(left).total_cmp(&compute_score(right)))
+    }
+
+    /// Returns how many of the newest runs to merge, which is at least enough to leave `max_runs`.
     fn choose_run_count(&self, max_runs: usize) -> Option<usize> {
         let excess_count = self.count_runs().saturating_sub(max_runs);
         // A table that arrives above level 1 enters level 0, which has no shards.
         let excess_count = excess_count.max(usize::from(self.runs.first()?.level == 1));
-        let idle_count = self.runs.iter().take_while(|run| !run.is_busy).count();
-        // A merge of only some runs must not make a table that crosses a boundary.
-        let inner_count = self.runs[..idle_count].iter().take_while(|run| !run.is_crossing).count();
-        let whole_count = (idle_count == self.runs.len()).then_some(idle_count);
-        let compute_score = |&run_count: &usize| {
-            let (oldest_run, newer_runs) = self.runs[..run_count].split_last().expect("the count is above 0");
-            let newer_bytes: u64 = newer_runs.iter().map(|run| run.byte_count).sum();
-            newer_bytes as f64 / oldest_run.byte_count.max(1) as f64 / (newer_runs.len() as f64).sqrt()
-        };
+        let inner_count = self.count_inner_runs();
         let detached_count = self.count_detached_runs().min(inner_count);
         if excess_count == 0 {
             return Some(detached_count).filter(|&run_count| run_count > 0);
         }
-        let counts =
-            ((excess_count + 1).max(detached_count).min(inner_count)..=inner_count).chain(whole_count);
-        let counts = counts.filter(|&run_count| run_count > 1);
-        counts.max_by(|left, right| compute_score(left).total_cmp(&compute_score(right)))
+        let whole_count = self.runs.iter().all(|run| !run.is_busy).then_some(self.runs.len());
+        self.find_best_count(
+            ((excess_count + 1).max(detached_count).min(inner_count)..=inner_count).chain(whole_count),
+        )
+    }
+
+    /// Like [`Self::choose_run_count`], among the newest runs that together have at most `max_bytes`.
+    fn choose_small_run_count(&self, max_bytes: u64) -> Option<usize> {
+        let mut byte_count = 0;
+        let small_runs = self.runs[..self.count_inner_runs()].iter().take_while(|run| {
+            byte_count += run.byte_count;
+            byte_count <= max_bytes
+        });
+        let small_count = small_runs.count();
+        let excess_count = small_count.checked_sub(MAX_SMALL_RUNS).filter(|&count| count > 0)?;
+        self.find_best_count(excess_count + 1..=small_count)
     }
 }
 
@@ -177,11 +202,14 @@ impl<'a> Picker<'a> {
     pub fn pick_merge(&self, limits: PickerLimits) -> Option<Compaction> {
         let mut shards: Vec<_> = self.shards.iter().collect();
         shards.sort_by_key(|shard| Reverse(shard.count_runs()));
-        let merge_runs =
-            |shard: &Shard<'a>| self.merge_runs(shard, shard.choose_run_count(limits.max_runs)?, limits);
-        let mut compactions =
-            self.pick_level_zero(limits).into_iter().chain(shards.into_iter().filter_map(merge_runs));
-        compactions.find(|compaction| limits.has_space(compaction))
+        let can_start = |compaction: &Compaction| limits.can_start(compaction);
+        let merge_runs = |shard: &Shard<'a>| {
+            let merge =
+                self.merge_runs(shard, shard.choose_run_count(limits.max_runs)?, limits).filter(can_start);
+            let max_bytes = limits.max_start_bytes.min(limits.max_output_bytes);
+            merge.or_else(|| self.merge_runs(shard, shard.choose_small_run_count(max_bytes)?, limits))
+        };
+        self.pick_level_zero(limits).filter(can_start).or_else(|| shards.into_iter().find_map(merge_runs))
     }
 
     /// Returns a compaction that returns space, or aligns the tables with the shards.
@@ -198,7 +226,7 @@ impl<'a> Picker<'a> {
         shards.sort_by(|left, right| right.compute_garbage_share().total_cmp(&left.compute_garbage_share()));
         let mut compactions =
             shards.iter().filter_map(|shard| self.merge_runs(shard, shard.runs.len(), limits));
-        compactions.find(|compaction| limits.has_space(compaction))
+        compactions.find(|compaction| limits.can_start(compaction))
     }
 
     /// Moves the oldest tables of level 0 down. RocksDB lets no newer one pass them, even of another shard.
@@ -282,6 +310,7 @@ mod tests {
         max_runs: MAX_RUNS,
         max_garbage_bytes: 100 << 20,
         max_input_bytes: u64::MAX,
+        max_start_bytes: u64::MAX,
         max_output_bytes: u64::MAX,
     };
 
@@ -323,6 +352,19 @@ mod tests {
         tables[6..].iter_mut().for_each(|table| table.is_busy = true);
         let merge = Picker::new(&tables, &Boundaries::default(), &[0]).pick_merge(LIMITS).unwrap();
         assert_eq!((merge.input_names.len(), merge.output_level), (6, LAST_LEVEL - 2));
+    }
+
+    #[test]
+    fn small_runs_are_merged_while_a_large_merge_waits() {
+        let count_inputs = |small_count: usize, max_start_bytes| {
+            let tables = create_stack(&[vec![1; small_count], vec![50; 9]].concat(), 0, 9);
+            let limits = PickerLimits { max_start_bytes, ..LIMITS };
+            Some(Picker::new(&tables, &Boundaries::default(), &[0]).pick_merge(limits)?.input_names.len())
+        };
+        assert_eq!(
+            [count_inputs(4, u64::MAX), count_inputs(4, 40 << 20), count_inputs(3, 40 << 20)],
+            [Some(13), Some(4), None]
+        );
     }
 
     #[test]
