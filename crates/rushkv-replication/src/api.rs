@@ -26,7 +26,7 @@ pub enum BackupRoute {
     ServeUntouched,
     /// Keep it until [`Notification::RouteChanged`].
     AwaitConfirmation,
-    /// The read is a hedge, there is no cache for it, and the primary has sent a frame since its arrival.
+    /// The read is a hedge, there is no cache for it, and the primary is not silent.
     NeedsPrimary,
     /// The server is no full member.
     NotMember,

@@ -32,7 +32,10 @@ impl Server {
         let Submission { origin, envelope, watches, commands, .. } = submission;
         let mode = match origin.destination {
             Destination::Next
-                if self.clients.get_connection(origin.connection).is_some_and(|c| c.is_read_only) =>
+                if self
+                    .clients
+                    .get_connection(origin.connection)
+                    .is_some_and(|connection| connection.is_read_only) =>
             {
                 ReadMode::Spread
             }

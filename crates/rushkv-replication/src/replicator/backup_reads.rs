@@ -43,7 +43,8 @@ impl Replicator {
             && state.cache.is_none()
         {
             let heard_at = context.peers[follower.primary].monitor.get_receipt_time();
-            if heard_at > arrival.time {
+            // After a pause of this server, the last frames of a frozen primary may be read just after the hedge.
+            if heard_at > arrival.time + MIN_SILENCE / 2 {
                 return BackupRoute::NeedsPrimary;
             }
             if context.clock.now < heard_at + MIN_SILENCE {
