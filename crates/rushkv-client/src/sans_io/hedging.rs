@@ -19,8 +19,9 @@ const RECHECK_DELAY: Duration = Duration::from_micros(300);
 const RESPONSIVE_DELAY_FACTOR: u32 = 4;
 /// At this multiple of the delay, a read is no longer hedged, and it leaves a silent backup for the primary.
 const MAX_DELAY_FACTOR: u32 = 16;
-/// A backup that has declined a read as overloaded gets none of that kind for this long.
-const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
+/// A backup that has declined a read as overloaded gets none of that kind for this long. Spread reads return soon,
+/// because the primary has a queue too.
+const OVERLOAD_BACKOFFS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
 
 /// The schedule of the checks for late reads. The first check of each read follows the cursor of the call table.
 #[derive(Default)]
@@ -167,8 +168,8 @@ impl<Token> ClientCore<Token> {
         match reason {
             DeclineReason::TouchedKey | DeclineReason::NeedsPrimary => call.needs_primary = true,
             DeclineReason::Overloaded => {
-                let is_hedge = call.server != server || call.read_mode == ReadMode::Hedge;
-                self.links[server as usize].avoided_until[usize::from(is_hedge)] = now + OVERLOAD_BACKOFF;
+                let kind_index = usize::from(call.server != server || call.read_mode == ReadMode::Hedge);
+                self.links[server as usize].avoided_until[kind_index] = now + OVERLOAD_BACKOFFS[kind_index];
             }
             DeclineReason::NotBackup => {
                 self.backups[partition_index].servers.retain(|backup| *backup != server);
