@@ -9,6 +9,7 @@ use rushkv_types::{Duration, Instant, PartitionId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::classifier::{Baseline, Health, HealthRecord, classify_resource};
+use super::tail::LatencyTail;
 use super::window::LatencyWindow;
 use crate::clock::{Clock, RunTime};
 use crate::settings::{TICK_INTERVAL, Timeouts};
@@ -70,6 +71,12 @@ pub(crate) struct PeerMonitor {
     pub timeout: Duration,
     /// An answer that takes longer ends an outage, and says nothing about the timeout that the peer needs.
     pub outage_latency: Duration,
+    /// An answer that takes longer shows a stall. It is the timeout of a peer that has none.
+    pub stall_latency: Duration,
+    /// Stalls are too rare for the window's tail, but each would cost the peer its roles.
+    stalls: LatencyTail<2, 500>,
+    /// Until then the answers that a stall has held are still arriving, from other peers too if the stall was local.
+    settles_at: RunTime,
     pub late_entry: Option<LateEntry>,
     /// The connection was refused or reset after the latest frame.
     pub is_reset: bool,
@@ -118,12 +125,23 @@ impl PeerMonitor {
             if latency > self.outage_latency && self.window.get_latest().is_some() {
                 self.recovered_at = clock.now;
             }
-            match echo.time < self.recovered_at {
-                true => self.window.record_floor_sample(latency, clock.run_time),
-                false => self.window.record_sample(latency, clock.run_time),
+            if latency > self.window.get_floor() + self.timeout * 3 / 4 {
+                self.settles_at = clock.run_time + self.timeout / 2;
+            }
+            if echo.time < self.recovered_at {
+                self.window.record_floor_sample(latency, clock.run_time);
+            } else {
+                let is_stall = latency > self.stall_latency && self.window.get_latest().is_some();
+                self.stalls.record_sample(if is_stall { latency } else { Duration::ZERO }, clock.run_time);
+                self.window.record_sample(latency, clock.run_time);
             }
         }
         true
+    }
+
+    /// Returns the latency that the peer has reached repeatedly.
+    pub fn get_recurring_latency(&self, now: RunTime) -> Duration {
+        self.window.get_tail(now).max(self.stalls.get_latency(now))
     }
 
     /// Returns the echo for a frame that is sent now.
@@ -188,9 +206,10 @@ impl PeerMonitor {
         }
     }
 
-    /// Returns whether no probe has been unanswered for long. A failure of the local link makes all peers late together.
+    /// Returns whether no recent probe has been unanswered for long. A failure of the local link makes all peers late together.
     pub fn is_prompt(&self, now: RunTime) -> bool {
         self.window.get_pending_duration(now) <= self.window.get_floor() + self.timeout / 4
+            && now >= self.settles_at
     }
 
     /// Returns the local time at which the peer's latest frame arrived.

@@ -7,29 +7,29 @@ use rushkv_types::Duration;
 
 use crate::clock::RunTime;
 
-const PERIOD: Duration = Duration::from_millis(250);
 const PERIOD_COUNT: usize = 32;
-/// The tail is the highest latency that this many of the recent periods have reached.
-const RECURRENCE_COUNT: usize = 3;
 
+/// The highest latency that `RECURRENCE_COUNT` of the recent periods of `PERIOD_MS` have reached.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct LatencyTail {
+pub(crate) struct LatencyTail<const RECURRENCE_COUNT: usize = 3, const PERIOD_MS: u64 = 250> {
     /// The highest latency of each period in microseconds, or 0 if it has no sample. The latest period is first.
     maxima_us: [u32; PERIOD_COUNT],
     period_ends_at: RunTime,
     tail: Duration,
 }
 
-impl LatencyTail {
+impl<const RECURRENCE_COUNT: usize, const PERIOD_MS: u64> LatencyTail<RECURRENCE_COUNT, PERIOD_MS> {
+    const PERIOD: Duration = Duration::from_millis(PERIOD_MS);
+
     #[inline]
     pub fn record_sample(&mut self, latency: Duration, now: RunTime) {
         let latency_us = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX).max(1);
         if now >= self.period_ends_at {
-            let elapsed_count = (now - self.period_ends_at).as_millis() / PERIOD.as_millis() + 1;
+            let elapsed_count = (now - self.period_ends_at).as_millis() / Self::PERIOD.as_millis() + 1;
             let elapsed_count = elapsed_count.min(PERIOD_COUNT as u128) as usize;
             self.maxima_us.rotate_right(elapsed_count);
             self.maxima_us[..elapsed_count].fill(0);
-            self.period_ends_at = now + PERIOD;
+            self.period_ends_at = now + Self::PERIOD;
         }
         if latency_us > self.maxima_us[0] {
             self.maxima_us[0] = latency_us;
@@ -44,7 +44,11 @@ impl LatencyTail {
     /// Returns zero if no recent period has a sample.
     #[inline]
     pub fn get_latency(&self, now: RunTime) -> Duration {
-        if now - self.period_ends_at < PERIOD * PERIOD_COUNT as u32 { self.tail } else { Duration::ZERO }
+        if now - self.period_ends_at < Self::PERIOD * PERIOD_COUNT as u32 {
+            self.tail
+        } else {
+            Duration::ZERO
+        }
     }
 }
 
@@ -52,9 +56,11 @@ impl LatencyTail {
 mod tests {
     use super::*;
 
+    const PERIOD: Duration = Duration::from_millis(250);
+
     /// Records each latency twice in one period, and returns the tail in milliseconds after `idle_seconds`.
     fn measure_tail(latencies_ms: &[&[u64]], idle_seconds: u64) -> u128 {
-        let (mut tail, mut now) = (LatencyTail::default(), RunTime::default());
+        let (mut tail, mut now) = (<LatencyTail>::default(), RunTime::default());
         for &latency_ms in latencies_ms.concat().iter() {
             now = now + PERIOD;
             tail.record_sample(Duration::from_millis(latency_ms), now);

@@ -72,10 +72,11 @@ impl Context {
         let (now, timeouts) = (self.get_run_time(), &self.settings.timeouts);
         let (latency, factor) = match monitor.report.is_saturated || self.health.saturation.is_saturated(now)
         {
-            true => {
-                (monitor.window.get_peak(now).max(monitor.window.get_tail(now)), SATURATED_TIMEOUT_FACTOR)
-            }
-            false => (monitor.window.get_tail(now), 1),
+            true => (
+                monitor.window.get_peak(now).max(monitor.get_recurring_latency(now)),
+                SATURATED_TIMEOUT_FACTOR,
+            ),
+            false => (monitor.get_recurring_latency(now), 1),
         };
         (latency * 3 / 2)
             .clamp(timeouts.min_failure_timeout * factor, timeouts.max_failure_timeout * factor)
@@ -183,6 +184,7 @@ impl Context {
             };
             let peer = &mut self.peers[index];
             let (monitor, previous) = (&mut peer.monitor, peer.health);
+            monitor.stall_latency = self.health.common_timeout;
             (monitor.timeout, monitor.outage_latency) =
                 (timeout, (timeout * 4).max(timeouts.max_failure_timeout));
             let failure_duration =

@@ -8,7 +8,7 @@ use rushkv_sim::plan::FaultKind;
 use rushkv_types::Member;
 use rushkv_types::frame::{FrameKind, split_frame, take_value};
 
-use crate::harness::{Script, run_script};
+use crate::harness::{MANAGERS, Script, run_script};
 
 /// Holds all frames for `duration_ms`, and then runs for 300 ms.
 fn stall_network(script: &mut Script, duration_ms: u64) {
@@ -62,5 +62,34 @@ fn first_backup_contacts_the_second_before_any_failover() {
         }));
         script.wait_until(|script| script.list_members().len() == 3);
         assert!(script.wait_until(|_| has_frame.get()) <= 10);
+    });
+}
+
+#[test]
+fn backup_that_stalls_every_five_seconds_keeps_its_role_from_the_third_time() {
+    run_script(|script| {
+        let [_, _, backup] = script.get_members();
+        let machines: Vec<Endpoint> = (0..script.simulation.world.machines.len()).collect();
+        script.set_load_enabled(true);
+        let epochs = [(); 4].map(|()| {
+            script.impair_link(&[backup], &machines, LinkEffect::Hold, 70);
+            script.run_for(5_000);
+            script.get_configuration().epoch
+        });
+        assert_eq!(epochs[1], epochs[3]);
+    });
+}
+
+#[test]
+fn primary_evicts_nobody_while_the_answers_that_its_own_stall_has_held_arrive() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        script.set_load_enabled(true);
+        script.run_for(500);
+        script.impair_link(&MANAGERS, &[primary], LinkEffect::Hold, 60);
+        script.impair_link(&[first], &[primary], LinkEffect::Hold, 60);
+        script.impair_link(&[second], &[primary], LinkEffect::Hold, 68);
+        script.run_for(300);
+        assert_eq!(script.count_probe("replication_eviction_proposed"), 0);
     });
 }
