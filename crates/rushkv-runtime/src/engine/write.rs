@@ -96,6 +96,8 @@ pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings)
     options.set_disable_auto_compactions(true);
     options.set_level_compaction_dynamic_level_bytes(false);
     options.set_num_levels(LEVEL_COUNT as i32);
+    // Small compactions are frequent, and a restart replays the record of each.
+    options.set_max_manifest_file_size(4 << 20);
     // Incremental writeback keeps the final sync of a table from delaying the syncs of the log.
     options.set_bytes_per_sync(WRITEBACK_BYTES);
     options.set_strict_bytes_per_sync(true);
