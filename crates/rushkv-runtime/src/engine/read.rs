@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, ErrorKind,
-    Options, ReadOptions, SliceTransform, Snapshot,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, ErrorKind, Options, ReadOptions,
+    SliceTransform, Snapshot,
 };
 
 use super::tables::{FORMAT_VERSION, is_object_scan, is_within_object};
@@ -74,7 +74,7 @@ fn build_table_format() -> BlockBasedOptions {
     table
 }
 
-/// Returns the format of level 0. Every load consults the filters of all its tables, and a filter without partitions
+/// Returns the format of a checkpoint. Every load consults the filter of each recent one, and a filter without partitions
 /// needs no search for one.
 pub(super) fn build_checkpoint_options() -> Options {
     let mut table = build_table_format();
@@ -95,8 +95,6 @@ pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) 
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_top_level_index_and_filter(true);
-    // The pinned filters and indexes of level 0 need no cache lookup.
-    table.set_unpartitioned_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
 
     options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
     options.set_use_direct_reads(settings.uses_direct_io);
