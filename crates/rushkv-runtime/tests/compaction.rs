@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rushkv_runtime::{EngineSettings, RocksEngine};
 use rushkv_types::Random;
 use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, WriteBatch};
-use rust_rocksdb::{DB, Options};
+use rust_rocksdb::{CompactionOptions, DB, Options};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -112,7 +112,6 @@ fn a_leveled_tree_with_a_long_level_zero_moves_to_the_last_levels() {
     let mut options = Options::default();
     options.create_if_missing(true);
     options.set_disable_auto_compactions(true);
-    options.set_target_file_size_base(64 << 10);
     let database = DB::open(&options, directory.path()).unwrap();
     for round in 0..30 {
         for key in (0..KEY_COUNT / 8).map(|_| build_key(random.draw_below(KEY_COUNT))).collect::<Vec<_>>() {
@@ -121,12 +120,22 @@ fn a_leveled_tree_with_a_long_level_zero_moves_to_the_last_levels() {
             model.insert(key, value);
         }
         database.flush().unwrap();
-        if round == 10 {
-            database.compact_range(None::<&[u8]>, None::<&[u8]>);
+        if let Some(output_level) =
+            [(10, 6), (14, 5)].iter().find_map(|&(last_round, level)| (round == last_round).then_some(level))
+        {
+            let tables = database.live_files().unwrap();
+            let names = tables.iter().filter(|table| table.level == 0).map(|table| &table.name);
+            let mut options = CompactionOptions::default();
+            options.set_output_file_size_limit(64 << 10);
+            database.compact_files(&options, names, output_level).unwrap();
         }
     }
     drop(database);
+    let list_files = || std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let old_tables: Vec<_> = list_files().filter(|path| path.extension() == Some("sst".as_ref())).collect();
     let engine = RocksEngine::open(directory.path(), SETTINGS).unwrap();
+    assert!(old_tables.iter().all(|path| path.exists()), "opening rewrote a table");
+    assert!(list_tables(directory.path()).unwrap().iter().all(|table| table.0 == 0 || table.0 > 120));
     for _ in 0..4 {
         check_contents(&engine, None, &model);
         write_random_batch(&engine, &mut model, &mut random);

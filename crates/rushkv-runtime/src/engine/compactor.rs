@@ -58,7 +58,7 @@ struct State {
     boundaries: Boundaries,
     garbage: GarbageLedger,
     jobs: Vec<Arc<Job>>,
-    /// `None` until the first write, which is that of recovery. On a full disk it needs the space first.
+    /// `None` until the first write, which is that of recovery. No debt may slow it, and on a full disk it needs the space first.
     resumes_at: Option<Instant>,
     /// An idle server has reached its limit of garbage, and now collects down to a [`GARBAGE_DIVISOR`]th of that.
     is_purging: bool,
@@ -237,11 +237,12 @@ impl Tree {
 
     /// Chooses the next compaction, and reserves its inputs.
     fn start_job(&self, state: &mut State) -> Option<Arc<Job>> {
+        let resumes_at = state.resumes_at?;
         let limits = self.report_shape(state);
         let picker = Picker::new(&state.tables, &state.boundaries, state.garbage.get_shard_bytes());
         let is_urgent =
             self.pacer.lock_state().debt.get_compaction_rate(self.pacer.are_writers_held()).is_none();
-        if state.resumes_at.is_none_or(|time| Instant::now() < time) {
+        if Instant::now() < resumes_at {
             return None;
         }
         let may_collect = state.jobs.iter().filter(|job| job.is_collection).count() <= usize::from(is_urgent);

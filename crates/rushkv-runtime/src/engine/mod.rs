@@ -9,6 +9,7 @@ mod pacing;
 mod picker;
 mod read;
 mod reclaim;
+mod shallow_levels;
 mod shards;
 mod table_writer;
 mod tables;
@@ -78,9 +79,8 @@ impl RocksEngine {
         let import_options = build_options(settings);
         let tables = Arc::new(TableReader::new(settings.block_cache_bytes / 2, settings.uses_direct_io));
         let pacer = Pacer::new();
-        let mut options = import_options.clone();
-        options.set_compaction_filter_factory(pacer.clone());
-        let database = Box::new(DB::open(&options, path).map_err(convert_error)?);
+        let database =
+            Box::new(shallow_levels::open_database(path, &import_options, &pacer).map_err(convert_error)?);
         write::remove_staging_files(path).map_err(convert_io_error)?;
         let mut engine = Self {
             compactor: None,

@@ -6,15 +6,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::shards::{Boundaries, LAST_LEVEL, Table};
+use super::shards::{Boundaries, LAST_LEVEL, MAX_SHALLOW_LEVEL, Table};
 
 /// A shard is compacted when it has more runs than this. Each costs a load one filter lookup.
 pub(super) const MAX_RUNS: usize = 6;
 /// The same during a bulk load, because wider merges rewrite less.
 pub(super) const MAX_BACKLOG_RUNS: usize = 9;
-/// A shard with a table at this level or above is compacted whole, which moves it to the last level. Release 0.1.1 used
-/// only these levels.
-const MAX_SHALLOW_LEVEL: usize = 6;
 /// A merge frees the levels below the runs that arrive meanwhile. Those are moved down while they are still small,
 /// unless the empty levels below them number at most this.
 const MAX_EMPTY_LEVELS: usize = 12;

@@ -9,6 +9,8 @@ use std::ops::Range;
 /// Far more than a shard has runs, because a compaction leaves empty levels below the runs that arrive meanwhile.
 pub(super) const LEVEL_COUNT: usize = 128;
 pub(super) const LAST_LEVEL: usize = LEVEL_COUNT - 1;
+/// A table at this level or above leaves too few for new runs. Release 0.1.1 used only these levels.
+pub(super) const MAX_SHALLOW_LEVEL: usize = 6;
 
 /// One table file.
 #[derive(Clone, Debug, Default)]
