@@ -73,7 +73,9 @@ def hide_commit(injector: FaultInjector) -> None:
             time.sleep(BLOCK_DELAY_SECONDS)
             write = probe.executor.submit(probe.record_write, writer)
             time.sleep(0.003)
-            primary.set_fault("block-send *")
+            for rules in ("stall-disk\nblock *", "block *"):
+                primary.set_fault(rules)
+                time.sleep(BLOCK_DELAY_SECONDS)
             with contextlib.suppress(TimeoutError):
                 is_acknowledged = write.result(READ_SECONDS).outcome == "ok"
                 injector.situation_counts["read of an unannounced commit"] += is_acknowledged
