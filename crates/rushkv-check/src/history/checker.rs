@@ -33,6 +33,8 @@ pub struct CheckSettings {
     pub expiry_tolerance: Duration,
     /// How much later than `expiry_tolerance` allows a key may expire, because a server's time was behind.
     pub max_expiry_delay: Duration,
+    /// The time by which every such delay has ended.
+    pub expiry_delay_end: Timestamp,
     /// The search of one hash key is inconclusive after this many steps, plus 100 for each operation.
     pub max_search_steps: u64,
 }
@@ -44,6 +46,7 @@ impl Default for CheckSettings {
             clock_error: Duration::ZERO,
             expiry_tolerance: Duration::ZERO,
             max_expiry_delay: Duration::ZERO,
+            expiry_delay_end: 0,
             max_search_steps: 5_000_000,
         }
     }
@@ -179,9 +182,9 @@ fn check_hash_key(
         operations.iter().filter_map(|operation| Call::parse_operation(operation, clock_error)).collect();
     remove_unused_watches(&mut calls);
     calls.sort_by_key(|call| (call.time.latest, call.reply.is_none()));
-    let early = (settings.expiry_tolerance + settings.clock_error + TIME_RESOLUTION).as_nanos() as u64;
-    let late = early + settings.max_expiry_delay.as_nanos() as u64;
-    let mut search = Search::new(&calls, ExpiryTolerance { early, late });
+    let error = (settings.expiry_tolerance + settings.clock_error + TIME_RESOLUTION).as_nanos() as u64;
+    let (max_delay, delay_end) = (settings.max_expiry_delay.as_nanos() as u64, settings.expiry_delay_end);
+    let mut search = Search::new(&calls, ExpiryTolerance { error, max_delay, delay_end });
     let verdict = search.find_linearization(settings.max_search_steps + 100 * calls.len() as u64);
     *step_count += search.step_count;
     let (kind, time, description) = match verdict {

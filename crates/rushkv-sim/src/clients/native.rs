@@ -10,7 +10,7 @@ use rushkv_types::{Instant, Version};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
-use crate::report::Violation;
+use crate::report::{Violation, ViolationKind};
 
 /// Translates between the connection ids that the core chooses and those of the [`World`].
 #[derive(Default)]
@@ -18,6 +18,8 @@ struct Links {
     /// The world's id of each connection of the core, and whether it is established.
     world_ids: HashMap<ConnectionId, (ConnectionId, bool), FixedState>,
     core_ids: HashMap<ConnectionId, ConnectionId, FixedState>,
+    /// The time of the latest write to each connection of the world.
+    write_times: HashMap<ConnectionId, Time, FixedState>,
 }
 
 pub(super) struct NativeClient<Token> {
@@ -26,6 +28,8 @@ pub(super) struct NativeClient<Token> {
     links: Links,
     /// The calls of a [`Session`] that the core refused in this turn.
     refused_calls: Vec<(Token, CallError)>,
+    /// The submission time of each unfinished operation of a [`Session`].
+    submission_times: HashMap<usize, Time, FixedState>,
 }
 
 impl<Token> NativeClient<Token> {
@@ -35,6 +39,7 @@ impl<Token> NativeClient<Token> {
             core: ClientCore::new(settings, seed),
             links: Links::default(),
             refused_calls: Vec::new(),
+            submission_times: HashMap::default(),
         }
     }
 
@@ -68,6 +73,7 @@ impl<Token> NativeClient<Token> {
             StreamEvent::Closed => {
                 self.core.handle_closed(now, core_id, "connection reset");
                 self.links.core_ids.remove(&connection);
+                self.links.write_times.remove(&connection);
                 self.links.world_ids.remove(&core_id);
             }
         }
@@ -109,6 +115,7 @@ impl Session for NativeClient<usize> {
             commands: &commands,
             ..Default::default()
         };
+        self.submission_times.insert(operation, world.now);
         if let Err((operation, error)) = self.submit_call(world, call, operation) {
             assert_eq!(
                 error,
@@ -126,18 +133,29 @@ impl Session for NativeClient<usize> {
         event: StreamEvent,
         completions: &mut Vec<Completion>,
     ) -> Result<(), Violation> {
+        let (first_index, write_time) = (completions.len(), self.links.write_times.get(&connection).copied());
         self.handle_event(world, connection, event, &mut |operation, result| {
             completions.push((operation, convert_result(result)));
         });
-        Ok(())
+        // The history check notices such a reply only if the key has changed during its last round trip.
+        let precedes_submission = |(operation, outcome): &&Completion| {
+            matches!(outcome, Outcome::Completed { .. })
+                && write_time < Some(self.submission_times[operation])
+        };
+        completions[first_index..].iter().find(precedes_submission).map_or(Ok(()), |(operation, _)| {
+            let message = format!("operation {operation} got the reply to a request that was sent before it");
+            Err(Violation::new(ViolationKind::History, None, message))
+        })
     }
 
     fn finish_turn(&mut self, world: &mut World, completions: &mut Vec<Completion>) -> Time {
         let refusals = self.refused_calls.drain(..);
         completions.extend(refusals.map(|(operation, error)| (operation, convert_result(Err(error)))));
-        self.flush_output(world, &mut |operation, result| {
+        let deadline = self.flush_output(world, &mut |operation, result| {
             completions.push((operation, convert_result(result)))
-        })
+        });
+        completions.iter().for_each(|(operation, _)| _ = self.submission_times.remove(operation));
+        deadline
     }
 }
 
@@ -160,12 +178,14 @@ impl Transport for SimulatedTransport<'_> {
     fn write_connection(&mut self, core_id: ConnectionId, bytes: &[u8]) -> usize {
         let (id, true) = self.links.world_ids[&core_id] else { return 0 };
         self.world.write_to_server(id, bytes);
+        self.links.write_times.insert(id, self.world.now);
         bytes.len()
     }
 
     fn close_connection(&mut self, core_id: ConnectionId) {
         let (id, _) = self.links.world_ids.remove(&core_id).expect("the client closes a connection once");
         self.links.core_ids.remove(&id);
+        self.links.write_times.remove(&id);
         self.world.close_client_end(id);
     }
 }

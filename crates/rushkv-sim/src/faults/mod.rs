@@ -89,6 +89,8 @@ pub struct Injector {
     pub max_wall_clock_lag_ms: u64,
     /// The longest total time for which one monotonic clock has stopped.
     pub max_clock_stop: Time,
+    /// The end of the last such stop.
+    pub clock_stop_end: Time,
 }
 
 impl Injector {
@@ -109,6 +111,7 @@ impl Injector {
             cut_links: Vec::new(),
             max_wall_clock_lag_ms: 0,
             max_clock_stop: 0,
+            clock_stop_end: 0,
         }
     }
 

@@ -156,8 +156,10 @@ pub(super) struct Executor<'a, 'b> {
 /// How far a deadline may be from the one that the reference clock implies, in nanoseconds.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ExpiryTolerance {
-    pub early: u64,
-    pub late: u64,
+    pub error: u64,
+    /// An expiry may also be this much later, but not beyond `delay_end`.
+    pub max_delay: u64,
+    pub delay_end: u64,
 }
 
 impl<'a> Executor<'a, '_> {
@@ -479,9 +481,12 @@ impl<'a> Executor<'a, '_> {
 
     fn compute_deadline(&self, ttl_ms: &str) -> Step<Interval> {
         let ttl = parse_integer(ttl_ms)?.unsigned_abs().saturating_mul(NANOSECONDS_PER_MILLISECOND);
+        let ExpiryTolerance { error, max_delay, delay_end } = self.expiry_tolerance;
+        let latest = self.time.latest.saturating_add(ttl);
+        let delay = max_delay.min(delay_end.saturating_sub(latest));
         Ok(Interval {
-            earliest: self.time.earliest.saturating_add(ttl).saturating_sub(self.expiry_tolerance.early),
-            latest: self.time.latest.saturating_add(ttl).saturating_add(self.expiry_tolerance.late),
+            earliest: self.time.earliest.saturating_add(ttl).saturating_sub(error),
+            latest: latest.saturating_add(delay + error),
         })
     }
 
