@@ -1,5 +1,6 @@
 //! Reads that a primary or the manager confirms.
 
+use rushkv_check::history::{Reply, Request};
 use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::driver::ConnectionId;
@@ -163,5 +164,50 @@ fn manager_without_a_majority_confirms_nothing() {
         script.inject_fault(&[primary], FaultKind::Freeze, 300);
         let (_, elapsed_ms) = time_command(script, session, "GET {x}:a");
         assert!((100..150).contains(&elapsed_ms), "answered after {elapsed_ms} ms");
+    });
+}
+
+#[test]
+fn new_primary_does_not_ignore_the_watch_of_a_read_only_transaction_during_its_fence() {
+    run_adjusted_script(use_long_lease, |script| {
+        let [primary, successor, _] = script.get_members();
+        script.execute_command("SET {s}:a 1");
+        script.run_for(30);
+        script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
+        script.wait_until(|script| script.get_primary() == successor);
+        assert_eq!(script.execute_command("GET {s}:a"), "1");
+        assert!(!script.get_replica(successor).is_reconciled);
+        // Version 0 is that of an absent key.
+        let request = Request::Transaction(vec!["WATCH {s}:a 0".to_owned(), "GET {s}:a".to_owned()]);
+        let operation = script.simulation.clients.submit_audit_request(&mut script.simulation.world, request);
+        assert_eq!(script.wait_for_reply(operation), Reply::Null.to_string());
+    });
+}
+
+#[test]
+fn delayed_lease_grant_confirms_only_the_reads_that_preceded_its_end() {
+    let add_server = |plan: &mut Plan| plan.topology.server_count = 4;
+    run_adjusted_script(add_server, |script| {
+        let [primary, successor, backup] = script.get_members();
+        script.execute_command("SET {s}:a old");
+        let (early, late) = (open_read_only_session(script, backup), open_read_only_session(script, backup));
+        // The pairs become idle, so the lease lapses.
+        script.run_for(3_000);
+        let pair = [primary, backup];
+        let others: Vec<_> = (0..script.simulation.world.machines.len())
+            .filter(|machine| !pair.contains(machine) && *machine != successor)
+            .collect();
+        script.cut_link(&pair, &others, 3_000);
+        script.cut_link(&[backup], &[successor], 3_000);
+        script.impair_link(&[successor], &[primary], LinkEffect::Hold, 2_500);
+        script.send_lines(early, "GET {s}:a");
+        script.run_for(5);
+        script.impair_link(&[primary], &[successor], LinkEffect::Drop, 3_000);
+        script.wait_until(|script| !script.list_members().contains(&backup));
+        let writer = script.open_session(successor);
+        assert_eq!(script.execute_in_session(writer, "SET {x}:a new"), "OK");
+        script.send_lines(late, "GET {x}:a");
+        assert!(script.read_session_text(early).contains("old"));
+        assert!(script.read_session_text(late).contains("MOVED"));
     });
 }
