@@ -257,8 +257,8 @@ impl Simulation {
             partition_count: plan.topology.partition_count,
             expiry_tolerance: skew + MAX_TTL / 10,
             // After a stop, keys expire only once most of the compared clocks have been read again, or after 1 s.
-            max_expiry_delay: Duration::from_nanos(self.injector.max_clock_stop),
-            expiry_delay_end: self.injector.clock_stop_end + SECOND,
+            max_expiry_delay: Duration::from_nanos(self.injector.clock_stops.max_duration),
+            expiry_delay_end: self.injector.clock_stops.end_time + SECOND,
             max_search_steps: 200_000_000,
             ..CheckSettings::default()
         };

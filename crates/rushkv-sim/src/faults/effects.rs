@@ -91,8 +91,7 @@ impl Injector {
             FaultKind::Freeze => scope.world.freeze_process(machine, end_time),
             FaultKind::Suspend => {
                 state.clock_stop += end_time - now;
-                self.max_clock_stop = self.max_clock_stop.max(state.clock_stop);
-                self.clock_stop_end = self.clock_stop_end.max(end_time);
+                self.clock_stops.record_stop(state.clock_stop, end_time);
                 scope.world.suspend_machine(machine, end_time);
             }
             FaultKind::FreezeAtClockRead { skip_count, requires_client_data, is_after_reading } => {

@@ -46,6 +46,22 @@ enum Timer {
     ContinuePolling(Polling),
 }
 
+/// What the history check must know about stops of monotonic clocks.
+#[derive(Default)]
+pub struct ClockStops {
+    /// The longest total time for which one clock has stopped.
+    pub max_duration: Time,
+    /// The end of the last stop.
+    pub end_time: Time,
+}
+
+impl ClockStops {
+    fn record_stop(&mut self, total_duration: Time, end_time: Time) {
+        self.max_duration = self.max_duration.max(total_duration);
+        self.end_time = self.end_time.max(end_time);
+    }
+}
+
 /// The injector's state of one machine.
 #[derive(Default)]
 struct MachineState {
@@ -87,10 +103,8 @@ pub struct Injector {
     cut_links: Vec<(Endpoint, Endpoint)>,
     /// The largest amount by which any wall clock has been behind true time.
     pub max_wall_clock_lag_ms: u64,
-    /// The longest total time for which one monotonic clock has stopped.
-    pub max_clock_stop: Time,
-    /// The end of the last such stop.
-    pub clock_stop_end: Time,
+    /// The stops of monotonic clocks so far.
+    pub clock_stops: ClockStops,
 }
 
 impl Injector {
@@ -110,8 +124,7 @@ impl Injector {
             unavailable_machines: Vec::new(),
             cut_links: Vec::new(),
             max_wall_clock_lag_ms: 0,
-            max_clock_stop: 0,
-            clock_stop_end: 0,
+            clock_stops: ClockStops::default(),
         }
     }
 
