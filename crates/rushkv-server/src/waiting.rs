@@ -25,7 +25,7 @@ use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
 /// Reads that wait less than this for a confirmation get backpressure, like the reads of a working primary.
-const CONFIRMATION_STALL_NS: u64 = 50_000_000;
+const STALL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Why a request cannot execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -205,6 +205,13 @@ impl WaitingRequests {
         first.is_some_and(|request| request.header.received_at <= time)
     }
 
+    /// Returns whether the first request that waits for `wait` has done so for long, and not just for turn budget.
+    fn is_queue_stalled(&self, wait: Wait, now: Instant) -> bool {
+        let first =
+            self.queues.get(&wait).filter(|queue| !queue.is_woken).and_then(|queue| queue.requests.front());
+        first.is_some_and(|request| now - request.header.received_at >= STALL_TIMEOUT)
+    }
+
     /// Returns whether a request for the cache of `partition` that arrived by `time` waits for the store or for
     /// turn budget.
     pub(crate) fn has_active_request(&self, partition: PartitionId, time: Instant) -> bool {
@@ -350,10 +357,7 @@ impl Server {
         let is_held = match wait {
             Wait::Route(_) => !self.replicator.is_serving(partition),
             Wait::Confirmation(_) => {
-                !self.replicator.is_serving(partition)
-                    && self
-                        .waiting
-                        .has_held_request(wait, Instant(self.now.0.saturating_sub(CONFIRMATION_STALL_NS)))
+                self.waiting.is_queue_stalled(wait, self.now) && !self.replicator.is_serving(partition)
             }
             Wait::WriteCapacity(_) | Wait::Keys => true,
             Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
