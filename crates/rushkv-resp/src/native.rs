@@ -115,7 +115,7 @@ pub enum ReadMode {
 /// Why a server that is not the primary does not answer a spread read or a hedge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeclineReason {
-    /// The primary is silent, and a write that may have committed touches a key of the read.
+    /// The primary is silent, and a write that may have committed touches a key of the hedge.
     TouchedKey = 1,
     /// The server is no backup with a full copy of the partition.
     NotBackup = 2,

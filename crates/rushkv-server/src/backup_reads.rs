@@ -67,9 +67,11 @@ impl Server {
         };
         match result {
             Ok(wait) => Break(wait),
+            // The next confirmation by a primary ends the wait. The read would only add to a late primary's backlog.
+            Err(DeclineReason::TouchedKey) if header.origin.read_mode != ReadMode::Hedge => {
+                Break(Some(Wait::Route(header.partition)))
+            }
             Err(reason) if self.decline_read(host, header.origin, reason) => Break(None),
-            // The next confirmation by a primary ends the wait.
-            Err(DeclineReason::TouchedKey) => Break(Some(Wait::Route(header.partition))),
             Err(_) => Continue(()),
         }
     }

@@ -339,7 +339,7 @@ fn get_timeout(settings: &ServerSettings, wait: Wait, request: &ParkedRequest) -
     match (wait, request.header.origin.destination) {
         // The native client would retry at once, and the request would only lose its position.
         (Wait::LongQueue(_), Destination::Tag(_)) => NATIVE_QUEUE_TIMEOUT,
-        (Wait::Confirmation(_), Destination::Tag(_))
+        (Wait::Confirmation(_) | Wait::Route(_), Destination::Tag(_))
             if request.header.origin.read_mode != ReadMode::Primary =>
         {
             NATIVE_READ_TIMEOUT
