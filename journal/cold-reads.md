@@ -114,3 +114,5 @@ on the event loop. Workers create and drop the loop's iterator, since that takes
 no load has used since a restart.
 
 Not built: writes without a prior read. A `SET` needs the old header for the key count, and to delete the elements of a collection.
+
+[`table-reader.md`](table-reader.md) continues from here, and replaces the iterators and the definition of `pread`.

@@ -83,6 +83,6 @@ No request failed, and the peak resident size was 3,970 MiB. After `SIGKILL`, a 
 
 ## The whole change on 9 cores
 
-[The figures](../docs/performance.md#default-settings) include the new failure detection, which was written at the same time. With the earlier
+[The figures](earlier-performance.md#default-settings) include the new failure detection, which was written at the same time. With the earlier
 detection and an earlier controller, single runs at 200,000 ops/s had 1.4 / 4.6 and 1.6 / 4.9 once the first seconds had passed, and 5.6 / 14 at 300,000.
 Whether the evictions during the preload come from the detectors, from io_uring or from unlimited compaction was not traced.

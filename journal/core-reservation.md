@@ -32,7 +32,17 @@ Only keeping the workers *of all servers* away removed the episodes.
 
 The thread starts with the event loop, not before. Recovery is busy too, and RocksDB's threads would have inherited its single core.
 
-## The rest of the profile
+With reservation, and with hedges that no longer build a backup's cache for a late primary, two fresh clusters had 1.4 / 3.9 and 1.2 / 3.7.
+The two changes were measured only together.
 
-The per-request timing, the histograms and the slow log were about 1.5% of a saturated loop. The first access to the replica of each message in a frame was 4%,
-and is now prefetched for 16 messages at a time. That was not timed alone.
+## The loss of peak throughput
+
+Three servers on three cores, overloaded with `peak.json`, served 512,000 and 544,000 ops/s at e7d3e26, and 505,000 and 514,000 before the two changes below (a busy machine).
+The suspects were the timing of each request, client isolation and probes. The histograms and the timing were under 1% of a loop, and the other two did not show.
+
+| Cause | Share of a saturated loop | Change |
+|---|---|---|
+| The slow log. Under overload every request takes 10 ms, and each was copied into it, with five or more allocations | About 6%, with `malloc` | After a burst of 128, it takes 1,000 entries per second |
+| The first access to the replica of each message in a frame | 5%, against 3.5% at e7d3e26 | They are prefetched for 16 messages at a time |
+
+Neither was timed alone. A profile at a rate that the servers sustain does not show the first, which is why it was missed.

@@ -75,3 +75,4 @@ Six servers of 256 MiB on nine idle cores, 15 s right after the preload, with th
 Loads were no longer the problem in any of them. The tail of writes came from a few log writes of 20 to 100 ms. In a block trace of `peak-10x.json`, nearly all
 pauses of the device above 1.5 ms ended with a discard. The reclaimer freed tables at once whenever two compactions were queued, and otherwise at a fixed 128 MiB/s per server.
 It now queues 512 tables, and its rate follows its backlog from 32 MiB/s on.
+With that and size-tiered compaction, measured only together, `timelines.json` had 1.2 / 3.4 and `tokens.json` 0.97 / 3.9.

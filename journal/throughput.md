@@ -124,8 +124,8 @@ With these changes, four of the nine patterns clearly beat `baseline`, and two w
 
 ## Thirty minutes at the peak
 
-One run on a busy machine (load average 30 to 85), with pinned loops and io_uring; [the figures](../docs/performance.md#thirty-minutes)
-are in the manual. The inboxes grew the tables to 4.5 GB per server, and compaction grew with them to 1.3 cores on average.
+One run on a busy machine (load average 30 to 85), with pinned loops and io_uring; [the figures](earlier-performance.md#thirty-minutes)
+are recorded. The inboxes grew the tables to 4.5 GB per server, and compaction grew with them to 1.3 cores on average.
 The loops took 522 page faults. That is the number of huge pages in the last 64 MiB of each arena, which the probe of the
 reserve skips; they are now populated too. The stall in the 28th minute was not traced.
 
