@@ -1,0 +1,47 @@
+# Hedging reads
+
+**Problem.** A frozen primary held its reads for about 50 ms, until the fence ended. Backups can now answer them, but only if the client asks.
+
+## The signal
+
+| Option | Outcome |
+|---|---|
+| A timer per read at the 95th percentile | Not built. Every read of a frozen server would wait for it and be sent twice. On loopback that percentile is under 1 ms, and each such hedge makes a backup build a cache |
+| Silence of a server that holds a read | Chosen. Only the first reads wait. Later ones go to the backup alone, so they add no request, and one byte from the server ends the state |
+| The same per read, at four times the delay, for a server that answers others | Kept for a stalled disk or partition. A cache miss or a late lease would delay the backup too, so it waits longer |
+
+All calls are in a list in submission order, so a cursor into it finds the next late read: a read that is on time costs no timer.
+A read must be late at two checks 0.3 ms apart. Otherwise a pause of the client, with replies unread, makes every server look silent.
+
+Both attempts use one tag. A hedge goes to the first backup, which the failover then promotes with its cache.
+
+## The budget
+
+A fixed 5% of the current rate cannot cover one server in six. So credits are saved for 2 s, which covers that server for 0.6 s, twelve
+failovers. Reads that go only to the backup are charged too, although they are no extra requests: a starved server is silent again and
+again, and the delay would never learn of reads that it diverts. A read at a silent backup returns to the primary after 16 delays without any budget.
+
+## The delay
+
+The first version had a minimum of 3 ms, and grew while over 2% of the reads exceeded it, or most hedges lost. I had guessed that hedges within
+5% cost 5% of the reads' work. Their real cost is the cache, which applied every write of its partition for 10 s. At 850,000 ops/s the
+write p99 rose from 4.7-4.9 to 6.8 ms (measured, one run), and each episode made the next more likely.
+
+Read p99 in ms in the small simulated `overload` scenario, with its rate raised in steps of an eighth:
+
+| Client | 29,000 ops/s | 36,000 | 41,000 | 52,000 |
+|---|---|---|---|---|
+| Neither hedging nor spreading | 3.2 | 4.0 | 4.4 | 6.0 |
+| First version, hedging alone | 3.4 | 4.3 | 4.7 | 6.2 |
+| First version, spreading alone | 3.4 | 4.2 | 4.6 | 6.3 |
+| First version, both | 3.6 | 4.3 | 4.6 | 6.2 |
+| Final: both, or either alone | 3.2 | 4.0 | 4.3 | 6.1 |
+
+The final delay is three times the 98th percentile, at least 4 ms, and is held for 5 s after useless hedges. Replies of backups do not count
+toward the percentile, or each fault would slow the reaction to the next. The price: on a network whose p99 is several times its median, the delay is
+tens of milliseconds, so hedging shortens outages there but not the tail. A backup's reply takes two such round trips anyway.
+
+## Zones
+
+A backup's confirmation goes to the primary, so a read in the client's zone saves the reply's bytes between zones, and adds a round trip. It is
+therefore only an option. It was tested, but not timed.

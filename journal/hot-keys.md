@@ -1,0 +1,31 @@
+# Hot keys
+
+**Problem.** The hottest key of `peak.json` takes 3% of all requests: 25,000 per second, nine times the mean of a server among 300.
+
+## Sharing a request
+
+A read may join a request only until its first byte has left the client. A request in flight may have executed before a write that the later caller
+has already seen, so the usual "single flight" cache gives stale reads. A link counts its flushes, and a call remembers the count at its encoding.
+A table of 512 hashes finds the candidate. Commands are parsed only on a match, to exclude scripts, random and blocking commands.
+
+- The swarm found that a read which logs an expiry has a version, and that sharing gave that version to two calls (4 of 2,000 seeds). The later reads now report 0.
+- A shared request keeps the queue position of its first read. With a window of 25 ms, the simulated `overload` scenario had gaps of 34-45 ms between a partition's replies, against 27
+  without sharing. With 5 ms they are 24, and the goodput is 69,900 ops/s instead of 72,600 (64,200 without sharing).
+
+## Finding hot slots
+
+Each of 128 buckets runs a majority vote among its slots, which finds those with over 0.8% of the reads. It needs no window and no hash, and
+works at any rate. The unit is the slot, not the partition, because the other keys of a partition would miss the backup's cache.
+
+## When to spread
+
+| Option | Outcome |
+|---|---|
+| A third to each member | Not built: it adds a round trip to two thirds of the reads, also while the primary is idle |
+| A share that follows the latencies of both paths, in steps of 1/24 per 2 ms | Chosen. Without samples it needs an estimate for the backups |
+| Estimate: 0 | Any latency above the margin of 0.5 ms started a trial, so a slow network would keep the caches open for ever |
+| Estimate: twice the slot's shortest latency | Trials on every loaded cluster, which cost 2-6% of the p99 ([hedging](hedging.md#the-delay)) |
+| Estimate: also twice the mean latency of the other slots; a margin of 1 ms for eight periods | No cost in that simulation |
+
+A saturated backup declines hedges but serves spread reads. At first one backoff of 100 ms covered both, so the hedges for a busy primary turned the
+spreading off. They now have separate ones, and that for spread reads is 4 ms.
