@@ -29,3 +29,7 @@ works at any rate. The unit is the slot, not the partition, because the other ke
 
 A saturated backup declines hedges but serves spread reads. At first one backoff of 100 ms covered both, so the hedges for a busy primary turned the
 spreading off. They now have separate ones, and that for spread reads is 4 ms.
+
+Under sustained overload the first version fell back to the primary alone: a backup with late replies was excluded, and without calls it never became
+timely again. Once that was fixed, the share oscillated, because a latency shows a queue only after it has been served. A read now goes to a backup only
+if that has fewer calls waiting. In the model cluster, where each server answers 3,000 reads, the backups went from 0 to 1,500 to over 2,700 each.

@@ -93,6 +93,12 @@ impl Link {
             && self.is_window_open()
     }
 
+    /// Returns the number of queued and sent calls.
+    #[inline]
+    pub fn get_backlog_count(&self) -> u64 {
+        u64::from(self.sent_count) + self.queue.len() as u64
+    }
+
     /// Returns whether the server can take a spread read or a hedge without delay.
     #[inline]
     pub fn accepts_extra_read(&self, now: Instant, is_hedge: bool) -> bool {
@@ -100,7 +106,7 @@ impl Link {
             && now >= self.avoided_until[usize::from(is_hedge)]
             && self.queue.is_empty()
             && self.can_send()
-            && !self.admission.is_late()
+            && !(is_hedge && self.sent_count > 0 && self.admission.is_late())
     }
 
     /// Asks for a connection although no call is queued. Returns whether the link needs a flush for that.

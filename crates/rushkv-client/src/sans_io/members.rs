@@ -66,7 +66,7 @@ impl<Token> ClientCore<Token> {
         true
     }
 
-    /// Returns the nearest member, or if the read `is_spread`, the one among the others that has the fewest calls.
+    /// Returns the nearest member, or if the read `is_spread`, the one that has the fewest calls.
     fn choose_member(&mut self, now: Instant, index: CallIndex, is_spread: bool) -> ServerIndex {
         let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
         let (primary, members) = (
@@ -77,7 +77,9 @@ impl<Token> ClientCore<Token> {
         let nearest =
             std::iter::once(primary).chain(members.iter().copied()).find(is_in_zone).unwrap_or(primary);
         let others = members.into_iter().filter(|&server| is_spread && server != nearest);
-        let other = others.min_by_key(|&server| self.links[server as usize].sent_count);
+        let get_backlog = |&server: &ServerIndex| self.links[server as usize].get_backlog_count();
+        // Latencies show a queue only once it has been served, which would make the share oscillate.
+        let other = others.min_by_key(get_backlog).filter(|other| get_backlog(other) < get_backlog(&nearest));
         self.calls.get_call_mut(index).is_spread = other.is_some();
         other.unwrap_or(nearest)
     }

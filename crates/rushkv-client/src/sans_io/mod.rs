@@ -354,8 +354,7 @@ impl<Token> ClientCore<Token> {
         let route =
             self.partitions.get(self.get_partition_index(slot)).filter(|state| state.epoch > Epoch::NONE);
         let Some(link) = route.map(|state| &mut self.links[state.server as usize]) else { return true };
-        let backlog =
-            Backlog { server_count: u64::from(link.sent_count) + link.queue.len() as u64, client_count };
+        let backlog = Backlog { server_count: link.get_backlog_count(), client_count };
         link.admission.admit_call(now, backlog, self.settings.max_queue_delay)
     }
 

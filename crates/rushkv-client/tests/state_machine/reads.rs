@@ -240,6 +240,17 @@ fn hot_slot_gets_the_capacity_of_all_members() {
 }
 
 #[test]
+fn overloaded_hot_slot_keeps_all_members_busy() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers.iter_mut().for_each(|server| server.is_slow = true);
+    run_reads(&mut cluster, &[3; 5], 3_000);
+    cluster.servers.iter_mut().for_each(|server| server.call_count = 0);
+    run_reads(&mut cluster, &[3; 5], 3_000);
+    let call_counts = [3, 4, 5].map(|index| cluster.servers[index].call_count);
+    assert!(call_counts.iter().all(|&count| count > 2_700), "{call_counts:?}");
+}
+
+#[test]
 fn hot_slot_is_not_spread_where_that_is_slower() {
     for (primary_delay_ms, backup_delay_ms, max_spread_count) in [(0, 0, 0), (2, 4, 200)] {
         let mut cluster = Cluster::start_connected();
