@@ -22,7 +22,7 @@ def fill_partition(address: str, password: str) -> None:
             if errors[-1].startswith(b"-MOVED"):
                 connection.socket.close()
                 connection.open_socket(errors[-1].split()[2].decode())
-            elif not errors[-1].startswith((b"-TRYAGAIN", b"-UNCERTAIN")):
+            elif not errors[-1].startswith((b"-TRYAGAIN", b"-UNCERTAIN", b"-TIMEDOUT")):
                 sys.exit(f"batch {batch_index} failed: {errors[-1].decode()}")
 
 
