@@ -159,7 +159,7 @@ impl Server {
             true => Some(Wait::Predecessor),
             // Otherwise new writes would take the capacity for which others have waited.
             false
-                if self.waiting.has_queue(Wait::WriteCapacity(partition))
+                if self.waiting.has_earlier_write(partition)
                     && frames.len() < LARGE_TRANSFER_BYTES
                     && request.is_write() =>
             {

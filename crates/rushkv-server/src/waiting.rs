@@ -247,6 +247,12 @@ impl WaitingRequests {
         self.queues.contains_key(&wait)
     }
 
+    /// Returns whether a write waits for `partition`, or has been woken for capacity that all partitions share.
+    #[inline]
+    pub(crate) fn has_earlier_write(&self, partition: PartitionId) -> bool {
+        !self.woken_writes.is_empty() || self.has_queue(Wait::WriteCapacity(partition))
+    }
+
     /// Retries the requests that wait for `wait`, until one of them has to wait for it again.
     pub(crate) fn wake_queue(&mut self, wait: Wait) {
         if let Some(queue) = self.queues.get_mut(&wait)
@@ -377,6 +383,10 @@ impl Server {
         self.waiting.request_count += 1;
         self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
         self.waiting.enqueue_request(wait, parked);
+        // The write may wait only for its turn among the woken ones, and then no notification would wake it.
+        if matches!(wait, Wait::WriteCapacity(_)) && !self.waiting.woken_writes.is_empty() {
+            self.waiting.wake_queue(wait);
+        }
         // The failed attempt and the copy count against the turn's budget.
         self.now = host.read_clock();
     }
@@ -593,6 +603,17 @@ mod tests {
         (0..2).for_each(|index| waiting.wake_partition(PartitionId(index)));
         let woken = std::iter::from_fn(|| waiting.pop_woken_request());
         assert!(woken.map(|(request, _)| request.header.received_at.0).eq(1..=5));
+    }
+
+    #[test]
+    fn a_new_write_does_not_pass_the_woken_write_of_another_partition() {
+        let mut waiting = WaitingRequests::new(1);
+        waiting.enqueue_request(Wait::WriteCapacity(PartitionId(0)), create_request(1));
+        assert!(!waiting.has_earlier_write(PartitionId(1)));
+        waiting.wake_partition(PartitionId(0));
+        assert!(waiting.has_earlier_write(PartitionId(1)));
+        waiting.pop_woken_request();
+        assert!(!waiting.has_earlier_write(PartitionId(1)));
     }
 
     #[test]

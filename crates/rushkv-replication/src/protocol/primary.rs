@@ -96,7 +96,7 @@ impl Primary {
 
     #[inline]
     fn is_within_write_limits(&self, context: &Context) -> bool {
-        let (now, checkpoint) = (context.get_run_time(), &context.checkpoint);
+        let (now, checkpoint) = (context.checkpoint.pacing_time, &context.checkpoint);
         let mut peers = self.iter_required().map(|member| &context.peers[member.peer]);
         checkpoint.write_pacer.permits_write(checkpoint.compute_write_limit(&context.settings), now)
             && (!context.health.has_backlogged_peer
@@ -107,7 +107,7 @@ impl Primary {
     #[inline]
     pub fn charge_write(&self, context: &mut Context, byte_count: usize) {
         let (now, limit) =
-            (context.get_run_time(), context.checkpoint.compute_write_limit(&context.settings));
+            (context.checkpoint.pacing_time, context.checkpoint.compute_write_limit(&context.settings));
         context.checkpoint.write_pacer.charge_write(limit, byte_count, now);
         if context.health.has_backlogged_peer {
             for member in self.iter_required() {

@@ -33,6 +33,7 @@ impl Replicator {
         (context.catch_up_budget, context.wake_at) = (CATCH_UP_BYTES_PER_TICK, Instant::NEVER);
         context.swap_pacer.refill_budget(self.replicas.get_count(), now);
         context.copy_pacer.refill_budget(self.replicas.get_count(), now);
+        context.checkpoint.pacing_time = now;
         context.copies.refill_balance(now, &context.settings);
         if now >= self.next_housekeeping_at {
             self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;

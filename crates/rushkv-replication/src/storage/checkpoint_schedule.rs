@@ -43,6 +43,9 @@ pub(crate) struct CheckpointState {
     pub withheld_bytes: u64,
     /// Applies [`Self::compute_write_limit`] to the local primaries.
     pub write_pacer: WritePacer,
+    /// The clock of all write pacers. It advances only in a tick, which also wakes every partition that holds a write, so
+    /// that none of them gets new capacity before the others.
+    pub pacing_time: RunTime,
     /// The duration of the previous checkpoint, or half of the previous value if that is more.
     pub expected_duration: Duration,
     pub has_changes: bool,
