@@ -7,8 +7,8 @@ use rust_rocksdb::DB;
 
 use super::shards::Boundaries;
 
-/// Each sample stands for this fraction of the operations before it, so 10,000 need about 35 reads.
-const SAMPLE_DIVISOR: u64 = 4;
+/// Each sample stands for this fraction of the operations before it, so 10,000 need about 20 reads.
+const SAMPLE_DIVISOR: u64 = 2;
 /// The sequence number and the lengths of a stored entry.
 const ENTRY_OVERHEAD_BYTES: usize = 11;
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::shards::{Boundaries, LAST_LEVEL, MAX_SHALLOW_LEVEL, Table};
 
 /// A shard is compacted when it has more runs than this. Each costs a load one filter lookup.
-pub(super) const MAX_RUNS: usize = 6;
+pub(super) const MAX_RUNS: usize = 8;
 /// The same during a bulk load, because wider merges rewrite less.
 pub(super) const MAX_BACKLOG_RUNS: usize = 9;
 /// A merge frees the levels below the runs that arrive meanwhile. Those are moved down while they are still small,
@@ -327,7 +327,7 @@ mod tests {
     }
 
     #[test]
-    fn a_load_of_240_checkpoints_writes_each_byte_under_five_times() {
+    fn a_load_of_240_checkpoints_writes_each_byte_under_four_times() {
         let (mut tables, mut written_bytes, boundaries) = (Vec::<Table>::new(), 0, Boundaries::default());
         for _ in 0..240 {
             tables
@@ -340,15 +340,15 @@ mod tests {
             }
             assert!(tables.len() <= MAX_RUNS);
         }
-        assert!(written_bytes < 5 * (240 << 20), "{written_bytes} bytes were written");
+        assert!(written_bytes < 4 * (240 << 20), "{written_bytes} bytes were written");
     }
 
     #[test]
     fn a_merge_takes_only_runs_above_a_busy_one() {
-        let mut tables = create_stack(&[1, 1, 1, 1, 1, 1, 1, 1], 0, 9);
-        tables[6..].iter_mut().for_each(|table| table.is_busy = true);
+        let mut tables = create_stack(&[1; MAX_RUNS + 2], 0, 9);
+        tables[MAX_RUNS..].iter_mut().for_each(|table| table.is_busy = true);
         let merge = Picker::new(&tables, &Boundaries::default(), &[0]).pick_merge(LIMITS).unwrap();
-        assert_eq!((merge.input_names.len(), merge.output_level), (6, LAST_LEVEL - 2));
+        assert_eq!((merge.input_names.len(), merge.output_level), (MAX_RUNS, LAST_LEVEL - 2));
     }
 
     #[test]
