@@ -284,3 +284,9 @@ All 58 were caught in 115 s without the build, measured with `--jobs 8` on a sha
 | `log_replica_grants_no_lease` | 94 | dual_primary |
 | `start_of_log_replica_is_not_logged` | 3 | durability |
 | `snapshot_skips_segment` | 3 | state |
+
+## A step of the wall clock that equals a stop
+
+Seed 2562 reported two primaries. A suspended primary's wall clock was set back by 200 ms, and 198 ms into its suspension the oracle asked whether it would answer
+a read. At that instant the two faults cancel, which no server can tell from a stop of both clocks, and that is outside the assumptions. The machine stayed
+suspended for another second, and then dropped its leases. The oracle now reads a stopped machine's clocks at the time of its resumption.

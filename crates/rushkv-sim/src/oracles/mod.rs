@@ -504,6 +504,8 @@ fn has_lease(
     partition: PartitionId,
 ) -> bool {
     let time = world.machines[holder].get_turn_end().max(world.machines[other].get_turn_end());
+    // A machine whose clock is stopped answers nothing before it resumes.
+    let time = time.max(world.clocks[holder].get_resume_time());
     let arrival = world.clocks[holder].read_monotonic(time);
     cluster.get_replicator(holder).is_some_and(|server| {
         server.has_lease(partition, arrival)
