@@ -28,6 +28,8 @@ the virtual machine.
 
 ## Preparing the successor
 
+The standby cache of this section has since been replaced by [the backup's cache](backup-reads.md#the-cache).
+
 At 595,000 ops/s, the swaps that followed a failover did more harm than the failover: the balancer sent 8 primaries per round to a
 server with an empty cache, and requests took 1 to 3.7 s. A primary now sends its successor the keys that it has cached, at most
 4,096, and keeps serving until the successor has replayed its log and loaded them (`succession.rs`, `standby.rs`). The successor does
