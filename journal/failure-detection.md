@@ -40,6 +40,9 @@ with the data was level within milliseconds. But an admission waits for the fenc
 answer of that primary won the race. A log replica now waits for a working learner unless its backup is healthy, and every handover picks the
 healthiest backup: 0 of 300.
 
+The same alternation had a second form (seed 13169): the only full member took 992 ms per write, and its log replica replaced it every 2 s, just before its first
+commit. A stronger backoff would have needed four rounds. A log replica now relieves a primary that answers only if it has no recent failover of its own.
+
 **Two members exchanged the role 152 times in 250 ms.** The backoff merged all failures within 250 ms into one, which suits a flapping peer but
 made every one of those failovers the free first one. Failovers are now counted singly: at most 8 in the same script.
 

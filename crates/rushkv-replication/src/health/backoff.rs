@@ -36,7 +36,7 @@ impl Backoff {
         exponent.map_or(Duration::ZERO, |exponent| first_delay * (1 << exponent))
     }
 
-    fn count_failures(&self, rule: &BackoffRule, now: RunTime) -> u32 {
+    pub fn count_failures(&self, rule: &BackoffRule, now: RunTime) -> u32 {
         let forgotten_count = (now - self.failed_at).as_secs() / rule.decay_period.as_secs();
         u64::from(self.failure_count).saturating_sub(forgotten_count) as u32
     }

@@ -165,7 +165,7 @@ pub(crate) struct BackupView {
     pub timeout: Duration,
     /// No manager has answered for a while, which also explains why the primary reaches none.
     pub is_manager_lost: bool,
-    /// This server is fit, and is not receiving a snapshot from the primary.
+    /// This server is fit, is not receiving a snapshot from the primary, and has not just tried as a log replica.
     pub can_relieve_primary: bool,
     /// This server is unfit, or has no snapshot, or its own link may be the failed one.
     pub is_poor_successor: bool,
