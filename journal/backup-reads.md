@@ -55,15 +55,19 @@ Commit c41e0ca has the rivals. *Following* keeps a cache on every first backup, 
 
 | Longest read in ms, each trial | On demand | Following | Warm |
 |---|---|---|---|
-| `peak.json` at 200,000 ops/s on 6 servers with 384 MiB and about 500 MB of data each: no fault | 20, 35, 22, 92 | 38, 18, 55, 32 | 117, 75, 163, 46 |
+| Twice the keys of `peak.json` at 100,000 ops/s on 6 servers with 256 MiB and about 660 MB of data each, 9747034: no fault | 13, 9, 9, 9 | 8, 8, 9, 9 | 11, 14, 16, 10 |
+| The same: a primary freezes | 101, 62, 40, 58 | 47, 52, 24, 25 | 41, 48, 50, 64 |
+| Its requests over 5 ms, in thousands. Without a fault: 1.9, 1.1 and 3.2 | 7, 9, 11, 10 | 2, 2, 4, 5 | 5, 14, 9, 20 |
+| `peak.json` at 200,000 ops/s on 6 servers with 384 MiB and about 330 MB of data each: no fault | 20, 35, 22, 92 | 38, 18, 55, 32 | 117, 75, 163, 46 |
 | The same: a primary freezes | 129, 150, 111, 353 | 125, 115, 106, 156 | 214, 128, 167, 688 |
 | 600,000 ops/s with 4 GiB: a primary freezes | 130, 401, 256, 132, 267 | | 124, 235, 119, 701, 346 |
 | The same with 9747034 | 242, 102, 171, 168, 560 | | 115, 147, 386, 759, 962 |
 | Instructions of the servers without a fault (simulated) | 100% | 103.5% | |
 
 We had expected a warm cache to cure the failover at high load. It does not: it takes memory from the primaries and time from loops that have none, and the
-backlog of the freeze remains. Following was slightly better in one series, within the noise, but costs more than the 3% that the feature may take. Profiles at 850,000 ops/s
-put it at 6 to 8% of the event loops, since its objects are not in the processor's cache. Caches are therefore built on demand.
+backlog of the freeze remains. Following had the best failovers in both series with little memory. It ran last in each, once with a better baseline, so the size of that gain is uncertain.
+It also costs more than the 3% that the feature may take: profiles at 850,000 ops/s put it at 6 to 8% of the event loops, since its objects are not in the processor's cache.
+Caches are therefore built on demand. Following only while a server has spare time might give both, and was not tried.
 
 Alternating with c38a4ce at 600,000 ops/s, two runs each, the longest reads were 128 to 546 ms (median 230) against 89 to 1,606 (median 370). **The target of 80 ms is missed**, on a machine
 that saturates at this rate while its other cores are busy.
@@ -93,7 +97,7 @@ Three mistakes first kept it far lower, and each sent reads back to the overload
 
 | Mistake | Rule now |
 |---|---|
-| A burst filled the hold queue within one round trip, and was declined. Spreading served 640,000 reads/s where the primary alone served 1,000,000 | Reads that wait for a confirmation get backpressure. Then 1,760,000 |
+| A burst filled the hold queue within one round trip, and was declined. Of 1,000,000 reads/s, which the primary alone could serve, spreading served 640,000 | Reads that wait for a confirmation get backpressure. It then served all of them, and 1,760,000 of 2,000,000 |
 | A queue that only waited for turn budget counted as stalled | Only a first request that is unconfirmed after 50 ms does |
 | A busy primary is late, so the manager confirmed first, and the hot key is always touched | A spread read waits for the primary. Only a hedge is declined |
 
@@ -101,5 +105,5 @@ Not built: leaving a connection's input unparsed until its confirmation, which w
 
 ## Planted bugs
 
-Each of the 15 is caught within 150 seeds. A primary that confirms without a lease first needed 512, because its backup must be replaced together with it; a sequence now does that.
+Each of the 15 is caught within 80 seeds. A primary that confirms without a lease first needed 512, because its backup must be replaced together with it; a sequence now does that.
 The swarm has no flush, so that rule has only a script and a unit test. A keyless read never reaches a backup's cache.
