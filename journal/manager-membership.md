@@ -62,3 +62,8 @@ servers was the slow one, each rule undid the other. Now the round trip decides 
 That alone would never move a slow leader: servers send to followers only when the leader is late, so every follower looks deaf. A
 leader that sees a faster follower therefore asks the servers, in its heartbeat replies, to send to all managers. Remembering failed
 transfers would have needed a timer, and would only have slowed the alternation.
+
+That request flickered when the leader's round trip was just below the lifetime of a hello (seed 502144: 888 ms of 1 s). For most of the time it had no current hello, saw
+no faster follower and asked for nothing, so its own reach stayed 1.7 times theirs, and it led for 9 s. Our first guess, that an unknown round trip compared as the shortest, changed
+nothing (22 of 100 latency seeds failed instead of 23). A leader without current hellos of a majority now asks too, which left 1 of 100. In that one, a log replica handed back before
+the planner had listed a draining former member again. The planner now lists it as soon as no full member works.

@@ -102,9 +102,11 @@ fn is_lost(model: &Model, store: usize) -> bool {
 fn reinstate_holders(model: &Model, index: usize, targets: &mut StoreList) {
     let partition = &model.partitions[index];
     for &holder in &partition.holders {
-        // While the primary is a log replica, a draining holder may be the only store that can end the outage.
-        let is_needed =
-            partition.log_replicas.contains(&partition.primary) && model.stores[holder].is_working();
+        // While only log replicas work, a draining holder may be the only store that can end the outage.
+        let has_only_logs = !partition.log_replicas.is_empty()
+            && partition.members.iter().all(|member| partition.log_replicas.contains(member));
+        let is_needed = (has_only_logs || partition.log_replicas.contains(&partition.primary))
+            && model.stores[holder].is_working();
         if targets.contains(&holder) || !(is_needed || model.stores[holder].accepts_repairs()) {
             continue;
         }

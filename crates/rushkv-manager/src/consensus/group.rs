@@ -219,7 +219,9 @@ impl Consensus {
         let round_trip = self.measure_quorum_round_trip(now);
         ManagerGroup {
             addresses: self.get_state().managers.values().map(|record| record.address.clone()).collect(),
-            needs_broadcast: self.iter_successors(now).any(|peer| self.is_faster(peer, round_trip)),
+            // On a very slow link, each hello expires before the next one arrives.
+            needs_broadcast: round_trip.is_none()
+                || self.iter_successors(now).any(|peer| self.is_faster(peer, round_trip)),
         }
     }
 

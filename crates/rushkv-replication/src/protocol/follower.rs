@@ -186,9 +186,6 @@ impl Follower {
                 .filter(|&other| context.map.is_current(other))
         };
         let is_eligible = health.failure.is_none() && !health.is_stopping;
-        // A log replica that has found no better primary leaves a slow one time to serve.
-        let has_handed_back =
-            state.is_log_replica() && state.failover_backoff.count_failures(&FAILOVER_RULE, now) > 0;
         let describe_view = |succession_index| BackupView {
             primary_health: peer.health,
             is_primary_stuck: peer.monitor.report.is_unfit || peer.monitor.report.is_isolated,
@@ -197,7 +194,7 @@ impl Follower {
             timeout: peer.monitor.timeout,
             is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2),
             can_relieve_primary: health.unfit_since.is_none()
-                && !has_handed_back
+                && !has_handed_back(state, now)
                 && self.copy.as_ref().is_none_or(|copy| now - copy.received_at > timeouts.takeover_delay),
             is_poor_successor: health.unfit_since.is_some()
                 || state.is_log_replica()
@@ -249,4 +246,12 @@ impl Follower {
         }
         true
     }
+}
+
+/// Returns whether `state` is a log replica that has recently found no better primary. It leaves a slow one time to serve,
+/// unless the targets change.
+fn has_handed_back(state: &ReplicaState, now: RunTime) -> bool {
+    state.is_log_replica()
+        && state.epoch == state.primary_epoch
+        && state.failover_backoff.count_failures(&FAILOVER_RULE, now) > 0
 }
