@@ -96,3 +96,9 @@ passes 5,625 plans with stops, and needs 35 seeds to catch `stop_is_taken_for_a_
 
 If the wall clock stops too, only a peer's frame shows the stop. The latest time then follows the peers at once, and the earliest after
 the dispute. The swarm stops only monotonic clocks; a unit test covers this case.
+
+## A sample from before a step confirmed it
+
+Swarm seed 616994: a primary's wall clock was an hour ahead when it crashed, and 50 ms later that of its successor stepped ahead too. The successor's only sample was
+the dead primary's. It took the two clocks for a majority that confirms a stop, skipped the dispute, and TTLs then stood still. Only a sample that was requested after the step now
+confirms it: 0 of 600 latency seeds fail instead of 32.

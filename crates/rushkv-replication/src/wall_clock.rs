@@ -194,8 +194,10 @@ impl WallClock {
             .map_or(i64::MAX, |sample| compute_limit(sample.extrapolate_range(now), lower, upper));
         let elapsed = now - std::mem::replace(&mut self.voted_at, now);
         if let Some(mut range) = self.range {
-            // A majority that confirms a step of the local clock is not disputed.
-            if let Some(latest) = self.latest_after_stop.filter(|_| self.does_local_clock_disagree()) {
+            // A majority that confirms a step of the local clock is not disputed. Samples from before it confirm nothing.
+            let is_confirmed =
+                self.does_local_clock_disagree() && samples.iter().any(|sample| self.is_current(sample));
+            if let Some(latest) = self.latest_after_stop.filter(|_| is_confirmed) {
                 range.latest = range.latest.max(latest);
             }
             // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
