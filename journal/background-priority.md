@@ -33,3 +33,8 @@ It removes the collapses. It gains nothing while cores are spare, may lengthen t
 On the machine of the last row, the log thread gave 2.4 / 8.9 against 1.3 / 5.8 with io_uring. With ten times the keys at 200,000 ops/s, it gave
 2.4 / 9.7 against 1.6 / 4.9. So io_uring is the default wherever a ring can be created. The risk named in `throughput.md` remains: a journaling
 file system may block the loop while it updates the time of the log. That was not measured, and `--no-io-uring` avoids it.
+
+## Without root
+
+A plain start without root cannot leave `SCHED_IDLE`, so it does not enter it, and logs that. Entering it for good would starve an urgent compaction.
+The systemd unit sets `LimitNICE=20`. It was not run, because the test machines refuse to raise that limit.

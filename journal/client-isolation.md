@@ -50,7 +50,7 @@ That check now includes the replies of the current turn, and woken reads yield a
 
 ## Not done
 
-The proxy still splits `MGET` and `MSET` in one step. Inline loads limit the tombstones that they skip, but jobs do not, and the work
+The proxy still splits `MGET` and `MSET` in one step. Inline loads, key scans and the sweep limit the tombstones that they skip, but loads in jobs, copies and digests do not, and the work
 limit does not count pending deletions.
 
 ## Idle connections

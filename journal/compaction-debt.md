@@ -86,3 +86,22 @@ No request failed, and the peak resident size was 3,970 MiB. After `SIGKILL`, a 
 [The figures](earlier-performance.md#default-settings) include the new failure detection, which was written at the same time. With the earlier
 detection and an earlier controller, single runs at 200,000 ops/s had 1.4 / 4.6 and 1.6 / 4.9 once the first seconds had passed, and 5.6 / 14 at 300,000.
 Whether the evictions during the preload come from the detectors, from io_uring or from unlimited compaction was not traced.
+
+## Admission by rate
+
+The sections above describe the leveled tree, which [compaction-shape.md](compaction-shape.md) replaced, and admission in steps of 300 ms.
+
+Steps failed because a member only said *stop* or *go*, and its own primaries heard it first. A member now offers every primary the same rate: its
+free memory per 200 ms. That memory falls until the rates add up to that of the engine, so no member needs to know how many primaries write.
+A connection with a backlog yields to lighter ones, so a small write no longer waits behind the queue of a bulk load.
+
+`benchmarks/write_overload.py` on the scale model, with the builds alternating:
+
+| Version | Longest stall | p99 of the small writes |
+|---|---|---|
+| Steps of 300 ms (c38a4ce) | 1.42, 1.76 and 1.41 s | 1.06 to 1.24 s |
+| Rates, with the leveled tree | 0.60 s | 267 ms |
+| Rates, with the tiered tree | 0.61, 0.50, 0.79 and 0.60 s | 153 to 220 ms |
+
+Writes of 7 MB timed out beside a bulk load on a large cluster. Capacity is now renewed only in the tick that wakes the held writes, and a new write
+does not pass a woken one. That failure was not reproduced, so it is unknown whether this cures it. The clients of one proxy still share a backlog.

@@ -86,3 +86,25 @@ and later ones 26 to 30 ms. [role-changes.md](role-changes.md) has the real caus
 Each digest ended a checkpoint, and so added a table, and writes wait for compaction at 32 tables. Digests now share one checkpoint
 per 200 ms. `admin verify` of 2,048 partitions had taken 7 to 25 s on overloaded cores. Under 100,000 ops/s it now takes 3 to 5 s in
 tmpfs and 8 to 11 s on the disk; the two sets of runs are not comparable.
+
+## Pacing by the clients' latency
+
+The log latency does not see a copy that costs reads their CPU time or their disk. A copy now also slows down while the share of client requests
+over 5 ms exceeds 5/4 of the share before it, plus 0.3%.
+
+`benchmarks/large_moves.py` on one virtual machine with eight cores: two partitions of 1.5 GB, each with 2,000 writes per second. No request failed.
+The p99 of reads / writes in ms:
+
+| Build | Before | Drain | Join | 2 s after a failover | The next 2 s | Repair |
+|---|---|---|---|---|---|---|
+| c38a4ce | 1.1 / 12.3 | 1.1 / 3.1 | 1.5 / 4.1 | 2.0 / 8.7 | 1.1 / 2.2 | |
+| | 2.2 / 10.8 | 2.4 / 6.4 | 3.6 / 10.2 | 4.4 / 11.3 | 3.1 / 14.3 | 2.6 / 6.4 |
+| Shortly before the final one | 0.8 / 2.7 | 1.3 / 4.1 | 0.7 / 2.9 | 0.7 / 2.2 | 0.8 / 3.6 | |
+| Final | 0.8 / 4.1 | 0.9 / 2.4 | 1.0 / 4.1 | 3.7 / 7.7 | 1.3 / 7.4 | 1.1 / 3.5 |
+| | 2.2 / 6.9 | 2.4 / 6.1 | 2.3 / 6.9 | 2.2 / 5.9 | 1.5 / 5.9 | 2.2 / 5.9 |
+| | 2.2 / 5.9 | 1.9 / 6.4 | 2.6 / 7.2 | 1.0 / 2.9 | 0.8 / 3.7 | 1.7 / 6.4 |
+
+During copies, writes miss 5 ms only in the runs that missed it before. The machines vary more than the builds, so these runs do not show a gain.
+
+On [separate machines with 16 GB each](compaction-shape.md#16-gb-per-server), at 2,833 ops/s per server, a join and a drain took 7 minutes with 11.8 / 24,
+against 8.6 / 15 without data. The copies ran at their minimum of 32 MiB/s, and false failovers delayed the join. No repair was run there.

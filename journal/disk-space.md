@@ -21,5 +21,12 @@ miss a few large values among many small ones.
   space, also of a compaction that would write nothing, so the deleted data stayed. Automatic compactions now pause while one would not fit.
 - The reserve file was released whole while the server ran. Another program took that space, and the restart failed. The file now
   shrinks gradually, grows again, and keeps its last 4 MiB for a start.
+- With disks of 200 MiB, two of three restarts failed, because a quarter of the working space did not hold the log. The file now does. Four of four
+  restarts without a free byte then took 0.2 to 0.6 s, and writes worked 5 to 30 s after all keys were deleted.
 
-Not built: a planner that weighs free space, and a receiver that declines copies.
+## The planner
+
+A server sheds replicas above 80% of its capacity and receives them up to 70%, so a replica that has moved does not move back. A random test found
+endless moves while the planner ignored the bytes that were already leaving a server. These rules are tested on the planner alone, in `tests/planner/space.rs`.
+
+Not built: a receiver that declines copies.
