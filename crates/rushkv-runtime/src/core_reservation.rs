@@ -3,8 +3,10 @@
 //! A loop that needs most of a core falls behind by tens of milliseconds whenever the scheduler puts another thread on
 //! it. Servers that share a host agree on their cores through the names of abstract Unix sockets, which carry no data and
 //! disappear with their process. A loop that must share its core nevertheless, for example with another container, gives
-//! it up. The measurements are in `journal/core-reservation.md`.
+//! it up. So do all loops while a busy one finds no core, since that one would otherwise meet all the workers.
+//! The measurements are in `journal/core-reservation.md`.
 
+use std::fmt::Display;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::{Duration, Instant};
@@ -55,16 +57,24 @@ struct CoreReserver {
     socket_prefix: String,
     probe: UnixDatagram,
     reservation: Option<Reservation>,
+    /// Is bound while this loop is busy and has found no core.
+    shortage_socket: Option<UnixDatagram>,
     backoff_count: u32,
 }
 
 impl CoreReserver {
     fn new(socket_prefix: String) -> io::Result<Self> {
-        Ok(Self { socket_prefix, probe: UnixDatagram::unbound()?, reservation: None, backoff_count: 0 })
+        Ok(Self {
+            socket_prefix,
+            probe: UnixDatagram::unbound()?,
+            reservation: None,
+            shortage_socket: None,
+            backoff_count: 0,
+        })
     }
 
-    fn build_address(&self, cpu: usize) -> SocketAddr {
-        SocketAddr::from_abstract_name(format!("{}{cpu}", self.socket_prefix)).expect("the name is short")
+    fn build_address(&self, name: impl Display) -> SocketAddr {
+        SocketAddr::from_abstract_name(format!("{}{name}", self.socket_prefix)).expect("the name is short")
     }
 
     /// Splits `cpus` into those that a server has reserved, and the others.
@@ -76,6 +86,11 @@ impl CoreReserver {
     fn record_sample(&mut self, sample: Sample, allowed_cpus: &[usize]) -> Assignment {
         let max_reserved_count =
             allowed_cpus.len().saturating_sub(MIN_SHARED_CPUS.max(allowed_cpus.len() / 3));
+        let is_busy = sample.running_share + sample.waiting_share >= RELEASING_SHARE;
+        self.shortage_socket.take_if(|_| !is_busy);
+        let shortage_address =
+            self.build_address(format_args!("shortage-{}-{}", allowed_cpus[0], allowed_cpus.len()));
+        let has_shortage = self.probe.connect_addr(&shortage_address).is_ok();
         let (reserved_cpus, mut shared_cpus) = self.partition_cpus(allowed_cpus);
         self.backoff_count = self.backoff_count.saturating_sub(1);
         if let Some(reservation) = &mut self.reservation {
@@ -87,17 +102,18 @@ impl CoreReserver {
             // Servers that reserve at the same time can exceed the limit.
             let is_permitted =
                 reserved_cpus.iter().take(max_reserved_count).any(|&cpu| cpu == reservation.cpu);
-            if !is_permitted
-                || self.backoff_count > 0
-                || sample.running_share + sample.waiting_share < RELEASING_SHARE
-            {
+            if !is_permitted || self.backoff_count > 0 || !is_busy || has_shortage {
                 self.reservation = None;
                 shared_cpus = self.partition_cpus(allowed_cpus).1;
             }
-        } else if sample.running_share >= RESERVING_SHARE
-            && self.backoff_count == 0
-            && reserved_cpus.len() < max_reserved_count
-        {
+        } else if reserved_cpus.len() >= max_reserved_count {
+            if !reserved_cpus.is_empty()
+                && !has_shortage
+                && sample.running_share + sample.waiting_share >= RESERVING_SHARE
+            {
+                self.shortage_socket = UnixDatagram::bind_addr(&shortage_address).ok();
+            }
+        } else if sample.running_share >= RESERVING_SHARE && self.backoff_count == 0 && !has_shortage {
             // The scheduler has already found a core that suits the loop.
             let index = shared_cpus.binary_search(&sample.last_cpu).unwrap_or(0);
             let socket = UnixDatagram::bind_addr(&self.build_address(shared_cpus[index])).ok();
@@ -200,13 +216,30 @@ mod tests {
         assert_eq!(first.record_sample(IDLE, &CPUS), build_assignment(&CPUS, &CPUS));
         assert_eq!(first.record_sample(BUSY, &CPUS), build_assignment(&[2], &[0, 1, 3, 4]));
         assert_eq!(second.record_sample(BUSY, &CPUS), build_assignment(&[0], &[1, 3, 4]));
-        assert_eq!(third.record_sample(BUSY, &CPUS), build_assignment(&[1, 3, 4], &[1, 3, 4]));
+        assert_eq!(third.record_sample(IDLE, &CPUS), build_assignment(&[1, 3, 4], &[1, 3, 4]));
         assert_eq!(first.record_sample(BUSY, &CPUS), build_assignment(&[2], &[1, 3, 4]));
-        assert_eq!(third.record_sample(BUSY, &[0, 1, 2]), build_assignment(&[0, 1, 2], &[0, 1, 2]));
+        assert_eq!(third.record_sample(IDLE, &[0, 1, 2]), build_assignment(&[0, 1, 2], &[0, 1, 2]));
 
         assert_eq!(first.record_sample(IDLE, &CPUS), build_assignment(&[1, 2, 3, 4], &[1, 2, 3, 4]));
         drop(second);
         assert_eq!(third.record_sample(IDLE, &CPUS), build_assignment(&CPUS, &CPUS));
+    }
+
+    #[test]
+    fn no_loop_keeps_a_core_while_a_busy_one_finds_none() {
+        let mut reservers = create_reservers::<3>("shortage");
+        let mut count_loop_cpus = |samples: [Sample; 3]| -> Vec<usize> {
+            reservers
+                .iter_mut()
+                .zip(samples)
+                .map(|(reserver, sample)| reserver.record_sample(sample, &CPUS).loop_cpus.len())
+                .collect()
+        };
+        assert_eq!(count_loop_cpus([BUSY; 3]), [1, 1, 3]);
+        count_loop_cpus([BUSY; 3]);
+        assert_eq!(count_loop_cpus([BUSY; 3]), [5, 5, 5]);
+        count_loop_cpus([BUSY, BUSY, IDLE]);
+        assert_eq!(count_loop_cpus([BUSY, BUSY, IDLE]), [1, 1, 3]);
     }
 
     #[test]
