@@ -17,7 +17,7 @@ def fill_partition(address: str, password: str) -> None:
     connection = Connection(address)
     for batch_index in range(BATCH_COUNT):
         keys = (f"{{large}}:{batch_index}:{index}" for index in range(BATCH_SIZE))
-        commands = [["AUTH", password], *(["SET", key, os.urandom(VALUE_BYTES)] for key in keys)]
+        commands = [("AUTH", password), *(("SET", key, os.urandom(VALUE_BYTES)) for key in keys)]
         while errors := [line for line in connection.send_commands(commands).splitlines() if line != b"+OK"]:
             if errors[-1].startswith(b"-MOVED"):
                 connection.socket.close()
