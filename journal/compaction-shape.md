@@ -71,7 +71,9 @@ One server restarts in 1.1 s, the whole cluster in 1.2 to 1.8 s, and the first s
 
 ## What became worse
 
-- `admin verify` of 2,048 partitions under load takes 14 to 23 s instead of 3 to 7 s. Its checkpoints, five per second, each add a run to every shard. On
-  saturated cores compaction has its minimum rate, so shards went from 3 to 22 runs, and the debt slowed checkpoints to 18 MB/s.
+- `admin verify` of 2,048 partitions under load takes 14 to 23 s instead of 3 to 7 s. Its checkpoints, five per second, each add a run to every shard, up to 27.
+  Compaction then takes the spare CPU time: in 9 s, one server's compactions ran for 3.1 s, and its digest jobs ran for 0.9 s and waited for 27 s in total.
+  We first blamed the rate limits. But against 21 s, it took 19 s without the minimum rate of compaction, and 18 s with small checkpoints exempt
+  from the debt, one run each. Fewer checkpoints, each with more digests, were not tried.
 - With three servers on five cores, `peak.json` at 300,000 ops/s had a read p99 of 21 to 686 ms in 6 of 21 runs, against 0 of 12 for c38a4ce. On six
   cores it was 0 of 7. The builds differ in more than compaction, and the cause was not isolated.
