@@ -470,3 +470,97 @@ These trials isolate a primary, and read from it as soon as its successor has ac
 | Pauses, and its monotonic clock stops | 20 | 0 |
 | Pauses, and both its clocks stop, with `--lease-period 0` | 20 | 0 |
 | The same with the default lease, which is [outside the assumptions](../docs/replication.md#stopped-clocks) | 10 | **39 of 39** |
+
+## Audit of reads at backups
+
+By a model that wrote none of the product, with data in memory-backed files, on 20 cores that other work shared.
+
+### Additions
+
+Two `READONLY` clients per server read the latest acknowledged write, large values and expiring keys. Through the proxy, four connections
+pipeline identical reads and some writes on one hash key. After `FLUSHALL`, no member may have a key. The load `+bulk` rewrites 76 MiB without a pause, which
+makes the servers limit the rate of writes.
+
+| Episode | Faults |
+|---|---|
+| `stale-backup` | A backup with a warm cache is frozen, isolated, cut from its primary only, or its disk stalls. It gets a read once a write has been acknowledged without it |
+| `unannounced-commit` | The primary's disk stalls until the backups have an entry. Its links are then blocked, it acknowledges the write, and all members get a read |
+| `deposed-manager` | A member and the managers' leader reach only each other |
+| `isolated-pair` | A primary and a backup can send, but hear only each other, for 12 s. All of it counts as outage time (finding 21) |
+| `suspend` | All nodes pause for 1.5 s with their monotonic clocks. TTLs that are set next must end on time (finding 20) |
+| `two-lost` | Large writes run again, and one client fills the log replica with values of 1 MiB. Only long writes of a partition that has a log replica may exceed 10 s. The audit cannot see when it is half full, so that exemption starts with the loss |
+
+As controls, five planted bugs were built into the real server. `test_backup_reads.py` reported a stale read for each: `backup_read_needs_no_confirmation`,
+`primary_confirms_without_lease`, `deposed_manager_confirms`, `evicted_backup_keeps_cache` and `backup_answers_touched_key`. It first missed the last, because the
+disk resumed before the links were blocked. With c38a4ce, whose backups answer nothing, the audit fails its check of coverage.
+
+### Runs
+
+Measured. Reads at backups are lower bounds, because a killed server loses its latest counts. Seeds 1011 to 1014, and 1021 to 1024, ran side by side for 270 s.
+
+| Seed | Commit | Episodes | Faults | Attempts | Reads at backups | Outage, s | Result |
+|---|---|---|---|---|---|---|---|
+| 1001 | 9ce19f8 | Three of the new ones | 26 | 58,764 | 9,390 | 6.35 | Passed |
+| 1002 | 9ce19f8 | The first six of the default | 63 | 85,481 | 14,990 | 12.26 | **Failed**, finding 22 |
+| 1002 | 9ce19f8 | `log-replica`, `lease-end`, `few+burst`, on less busy cores | 77 | 85,452 | 10,387 | 1.56 | Passed |
+| 1003 | 9ce19f8 | `suspend`, `two-lost`, `deposed-manager`, `few+bulk` | 46 | 84,934 | 14,384 | 5.20 | Passed |
+| 1004 | daa01a2 | The new ones, with extra load | 118 | 209,262 | 26,134 | 11.57 | **Failed**, finding 22 |
+| 1005 | daa01a2 | Managers, clocks and copies; 3 managers | 165 | 178,204 | 25,703 | 3.65 | Passed |
+| 1006 | 88d3619 | Lease length zero | 207 | 258,699 | 16,562 | 1.61 | Passed |
+| 1011 | 3c60d59 | A | 189 | 235,843 | 29,100 | 2.36 | Passed |
+| 1012 | 3c60d59 | B | 143 | 255,742 | 32,242 | 5.18 | Passed |
+| 1013 | 3c60d59 | C | 189 | 451,177 | 30,361 | 6.39 | Passed |
+| 1014 | 3c60d59 | D | 184 | 239,107 | 33,014 | 5.28 | Passed |
+| 1021 | 4691321 | A | 187 | 243,339 | 30,713 | 2.55 | Passed |
+| 1022 | 4691321 | B | 123 | 258,403 | 36,159 | 3.19 | Passed |
+| 1023 | 4691321 | C | 174 | 399,127 | 31,754 | 11.86 | **Failed**, finding 22 |
+| 1024 | 4691321 | D | 185 | 234,392 | 33,913 | 3.12 | Passed |
+
+| Set | `--episodes` |
+|---|---|
+| A | `many,restart-all,log-replica,wipe-two,lease-end,stale-backup,few,replace-managers,long,unannounced-commit` |
+| B | `stop-monotonic-clock,isolated-pair,suspend,rebuild-managers,deposed-manager,drain,two-lost,few+bulk,drift-clocks,no-managers` |
+| C | `log-replica+burst,swap+burst,damage-tables,idle,restart-all+bulk,undecided+pipelines,copy,many+pipelines,log-replica-restart,many+queue`, with `--managers 3` |
+| D | `stop-both-clocks,stale-backup,many,unannounced-commit,isolated-pair,deposed-manager,suspend,restart-all,log-replica,lease-end`, with `--dev-option server-option=lease-period=0` |
+
+No history has a lost write, a stale read or a torn transaction, and findings 20 and 21 did not recur. The upgrade episodes did not run. Backups gave the proxy only
+11 to 378 replies per run, so most of the evidence on them comes from `READONLY`. The bulk writes are load only: their failures are not recorded.
+
+### Findings
+
+22. **Long writes exceeded 10 s on starved cores.** All five wrote `collection-renamed`, at a load average of 70 to 115, and all completed. In seed 1002 they took 12.3 and 10.5 s. The second
+    met no fault: its job held the partition for about 8 s. On 12 less busy cores, c38a4ce and 9ce19f8 side by side had longest outages of 2.05 and 1.56 s in three of
+    those episodes, so we found no regression. In seed 1004 one took 11.6 s, while four servers failed in turn, and it starts again at each new primary.
+    In seed 1023 two took 10.5 and 11.9 s during `swap+burst`, among other long writes of that key, comparisons of digests and changes of primary. The README now names this limit. The check is unchanged.
+
+### Planted bugs
+
+Simulated. The swarm caught 13 of 20 new bugs, and 15 with two new checks. Those 15 are in `planted_bugs.toml`.
+
+| Bug | Seeds |
+|---|---|
+| `promoted_cache_has_old_state`, `evicted_backup_keeps_cache`, `primary_reuses_manager_confirmation`, `new_cache_skips_committed_fragments` | 2, 3, 3, 6 |
+| `restarted_backup_answers_reads`, `only_first_key_can_be_touched`, `only_next_entry_touches_keys` | 11, 17, 21 |
+| `lease_survives_clock_stop`, `cached_lease_survives_clock_stop`, `reads_precede_clock_check` | 35 each |
+| `term_check_counts_for_later_ones`, `confirmation_names_missing_entry`, `confirmation_covers_next_round` | 76, 179, 851 |
+| `read_shares_sent_request` | Missed in 300. Now 87: a reply must come on a connection that was written after the call's submission |
+| `time_stays_behind_after_clock_stop` | Missed in 300. Now 139, see below |
+
+| Bug that the swarm missed | Seeds tried | Caught by |
+|---|---|---|
+| A flush touches no key | 300; the swarm has no flush | `uncommitted_flush_touches_every_key` |
+| A read shares a queued request whose hedge has been sent | 1,500 | The client's `random_faults_never_give_a_stale_read_or_lose_one` |
+| A held request for a confirmation takes the round of a later one | 1,500 | The new script `delayed_lease_grant_confirms_only_the_reads_that_preceded_its_end` |
+| A fenced primary ignores the watch of a read-only transaction | 300 | The new script `new_primary_does_not_ignore_the_watch_of_a_read_only_transaction_during_its_fence` |
+| The manager confirms from a state that lacks a committed change | 300 | Nothing that was run. It probably has no effect, because a leader acts only once it has applied an entry of its term |
+
+The busy machine took up to 0.8 s per seed, so no bug got the 3,000 seeds that were planned.
+
+### Replaced checks
+
+| Change | Verdict |
+|---|---|
+| 852d795, `max_expiry_delay` | Weaker than `docs/clocks.md`: after a stop, any key of the run could be late by its length. The delay now ends 1 s after the last stop. 500 seeds with suspensions and 2,000 others pass |
+| 1c4f3e1, large writes counted by version | As strict, by reading, and stricter for the first small write |
+| 174406a, counters without `admin status` | The same counters and limits, by reading. No scenario now sends `admin status` to an overloaded server |
+| The lease of a suspended machine is judged at its resumption | As strict, by reading. The machine takes no turn before then, and another check judges every read that it answers |
