@@ -43,6 +43,17 @@ fn commit_without_announcement(script: &mut Script, backup: Endpoint, command: &
     assert_eq!(script.get_replica(backup).commit_version, version);
 }
 
+/// Writes `{s}:a`, freezes the primary, and reads that key before the fence of its successor has ended.
+fn read_during_fence(script: &mut Script) {
+    let [primary, successor, _] = script.get_members();
+    script.execute_command("SET {s}:a 1");
+    script.run_for(30);
+    script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
+    script.wait_until(|script| script.get_primary() == successor);
+    assert_eq!(script.execute_command("GET {s}:a"), "1");
+    assert!(!script.get_replica(successor).is_reconciled);
+}
+
 #[test]
 fn backup_answers_only_read_only_connections_and_sees_each_acknowledged_write() {
     run_script(|script| {
@@ -125,13 +136,7 @@ fn evicted_backup_that_has_not_heard_of_it_answers_nothing() {
 #[test]
 fn new_primary_answers_untouched_keys_during_its_fence_from_the_cache_that_it_keeps() {
     run_adjusted_script(use_long_lease, |script| {
-        let [primary, successor, _] = script.get_members();
-        script.execute_command("SET {s}:a 1");
-        script.run_for(30);
-        script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
-        script.wait_until(|script| script.get_primary() == successor);
-        assert_eq!(script.execute_command("GET {s}:a"), "1");
-        assert!(!script.get_replica(successor).is_reconciled);
+        read_during_fence(script);
         script.wait_for_probe("store_backup_cache_promoted");
     });
 }
@@ -170,13 +175,7 @@ fn manager_without_a_majority_confirms_nothing() {
 #[test]
 fn new_primary_does_not_ignore_the_watch_of_a_read_only_transaction_during_its_fence() {
     run_adjusted_script(use_long_lease, |script| {
-        let [primary, successor, _] = script.get_members();
-        script.execute_command("SET {s}:a 1");
-        script.run_for(30);
-        script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
-        script.wait_until(|script| script.get_primary() == successor);
-        assert_eq!(script.execute_command("GET {s}:a"), "1");
-        assert!(!script.get_replica(successor).is_reconciled);
+        read_during_fence(script);
         // Version 0 is that of an absent key.
         let request = Request::Transaction(vec!["WATCH {s}:a 0".to_owned(), "GET {s}:a".to_owned()]);
         let operation = script.simulation.clients.submit_audit_request(&mut script.simulation.world, request);
