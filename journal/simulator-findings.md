@@ -290,3 +290,9 @@ All 58 were caught in 115 s without the build, measured with `--jobs 8` on a sha
 Seed 2562 reported two primaries. A suspended primary's wall clock was set back by 200 ms, and 198 ms into its suspension the oracle asked whether it would answer
 a read. At that instant the two faults cancel, which no server can tell from a stop of both clocks, and that is outside the assumptions. The machine stayed
 suspended for another second, and then dropped its leases. The oracle now reads a stopped machine's clocks at the time of its resumption.
+
+## A second recovery used the data that the first had abandoned
+
+In seed 300021313, a store whose history a recovery with data loss had abandoned became a log replica. All other copies were then lost, and a second such recovery
+used its outdated data, as documented. The oracle had counted the store as part of the new history since its log started, and compared it with the wrong
+reference. It now remembers the history of a log replica's engine.

@@ -315,6 +315,8 @@ impl PartitionRecord {
             self.reference = self.abandoned_references[source_epoch].copy_prefix(status.commit_version);
         }
         match self.abandoned_references.contains_key(&status.recovery_epoch) {
+            // The engine of a log replica keeps its former data, which a further recovery may use.
+            _ if status.is_log_replica && self.abandoned_machines.contains_key(&machine) => None,
             true => self.abandoned_machines.insert(machine, status.recovery_epoch),
             false => self.abandoned_machines.remove(&machine),
         };
