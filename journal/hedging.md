@@ -45,3 +45,21 @@ tens of milliseconds, so hedging shortens outages there but not the tail. A back
 
 A backup's confirmation goes to the primary, so a read in the client's zone saves the reply's bytes between zones, and adds a round trip. It is
 therefore only an option. It was tested, but not timed.
+
+## Measurements
+
+`docs/backup-reads.md` has the main figures. No quiet machine was available: the load average was 35 to 160 on 32 cores, and ten servers and three managers
+shared nine. A control of 2 s without a fault had 0 and 52 requests over 5 ms. A trial also contains the server's return and the role swaps after it. In one trace,
+about 260 slow requests fell within the failover, and over 500 within the return. Hedging cannot shorten writes, which are 118 of the simulator's remaining 158.
+
+Hedging against failing over sooner (`--lease-period 20 --min-eviction-timeout 12`, `--no-hedging`), with `--memory 128MiB` so that the data exceeds the object cache, but
+not the page cache. Two runs each:
+
+| | Defaults | Sooner |
+|---|---|---|
+| A freeze: longest read of an unwritten key, ms | 13, 59 | 76, 39 |
+| A freeze: longest write, ms | 74, 77 | 83, 56 |
+| A freeze: requests over 5 ms | 690, 776 | 1,303, 633 |
+| Rotating pauses: read p99 / p99.9, ms | 21 / 69, 7.8 / 25 | 21 / 51, 12 / 47 |
+
+The noise exceeds the differences, so this decides nothing, and the timeouts stay.

@@ -33,3 +33,10 @@ spreading off. They now have separate ones, and that for spread reads is 4 ms.
 Under sustained overload the first version fell back to the primary alone: a backup with late replies was excluded, and without calls it never became
 timely again. Once that was fixed, the share oscillated, because a latency shows a queue only after it has been served. A read now goes to a backup only
 if that has fewer calls waiting. In the model cluster, where each server answers 3,000 reads, the backups went from 0 to 1,500 to over 2,700 each.
+
+## Measured
+
+Three servers, one key, 1,000 writes/s, three alternating runs on a busy machine, in million reads/s under overload: 1.85, 1.40 and 1.71 at the primary alone, and 3.04, 2.88 and
+3.24 with spreading. That is 1.6 to 2.1 times, against a target of 2.5. The generator lagged by 120-210 ms in the latter runs, so it may have been a limit too. A backup
+parks each read and parses it again after the confirmation, and answered about half as many as the primary. Confirming a connection's unparsed input instead was not tried.
+With sharing, the same cluster answered all 8 million offered reads per second with 1.2 cores.
