@@ -63,3 +63,10 @@ not the page cache. Two runs each:
 | Rotating pauses: read p99 / p99.9, ms | 21 / 69, 7.8 / 25 | 21 / 51, 12 / 47 |
 
 The noise exceeds the differences, so this decides nothing, and the timeouts stay.
+
+## False failovers
+
+Without any fault, at 400,000 ops/s on six servers and eight cores, 5 of 9 runs with hedging lost all primaries of one server, and 0 of 9 without hedging, spreading and sharing. I suspected the
+failure detector. The victim's log showed turns of 20-36 ms instead. Five event loops had each reserved a core, and the sixth shared three with the workers of all servers. Its first pause caused
+hedges, and the cache builds of five backups then ran on exactly its cores. With `--no-loop-cpu`, 0 of 6 runs had a failover. With the rule that no loop keeps a core while a busy one
+finds none, 0 of 10 had, against 4 of 10 without it, alternating. Two of the former still had evictions.
