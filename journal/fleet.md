@@ -135,3 +135,165 @@ histories passed at 0.05.
   servers, and requests that the client shed while the backlog drained. They were [reproduced and fixed](restarts-under-load.md) later.
 - One machine in the first 110 needed a whole core for 4,000 packets per second. Its servers stayed without primaries, and
   were evicted and readmitted for as long as it ran. Nothing replaces such a machine automatically; we removed it.
+
+## The third fleet run
+
+All runs used machines with 2 cores, one server each and 2,833 ops/s per server. [docs/fleet.md](../docs/fleet.md) has the figures of the second rehearsal and of the two large runs.
+The large runs and the simulated ones are of commit 4691321; the others are of builds from the hour before it.
+
+### 30 servers, with the final timeout rules
+
+| Build | Read p50 / p99 (floor p99) | Write (floor p99) | False failovers, evictions | 20 trials: read outage, median / worst | Write | Packets/s | Over 5 ms, millions |
+|---|---|---|---|---|---|---|---|
+| New, freezes | 3.0 / 15.9 (11.7) | 9.2 / 31.0 (21.7) | 0, 3 | 108 / 140 | 136 / 174 | 5,666 | 2.278 |
+| e7d3e26, freezes | 2.8 / 16.9 (11.7) | 8.8 / 32.1 | 0, 9 | 280 / 432 | 281 / 447 | 5,596 | 2.264 |
+| New, kills | 2.7 / 15.1 (10.8) | | 0, 1 | 107 / 123 | 118 / 154 | | |
+
+The new build had 635 syncs and 3,227 turns per second and server. Its check on one machine ran only under heavy load from other jobs, and confirms nothing: writes
+waited 54 to 86 ms for a frozen primary and 40 to 151 for a frozen backup, against 64 to 264 and 47 to 56 at c38a4ce.
+
+### Rehearsals
+
+| Run | Result |
+|---|---|
+| 27 servers | No failed request or violation. Two members lost: 713 ms; freezes 175 to 222; split 718; rolling restart 605; power loss of all 6.0 s. The closed-loop preloads timed out, so the data was partial, and the machine's replacement failed. The preload now pauses while a call is older than 0.5 s |
+| 60 servers, first | [An outage of 13.4 s](timeouts.md#an-outage-of-13-s). 112,700 replies counted as wrong, because four load machines had not finished their preloads |
+| 60 servers, second | Passed. Its largest partition had only 0.28 GB. Its 8 failovers without an injected fault were all of machines that had stalled |
+
+Hedging was tuned on that cluster, one run per row. Hedges are 0.15 to 0.26% of the reads, because they mostly lose and are then throttled. The differences follow the floor, so nothing was adopted.
+
+| Hedge delay | Read p99 | Floor p99 |
+|---|---|---|
+| Default, twice | 29.7, 27.8 | 19.0, 18.1 |
+| About the p96 | 26.0 | 17.7 |
+| Twice the p98 | 26.6 | 17.0 |
+| Twice the p96 | 25.4 | 16.4 |
+
+### 300 servers
+
+The rehearsal passed and this run did not. Its hottest partition has five times the rehearsal's load, on machines of the same size: 19,000 ops/s, with 3,400 writes. On a slow
+machine that took 1.8 to 2.0 cores, mostly in the tunnel. Two machines account for nearly all timeouts that the report attributes to a server. The balancer counts requests and assumes equal
+capacity, so it swaps the partition back after a failover. Spread reads kept going to the overloaded backup, which declined up to 18,698 per second, and 2.15 million in all.
+
+- Read / write outages, worst: no fault 402 / 451 ms, two members 703 / 814, freeze 2,114 / 2,418, power loss 945 / 1,446, slow disk 2,175 / 2,503, leader 1,195 / 1,422, split
+  11,163 / 11,197, destroyed 3,432 / 5,588, growth 12,272 / 22,840, rolling restart 16,227 / 24,061, power loss of all 19,314 / 42,109.
+- The plan reached the machines late, so its quiet phase was skipped. It ran after the faults instead, on 330 servers.
+- The split took 8 s to take effect on all machines and 15 s to heal, instead of lasting 4 s.
+- The load machines sent UDP packets to the spare machines beforehand, so that the setup of tunnels did not count as an outage.
+- The clock offsets were between -30 and 2 ms. `admin init` took 10 s, and `admin verify` 11 s.
+- The previous fleet run had 3 cores for two servers, 85 load machines and no cache misses, and had shorter outages. The runs do not show whether the hardware or the product explains the difference.
+
+### 1,000 servers
+
+30 load machines sent 127,500 ops/s. The failovers of the quiet phase were counted on about 120 of the 500 machines. After the restart of all, the last recovery was at 70 s and the
+last registration at 72 s. The histories had only 10,997 and 7,812 completed requests. The plan's one freeze overlapped the restart, so it has no figure.
+
+### Open after this run
+
+| Problem | Candidate |
+|---|---|
+| A hot partition saturates a slow machine | Balance by measured saturation, and not only by requests |
+| Reads keep going to a backup that declines them | Back off per backup in the client |
+| The restart of 1,000 servers takes 73 s | Servers store the map or fetch it from peers; the leader limits what it sends |
+| The simulator predicted none of these | A CPU limit that a host's network and server share, and preloaded data. It had 24 false failovers in 10 s with 60 servers, and 65 in 4 s with 300 |
+
+## Figures of the second fleet run
+
+These are of commit 32cc2f2 for 300 servers on 150 machines, ff5e2a7 for 90 on 45, and 5068893 for 30. The machines had 3 cores, the servers `--memory 4GiB`, and the keys of the load fit in memory.
+
+### Without faults
+
+Latencies are p50 / p99 in milliseconds. The floor is measured beside the load: one bare round trip for a read, and two
+round trips and an fsync for a write. The target is a p99 within 1.25 times the floor's. No request failed.
+
+| Servers | Source | Ops/s | Read | Read floor | Write | Write floor | Evictions/s | Failovers |
+|---|---|---|---|---|---|---|---|---|
+| 30 on 15 machines, 45 s | Measured | 85,023 | 3.3 / 17 | 2.5 / 12 | 12 / 40 | 6.9 / 21 | 2.8 | 0 |
+| | Simulated | 85,000 | 2.7 / 16 | | 8.8 / 32 | | | |
+| 90 on 45 machines, 20 s | Measured | 850,145 | 17 / 48 | 9.9 / 33 | 39 / 88 | 23 / 62 | | 0 |
+| 300 on 150 machines, 45 s | Measured | 850,063 | 6.7 / 69 | 3.5 / 32 | 21 / 145 | 9.7 / 56 | 5.0 | 0 |
+| 300 on 100 machines | Simulated | 850,000 | 7.4 / 51 | | 19 / 101 | | | |
+| 1,000 on 200 machines, 30 s | Measured, earlier build | 10,001 | 8.2 / 63 | 3.9 / 44 | 22 / 118 | 10 / 65 | about 60 | 0 |
+
+- With 300 servers, the p99 is 2.1 times the floor's for reads and 2.6 times for writes: **missed**. With 90 it is 1.5 and 1.4
+  times, and with 30 it is 1.4 and 1.9.
+- A write waits for the slowest of three machines, while the floor uses one path. The floor also samples all machines
+  equally, while the load favors those with hot keys.
+- The longest outage was 442 ms for reads and 798 ms for writes. The manager leader used 0.12 cores.
+- The [simulator](../docs/scenarios.md#calibration), fitted to earlier runs, underestimates the p99 of 300 servers by 26-30%.
+
+### Throughput per server
+
+Measured, in steps of 8 s above the peak rate.
+
+| Servers | Offered ops/s | Succeeded per second | Per server | Failed | Read / write p99, ms |
+|---|---|---|---|---|---|
+| 30 | 680,000 | 679,816 | 22,700 | 0 | 50 / 83 |
+| 30 | 1,360,000 | 1,356,572 | 45,200 | 0 | 170 / 213 |
+| 30 | 2,040,000 | 1,948,786 | 65,000 | 3.5% | |
+| 330 | 1,870,000 | 1,868,284 | 5,700 | 0.01% | 172 / 223 |
+| 330 | 3,700,000 (84 load machines) | 3,690,532 | 11,200 | 0.3% | 659 / 727 |
+
+The target of 80% of the small cluster's throughput per server is **not shown**: the highest valid step of the fleet reached
+17%. Its higher steps overlapped and are omitted, so its maximum is unknown. The hottest key takes 3% of the requests at
+either size, and each load machine has a tenth as many requests to batch per server. At the equal rate of 2,833 ops/s per server, a server
+core handles 11,300 ops/s with 30 servers and 13,700 with 300 (120%), without the tunnels.
+
+### With faults
+
+With 300 servers, 849,868 of 850,022 ops/s succeeded over 415 s. With 90, all 146 million requests of 172 s did; the plot shows that
+run. An outage is the longest of any partition in the phase, so it includes the stalls of the first row. All figures are measured.
+
+| Phase | Target without round trips, ms | 300 servers: read outage, ms | Write outage, ms | Peak manager cores | 90 servers: read / write, ms |
+|---|---|---|---|---|---|
+| No fault | | 449 | 549 | 0.20 | 588 / 615 |
+| Freeze a machine for 3 s | 300 | 538 | 547 | 0.18 | 560 / 585 |
+| Cut its power for 3 s | 300 | 539 | 582 | 0.21 | 512 / 512 |
+| Limit a disk to 10 operations per second | 100 | 349 | 508 | 0.19 | 378 / 1,097 |
+| Isolate a machine for 4 s | 300 | 578 | 652 | 0.21 | 828 / 937 |
+| Split off 15 machines (of 90 servers: 5) and 2 managers for 4-6 s | | 6,137 | 6,205 | 0.22 | 2,420 / 2,461 |
+| Kill the manager leader | 1,000 | 381 | 437 | 0.31 | 392 / 425 |
+| Destroy a machine | 300 | 1,229 | 1,249 | 0.22 | 684 / 722 |
+| Start its empty replacement | | 279 | 331 | 0.32 | 489 / 536 |
+| Add a tenth more servers | | 405 | 493 | 0.51 | 442 / 533 |
+| Restart all servers, one machine per second | 10 added | 3,933 | 8,106 | 0.55 | 582 / 812 |
+| Cut the power of all servers and managers for 2-4 s | 10,000 | 10,131 | 11,524 | 0.75 | 8,047 / 9,038 |
+
+- A partition with two members behind a split waits until the split heals.
+- A restart takes more than a second and the script does not wait for health, so restarts overlap.
+- With 300 servers, at least three without an injected fault lost a role by failover before the restarts, and dozens afterwards.
+  With 90, three did during the preload, and the replaced machine's first server did once.
+- With 300 servers, the busiest manager averaged 0.21 cores, and its peaks exceed the target of half a core in three phases. With
+  90, its peak was 0.29.
+
+| Check | Result |
+|---|---|
+| 300 servers: 353 million validated requests | No wrong reply. **69,305 failed**, 15,488 of them before the power loss of all machines. The client shed 69,008 as overload, and 297 timed out after 15 s on one server |
+| One history of 304,345 completed requests from 85 machines | No violation with a clock error of 50 ms. The measured offsets were within 25 ms |
+| Four `chaos` histories of 1.4 million requests, with every key read back after the power loss | No violation |
+| `admin verify` afterwards | 2,048 partitions with identical members, in 17 s |
+| 90 servers | No wrong reply. No violation in one history of 69,975 completed requests from 18 machines (clock error 50 ms, offsets within 7 ms), or in three `chaos` histories of 461,065. All members identical |
+| 30 servers, `--io-uring` on every second machine, the same faults | Four `chaos` histories of 1.2 million requests without violation; identical members. The history merged from 8 machines [is inconclusive](fleet.md#clocks-that-looked-like-violations) |
+
+The power loss drops writes that were not synced.
+
+## Earlier simulated results
+
+These were not repeated: `scale-out` was stopped after 18 minutes, `overload` ran out of 8 GiB, and `endurance` takes 44 minutes.
+
+| Scenario | Build | Result |
+|---|---|---|
+| `overload` | c281d10 | 6 and 7 failovers against a target of none, 15 and 16 evictions, goodput 297% and 278% of the peak. The server that relays `admin status` pauses for 100 ms on the slowed processor, which probably explains the failovers |
+| `scale-out` | 0.1.1 or earlier | 540 copies in 236 s; p99 1.02 and 0.98 times the baseline |
+| `endurance` | The same | No failover in 30 minutes at 21,250 ops/s, in 3 minutes at 850,000 (17 GB, an hour), or in 30 minutes of 30 servers at 85,000 |
+| `shifting-load`, 10 minutes | The same | Busiest server 1.07 to 1.09 times the bound; no move |
+
+| Servers, machines, ops/s | Use | Read, measured | Simulated | Write, measured | Simulated |
+|---|---|---|---|---|---|
+| 30 on 10, 85,000 | Fit | 2.9 / 15 | 2.7 / 17 | 9.3 / 38 | 9.0 / 33 |
+| 300 on 100, 850,000 | Fit | 7.3 / 65 | 7.7 / 65 | 25 / 160 | 22 / 132 |
+| 1,000 on 200, 10,000 | Validation | 8.2 / 63 | 18 / 40 | 22 / 118 | 31 / 64 |
+| 30 on 15, 85,000 | Validation | 3.3 / 17 | 2.7 / 16 | 12 / 40 | 8.8 / 32 |
+| 30 on 15, 680,000 | Validation | 10.7 / 50 | 9.2 / 30 | 33 / 83 | 23 / 57 |
+
+These rows are the fit of the `small-machines` profile. The fitted ones are medians of three seeds; with 300 servers, the read p99 of a seed ranged from 46 to 154 ms.

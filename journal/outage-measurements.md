@@ -91,8 +91,22 @@ Each run has 30 quiet seconds and 20 trials per fault, in this order. Kills were
 | Release | 0, 330 | 310 | | 3.7 |
 | D | 15, 123 | 160 | | 3.3 |
 
-These machines stall for 50 to 145 ms without any fault. The timeouts follow those stalls, and the worst trial adds one of them. In the sweep of docs/outages.md, the rows
+These machines stall for 50 to 145 ms without any fault. The timeouts follow those stalls, and the worst trial adds one of them. In the sweep below, the rows
 (0, 24), (20, 12) and (80, 48) are build B, and the others C, as are power loss and splits. One run per row cannot rank neighboring rows.
+
+A power loss cost 119 ms and an isolation 158 (3 trials each), and a split of two servers 590. Each row of the sweep is one run: 30 s without a fault, and then 8 freezes.
+The default was 40 and 24 ms. [The timeouts now follow the stalls](timeouts.md), which replaced the advice to set 80 and 48 on such machines.
+
+| Lease, timeout | Worst outage | False failovers, evictions (partitions) | Median read, by load machine | Packets per second and server |
+|---|---|---|---|---|
+| 0, 24 | 120 | 201, 542 | 7.6 to 8.6 | 14,800 |
+| 20, 12 | 122 | 333, 958 | 2.6 to 4.6 | 9,100 |
+| 20, 24 | 212 | 63, 191 | 3.5 to 6.6 | 8,400 |
+| 40, 24 | 122 | 187, 396 | 2.9 to 5.2 | 8,000 |
+| 80, 24 | 161 | 139, 503 | 3.0 to 5.8 | 7,700 |
+| 80, 48 | 123 | 40, 111 | 2.6 to 4.0 | 6,400 |
+| 160, 96 | 222 | 0, 0 | 3.0 to 5.6 | 5,500 |
+| 0.1.1 | 294 | 0, 58 | 3.1 to 4.3 | 5,900 |
 
 ## Two members, and idle servers
 

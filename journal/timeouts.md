@@ -38,7 +38,7 @@ An outage is the worst of about seven partitions, so the *longest* timeout among
 | The same, 20 kills | 0, 2 | 122 / 205 | 122 / 213 | |
 
 The last three rows lack the term for the round trip. It was added because a quieter run had timeouts of 31 ms and 6 false failovers: the rare stalls
-do not shrink with the tail. The last three rules were measured only together, in fleet.md. A first run of the fourth row started late, without
+do not shrink with the tail. The last three rules were measured only together, in [fleet.md](fleet.md#30-servers-with-the-final-timeout-rules). A first run of the fourth row started late, without
 its quiet phase, and had 102 to 233 ms.
 
 **A timeout near 40 ms bounds the result.** The fence is 2.04 timeouts, and the decision, the reconciliation and the redirect take about 30 ms
@@ -57,4 +57,4 @@ only time. That is why a recurring stall now raises the timeout, although a real
 | A quantile of all links with a memory of a minute | One flaky peer would raise every timeout, and a preload would lengthen failovers for a minute |
 | A peak that rises by steps | Too slow for sudden congestion with small steps, and as jumpy as the peak with large ones |
 | Other windows and ranks | Replayed against the logged round trips, seven variants had medians of 30 to 35 ms and a p99 of 50 to 60. The choice matters little |
-| A few designated peers probe a server | Probes are 7% of the packets (packets-and-syncs.md), and each pair needs its lease anyway |
+| A few designated peers probe a server | Probes are 7% of the packets ([packets-and-syncs.md](packets-and-syncs.md)), and each pair needs its lease anyway |

@@ -34,6 +34,8 @@ COST_NAMES = ["packets", "log_write", "turn", "server_cores", "machine_cores"]
 
 def merge_results(rushkv: Path, paths: list[Path]) -> tuple[dict[str, Any], list[Row]]:
     """Returns the report of `rushkv bench merge` for the compressed results at `paths`, and its timeline."""
+    if not paths:
+        sys.exit("the output directories contain no results to merge")
     with tempfile.TemporaryDirectory() as directory:
         files = [Path(directory, f"{index}.json") for index in range(len(paths))]
         for path, file in zip(paths, files, strict=True):
@@ -135,14 +137,14 @@ def print_trials(intervals: list[Row], markers: list[Marker], samples: list[Row]
 
 
 def render_plot(intervals: list[Row], markers: list[Marker]) -> str:
-    """Returns an SVG image of `PLOT_SERIES` over time, on a logarithmic axis from 1 ms to 10 s."""
+    """Returns an SVG image of `PLOT_SERIES` over time, on a logarithmic axis from 1 ms to 100 s."""
     start, end, bottom = intervals[0]["time"], intervals[-1]["time"], PLOT_TOP + PANEL_HEIGHT
 
     def scale_time(time: float) -> str:
         return f"{PLOT_LEFT + (time - start) / (end - start) * (PLOT_WIDTH - PLOT_LEFT - 50):.1f}"
 
     def scale_value(milliseconds: float) -> int:
-        return round(bottom - math.log10(max(milliseconds, 1)) / 4 * PANEL_HEIGHT)
+        return round(bottom - math.log10(max(milliseconds, 1)) / 5 * PANEL_HEIGHT)
 
     parts = [
         (
@@ -150,7 +152,7 @@ def render_plot(intervals: list[Row], markers: list[Marker]) -> str:
             'font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>'
         )
     ]
-    for value in (1, 10, 100, 1000, 10_000):
+    for value in (1, 10, 100, 1000, 10_000, 100_000):
         y = scale_value(value)
         parts.append(f'<path d="M{PLOT_LEFT} {y}H{scale_time(end)}" stroke="#ddd"/>')
         parts.append(f'<text x="{PLOT_LEFT - 6}" y="{y + 4}" text-anchor="end">{value:,} ms</text>')
