@@ -121,3 +121,18 @@ Filling those partitions, with requests of 500 kB, caused 222 failovers with A a
 
 300 idle servers of A sent 16 packets per second each. A first count of 55 included the tunnel's own connections and the sampling of metrics. The release sent 675, and did not collapse
 this time. The creation of that cluster caused 145 failovers with A and 3 with the release.
+
+## With reads at backups
+
+6b2da49 against the release, alternating, on an idle 32-core machine. Each row has seven trials. Each figure is the longer of the longest read and write.
+
+| Scenario | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Freeze at 600,000 ops/s | 139, 110, 109, 62, 426, 221, 137 | 58, 66, 95, 105, 107, 139, 129 | 108, 95, 110, 151, 213, 305, 243 |
+| The same, release | 291, 344, 857, 345, 1,074, 1,826, 554 | 259, 247, 322, 267, 1,230, 633, 315 | 260, 257, 288, 307, 342, 267, 835 |
+| Its requests over 5 ms, worst trial; release | 574,000; 3.9 million | 493,000; 3.1 million | 675,000; 1.9 million |
+| Freeze, 12 servers: worst | 52 | 51 | 53 |
+| Frozen backup: worst read, write | 12, 45 | 9, 45 | 14, 79 |
+| Rolling restart: worst read, write | 14, 22 | 8, 22 | 8, 22 |
+
+Later trials of a run are slower with both builds. We did not find out why; the data and its compactions grow meanwhile. The third run's cores waited 30 s for the host.
