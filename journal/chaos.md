@@ -74,4 +74,4 @@ has its own results, and describes the faults of the second run.
 | Command | Commit | Faults | Requests | Longest outage | Violations |
 |---|---|---|---|---|---|
 | `rushkv chaos --duration 1800 --seed 1808` | db8faaf | 698 | 6,523,057 | 4.3 s | 0 |
-| `rushkv chaos --address`, on ten separate machines with power losses and network splits | be0d78e | 21 | 374,655 | **12.0 s** | 1: [that outage](../docs/testing.md#known-failures) |
+| `rushkv chaos --address`, on ten separate machines with power losses and network splits | be0d78e | 21 | 374,655 | **12.0 s** | 1: [that outage](failure-detection.md) |
