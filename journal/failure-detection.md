@@ -61,3 +61,6 @@ stored form and the clock checks add more than the withdrawal protocol and the d
 **Import cycles.** They came from files that held both a data type and the methods of the type that owns it. The state and the storage jobs of copies,
 digests and checkpoints now lie below `protocol/`, and all methods of `Replicator` above it. `scripts/check_imports.py` checks files and directories.
 Methods of `Primary` in different files still call each other, which needs no import.
+
+**Open.** In seed 300076807, a primary with 43% loss evicts its last full backup in favor of a log replica, whose bound of 4 kB it fills. The copy in chunks of 106 bytes does not finish
+in time, and the log replica leaves the role to a primary that sends it a snapshot. A rule that never evicts the last full backup for a log replica is untried.

@@ -102,3 +102,10 @@ the dispute. The swarm stops only monotonic clocks; a unit test covers this case
 Swarm seed 616994: a primary's wall clock was an hour ahead when it crashed, and 50 ms later that of its successor stepped ahead too. The successor's only sample was
 the dead primary's. It took the two clocks for a majority that confirms a stop, skipped the dispute, and TTLs then stood still. Only a sample that was requested after the step now
 confirms it: 0 of 600 latency seeds fail instead of 32.
+
+## A stop beside a wrong clock
+
+Seed 27675 stopped all monotonic clocks while one of the two members' wall clocks was an hour ahead. Both clocks then contradict the range, the server takes the later one, and a TTL
+ended an hour late. Trusting the length of the local step when the peer confirms it cured the case of a wrong local clock (5 of 100 latency seeds failed instead of 34). But if the peer's clock is
+the wrong one, the same readings could mean that the local clock was set back during the stop, and choosing the earlier time would end TTLs early. The change was not kept. The manual
+states the limit, and plans with both a stop and a jump check only that no TTL ends early.

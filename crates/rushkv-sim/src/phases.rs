@@ -257,8 +257,8 @@ impl Simulation {
             partition_count: plan.topology.partition_count,
             expiry_tolerance: skew + MAX_TTL / 10,
             // After a stop, keys expire only once most of the compared clocks have been read again, or after 1 s.
-            max_expiry_delay: Duration::from_nanos(self.injector.clock_stops.max_duration),
-            expiry_delay_end: self.injector.clock_stops.end_time + SECOND,
+            max_expiry_delay: Duration::from_nanos(self.injector.compute_expiry_delay().0),
+            expiry_delay_end: self.injector.compute_expiry_delay().1,
             max_search_steps: 200_000_000,
             ..CheckSettings::default()
         };

@@ -15,7 +15,7 @@ use rushkv_types::{Configuration, Random, StoreId};
 
 use crate::clients::{Clients, Operator, Polling};
 use crate::cluster::Cluster;
-use crate::driver::{Device, Endpoint, MICROSECOND, MILLISECOND, Step, Time, World};
+use crate::driver::{Device, Endpoint, MICROSECOND, MILLISECOND, SECOND, Step, Time, World};
 use crate::plan::{Fault, Plan, StopKind};
 use crate::report::Violation;
 
@@ -48,11 +48,11 @@ enum Timer {
 
 /// What the history check must know about stops of monotonic clocks.
 #[derive(Default)]
-pub struct ClockStops {
+struct ClockStops {
     /// The longest total time for which one clock has stopped.
-    pub max_duration: Time,
+    max_duration: Time,
     /// The end of the last stop.
-    pub end_time: Time,
+    end_time: Time,
 }
 
 impl ClockStops {
@@ -104,7 +104,7 @@ pub struct Injector {
     /// The largest amount by which any wall clock has been behind true time.
     pub max_wall_clock_lag_ms: u64,
     /// The stops of monotonic clocks so far.
-    pub clock_stops: ClockStops,
+    clock_stops: ClockStops,
 }
 
 impl Injector {
@@ -125,6 +125,17 @@ impl Injector {
             cut_links: Vec::new(),
             max_wall_clock_lag_ms: 0,
             clock_stops: ClockStops::default(),
+        }
+    }
+
+    /// Returns by how much, and until when, stopped clocks may delay an expiry. After a stop, a server that compares only
+    /// two clocks cannot tell which one has jumped, and counts TTLs from the later.
+    pub fn compute_expiry_delay(&self) -> (Time, Time) {
+        match self.clock_stops {
+            ClockStops { max_duration: 1.., .. } if self.wall_clock_jump_end > 0 => {
+                (self.clock_stops.max_duration + 3_600 * SECOND, Time::MAX)
+            }
+            ClockStops { max_duration, end_time } => (max_duration, end_time + SECOND),
         }
     }
 

@@ -18,8 +18,8 @@ use crate::plan::Plan;
 use crate::report::{RunReport, Violation, ViolationKind};
 use crate::trace::{Recorder, Recording};
 
-/// The wall time after which a run counts as hung.
-const RUN_TIMEOUT: Duration = Duration::from_secs(120);
+/// The wall time after which a run counts as hung. The check of a rare history takes a minute of one core.
+const RUN_TIMEOUT: Duration = Duration::from_secs(600);
 const BENCHMARK_TIMEOUT: Duration = Duration::from_secs(4 * 3_600);
 
 /// One run for a worker.
