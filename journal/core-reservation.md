@@ -46,3 +46,19 @@ The suspects were the timing of each request, client isolation and probes. The h
 | The first access to the replica of each message in a frame | 5%, against 3.5% at e7d3e26 | They are prefetched for 16 messages at a time |
 
 Neither was timed alone. A profile at a rate that the servers sustain does not show the first, which is why it was missed.
+
+## The final runs
+
+`peak.json` at 850,000 ops/s held 5 ms in only six of ten runs; [the manual](../docs/performance.md#cached-data) lists them. Three runs of e7d3e26 between them had
+1.1 / 3.3, 1.1 / 3.6 and 1.2 / 4.1, with no option. On this machine the release is therefore at least as good, although it had 5.7 to 6.4 ms on the one of
+`earlier-performance.md`. The cause was not traced. One lead: the release made 11 to 13 role swaps in each run and this build 5, and the run with 13 ms made none, so the
+hottest loop may keep more load.
+
+On `peak-10x.json` at 200,000 ops/s, one run of e7d3e26 completed 85,000 ops/s and failed requests.
+
+Three servers on three cores completed 815,000 and 700,000 ops/s with at most 20,000 unfinished requests. The cluster of e7d3e26 did not start within 50 s in
+that setup, twice, for an unknown reason, so these figures have no comparison.
+
+**Too few cores.** With three busy servers on five cores, two reserved a core, and the third shared the rest with all workers. On an 8-core virtual machine, 6 of 21 runs
+then had a read p99 of 21 to 686 ms. Now no loop keeps a core while a busy one finds none. That followed the final runs, and was not timed. The idle machine did not
+reproduce the problem: in four runs of 9 s each, write p99 was 5.2, 3.1, 3.2 and 2.7 ms with partial reservation, and 9.8, 2.5, 3.3 and 2.5 without any. So the cause is not proven.
