@@ -76,3 +76,9 @@ from writing the test:
   operator if it and the other lost voters are a majority (`damaged_majority_elects_nobody`).
 - The flag was cleared by the comparison, while the log was still short. It is now cleared when the log has caught up.
 - The cleared flag became durable only with the next checkpoint. That was harmless while nobody else read it. It is now a log record.
+
+## A repair that was not durable yet
+
+A manager with a damaged log counted as voting once it had caught up, a few milliseconds before the record that clears the damage was synced. Seed 300085100 emptied a second manager
+and cut the first one's power in that window, which left one witness of three and needed `admin recover --managers`. An operator who waits for `follower` could have done the same. A manager now
+reports that state only when the record is durable.

@@ -43,6 +43,7 @@ const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 /// A record that is not durable yet.
 struct PendingWrite {
     batch: BatchNumber,
+    is_damaged: bool,
     term: u64,
     last_entry: LogPoint,
     created_at: Instant,
@@ -58,6 +59,8 @@ pub struct Consensus {
     /// Messages that wait until their batch is synced.
     held_messages: VecDeque<(BatchNumber, Message)>,
     durable_term: u64,
+    /// A restart would still find the log damaged.
+    is_durable_log_damaged: bool,
     peers: Peers,
     verification: Verification,
     /// Absent before the first turn.
@@ -85,6 +88,7 @@ impl Consensus {
         };
         Ok(Self {
             durable_term: image.hard_state.term,
+            is_durable_log_damaged: image.is_damaged,
             raft: Raft::new(image, get_tick(&settings), Random::new(random.draw_u64())),
             settings,
             random,
@@ -121,7 +125,9 @@ impl Consensus {
 
     /// Returns whether this manager's promotion is committed, and its log is known to be recent enough.
     pub fn is_voting(&self) -> bool {
-        is_voter(&self.get_state().managers, self.get_id()) && self.has_caught_up()
+        is_voter(&self.get_state().managers, self.get_id())
+            && self.has_caught_up()
+            && !self.is_durable_log_damaged
     }
 
     /// Returns the index of the last applied entry.
@@ -209,7 +215,7 @@ impl Consensus {
         effects: &mut Effects,
     ) -> Result<(), String> {
         while let Some(write) = self.pending_writes.pop_front_if(|write| self.log.is_synced(write.batch)) {
-            self.durable_term = write.term;
+            (self.durable_term, self.is_durable_log_damaged) = (write.term, write.is_damaged);
             self.raft.record_sync(write.last_entry);
         }
         self.raft.send_new_entries(now);
@@ -217,6 +223,7 @@ impl Consensus {
             self.log.append_record(&record);
             self.pending_writes.push_back(PendingWrite {
                 batch: self.log.get_last_batch(),
+                is_damaged: self.raft.log.is_damaged(),
                 term: self.raft.get_term(),
                 last_entry: self.get_last_entry(),
                 created_at: now,
