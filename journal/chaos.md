@@ -75,3 +75,8 @@ has its own results, and describes the faults of the second run.
 |---|---|---|---|---|---|
 | `rushkv chaos --duration 1800 --seed 1808` | db8faaf | 698 | 6,523,057 | 4.3 s | 0 |
 | `rushkv chaos --address`, on ten separate machines with power losses and network splits | be0d78e | 21 | 374,655 | **12.0 s** | 1: [that outage](failure-detection.md) |
+
+## With reads at backups
+
+`rushkv chaos --duration 1800 --seed 20270108` at 4691321, on a machine with a load average of 40 to 115 and with data in memory-backed files: 666 faults, 6,685,116 checked requests,
+a longest outage of 4.9 s, and no violation.

@@ -49,7 +49,8 @@ made every one of those failovers the free first one. Failovers are now counted 
 **Disks that stall together.** The preload of `peak-10x.json` on six servers with one device counted 11,870 to 33,000 partition evictions (e7d3e26: 133 to 1,073),
 and none under the load that followed. 0.46% of its log writes took over 20 ms, on all servers at once, and the last to finish was evicted or handed over.
 The timeouts of the network already followed the median link, but those of disks did not. They now follow the median peak, and a server reports the age of
-its pending write, so that the first stall counts too.
+its pending write, so that the first stall counts too. Later runs counted 500 to 950 evictions, and one had 339 failovers. They also had a new compaction and new
+timeouts for peers, so the share of this change is unknown.
 
 **Idle pairs.** Pairwise beacons grow with the number of peers, so an idle pair now exchanges nothing. The manager already gets a
 heartbeat from every server, and names the silent ones in its replies. The failover of an idle primary takes 150 to 550 ms, or

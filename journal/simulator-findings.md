@@ -296,3 +296,7 @@ suspended for another second, and then dropped its leases. The oracle now reads 
 In seed 300021313, a store whose history a recovery with data loss had abandoned became a log replica. All other copies were then lost, and a second such recovery
 used its outdated data, as documented. The oracle had counted the store as part of the new history since its log started, and compared it with the wrong
 reference. It now remembers the history of a log replica's engine.
+
+## 100,000 seeds with reads at backups
+
+Seeds 300,000,000 to 300,099,999 at 4691321 had three failures: the oracle's error above, a [repair that was not durable yet](manager-old-disks.md), and one [missed deadline](failure-detection.md), which is open.
