@@ -48,8 +48,32 @@ therefore only an option. It was tested, but not timed.
 
 ## Measurements
 
-`docs/backup-reads.md` has the main figures. No quiet machine was available: the load average was 35 to 160 on 32 cores, and ten servers and three managers
-shared nine. A control of 2 s without a fault had 0 and 52 requests over 5 ms. A trial also contains the server's return and the role swaps after it. In one trace,
+`docs/backup-reads.md` has the figures from an idle machine. There, failing over sooner (`--lease-period 20 --min-eviction-timeout 12`, `--no-hedging`) compared as follows, with
+data that fits in memory:
+
+| | Defaults | Sooner |
+|---|---|---|
+| A freeze: longest read of an unwritten key, ms | 5.9-8.6 | 21-27 |
+| A freeze: longest write, ms | 48-51 | 29-33 |
+| A freeze: requests over 5 ms | 273-787 | 307-517 |
+| Rotating pauses: read p99.9, ms | 3.3-6.4 | 21-23 |
+| Rotating pauses: requests over 5 ms | 1,552-2,501 | 2,737-3,146 |
+
+Hedging wins for reads, and shorter timeouts for writes. Those would also cause more false failovers, so the defaults stay. The combination was not measured.
+
+The rest of this section is from a busy machine, at 40,000 ops/s: the load average was 35 to 160 on 32 cores, and ten servers and three managers shared nine.
+
+| Figure | Target | Runs | Now | Before | 0.1.1 | Result |
+|---|---|---|---|---|---|---|
+| A primary freezes: longest read of an unwritten key | 15 | 4 | 10-25 | 57-60 | 204-215 | **Missed** in three |
+| The same: requests over 5 ms | A sixth of 0.1.1 | 4 | 429-972 | 711-2,069 | 859-1,457 | **Missed** |
+| The same, simulated (`frozen-primary`, small) | | 1 | 158 | 379 | 1,381 | Met |
+| One server of ten pauses every second: read p99, p99.9 | 5, 15 | 2 | 2.6-3.4, 7.6-8.8 | 1.9-2.5, 4.8-48 | | Met |
+| Another one each second | | 2 | 5.2-6.0, 19-20 | 4.3-11, 50-75 | | **Missed** |
+| One key with 1,000 writes/s, without sharing: million reads/s | 2.5 times the primary | 3 | 2.9-3.2 | 1.4-1.8 without spreading | | **Missed**: 1.6-2.1 times |
+| The same with sharing among six client threads | | 3 | All 8 offered, at a p99 of 0.5-0.8 | | | Met |
+
+A control of 2 s without a fault had 0 and 52 requests over 5 ms. A trial also contains the server's return and the role swaps after it. In one trace,
 about 260 slow requests fell within the failover, and over 500 within the return. Hedging cannot shorten writes, which are 118 of the simulator's remaining 158.
 
 Hedging against failing over sooner (`--lease-period 20 --min-eviction-timeout 12`, `--no-hedging`), with `--memory 128MiB` so that the data exceeds the object cache, but
@@ -62,7 +86,7 @@ not the page cache. Two runs each:
 | A freeze: requests over 5 ms | 690, 776 | 1,303, 633 |
 | Rotating pauses: read p99 / p99.9, ms | 21 / 69, 7.8 / 25 | 21 / 51, 12 / 47 |
 
-The noise exceeds the differences, so this decides nothing, and the timeouts stay.
+The noise exceeds the differences, so this decides nothing.
 
 ## False failovers
 
@@ -70,3 +94,6 @@ Without any fault, at 400,000 ops/s on six servers and eight cores, 5 of 9 runs 
 failure detector. The victim's log showed turns of 20-36 ms instead. Five event loops had each reserved a core, and the sixth shared three with the workers of all servers. Its first pause caused
 hedges, and the cache builds of five backups then ran on exactly its cores. With `--no-loop-cpu`, 0 of 6 runs had a failover. With the rule that no loop keeps a core while a busy one
 finds none, 0 of 10 had, against 4 of 10 without it, alternating. Two of the former still had evictions.
+
+That is not the only cause. On the idle machine at 850,000 ops/s, with that rule, 1 of 3 default runs had 780 failovers and 1,183 evictions, and 0 of 3 without hedging, spreading and
+sharing. Its p99 was normal and it had 435 retries, so they probably fell in the warm-up. No log was kept.

@@ -40,3 +40,6 @@ Three servers, one key, 1,000 writes/s, three alternating runs on a busy machine
 3.24 with spreading. That is 1.6 to 2.1 times, against a target of 2.5. The generator lagged by 120-210 ms in the latter runs, so it may have been a limit too. A backup
 parks each read and parses it again after the confirmation, and answered about half as many as the primary. Confirming a connection's unparsed input instead was not tried.
 With sharing, the same cluster answered all 8 million offered reads per second with 1.2 cores.
+
+On an idle machine, with 12 client threads: 1.30, 1.52 and 1.28 alone at 2.8 offered; 3.14, 2.95 and 2.32 at 4 offered; 3.13, 3.09 and 2.74 at 6 offered. That is 1.8 to 2.4 times, round by round.
+All these runs were overloaded and shed calls, and the primary alone has answered more at lower overloads, so the ratio at a p99 of 5 ms may be lower.
