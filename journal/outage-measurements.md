@@ -136,3 +136,7 @@ this time. The creation of that cluster caused 145 failovers with A and 3 with t
 | Rolling restart: worst read, write | 14, 22 | 8, 22 | 8, 22 |
 
 Later trials of a run are slower with both builds. We did not find out why; the data and its compactions grow meanwhile. The third run's cores waited 30 s for the host.
+
+**Thirty minutes at 850,000 ops/s** (d24ef09, one run). The servers had nine cores to themselves, but the host's load average was 40 to 60, the generator shared its cores, and tests
+used the same disk. There were 2,932 failovers and 11,819 evictions of partitions, 4.8 million of 1.53 billion requests were shed, and the p99 was 1.5 s. No log was kept, so the share of the
+other work is unknown. One of three short runs on an idle host had 780 failovers too (hedging.md).
