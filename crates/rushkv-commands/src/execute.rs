@@ -1,6 +1,7 @@
 //! The execution of requests: single commands and transactions, with or without an exactly-once envelope.
 
 mod batch;
+mod clear;
 
 use rushkv_resp::limits::LimitError;
 use rushkv_resp::native::{Batch, Envelope};
@@ -8,6 +9,7 @@ use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Random, Version, WallTime};
 
 pub use self::batch::is_transaction_delimiter;
+pub use self::clear::{ClearAdmission, admit_clear};
 use crate::collection::encode_member_element;
 use crate::command::Command;
 use crate::context::{Context, Environment, check_output_size};

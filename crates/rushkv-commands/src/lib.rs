@@ -35,8 +35,8 @@ pub use command::{Command, resolve_command};
 pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
 pub use error::{CommandError, SYNTAX_ERROR};
 pub use execute::{
-    Outcome, Request, RequestBody, RequestOptions, Watch, execute_keyless_command, execute_request,
-    is_transaction_delimiter,
+    ClearAdmission, Outcome, Request, RequestBody, RequestOptions, Watch, admit_clear,
+    execute_keyless_command, execute_request, is_transaction_delimiter,
 };
 pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
 pub use glob::match_glob;

@@ -1,5 +1,15 @@
 //! Inline commands: one line of words, with the quoting rules of `valkey-cli`.
 
+/// The error, without its `ERR` prefix, after which a connection that has sent an HTTP request is closed.
+pub const HTTP_ERROR: &str = "Protocol error: HTTP is not supported";
+
+/// Returns whether `arguments` are a line of an HTTP header. A web page can make a browser send commands in the body.
+pub fn is_http_line(arguments: &[&[u8]]) -> bool {
+    arguments
+        .first()
+        .is_some_and(|word| word.eq_ignore_ascii_case(b"post") || word.eq_ignore_ascii_case(b"host:"))
+}
+
 /// Splits `line` into words. Returns `None` if a quote is not closed, or is not followed by white space.
 pub(crate) fn split_words(line: &[u8]) -> Option<Vec<Vec<u8>>> {
     let mut words = Vec::new();

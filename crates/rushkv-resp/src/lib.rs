@@ -13,6 +13,7 @@ mod reply;
 mod request;
 mod writer;
 
+pub use inline::{HTTP_ERROR, is_http_line};
 pub use number::{DoubleText, format_double, parse_integer};
 pub use reply::{Reply, ReplyFramer, parse_reply};
 pub use request::{

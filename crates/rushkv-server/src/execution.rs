@@ -243,7 +243,7 @@ impl Server {
                 self.execute_body(host, request, request.get_body(&watches), sees_pending, &mut reply)
             }
             Operation::CountKeys => self.count_keys(host, header, &mut reply),
-            Operation::Clear => self.clear_partition(request),
+            Operation::Clear => self.clear_partition(host, request, &mut reply),
             Operation::ScanKeys(cursor) => Some(self.start_key_scan(host, request, cursor)),
             Operation::GetCommitVersion => self.send_commit_version(host, header),
             Operation::OpenExport(min_version) => {
@@ -428,23 +428,34 @@ impl Server {
         None
     }
 
-    fn clear_partition(&mut self, request @ Request { header, .. }: &Request<'_>) -> Option<Wait> {
+    fn clear_partition(
+        &mut self,
+        host: &mut dyn Host,
+        request @ Request { header, .. }: &Request<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
         let partition = header.partition;
         let call = Call {
             next_version: self.get_next_version(partition),
             ticket: header.ticket,
             ..self.create_call(partition)
         };
-        match self.store.clear_partition(call) {
+        let commit_dependency = match self.store.clear_partition(call, header.envelope, reply) {
             Outcome::Write(payload) => {
                 let entry = self.replicator.append_entry(partition, payload);
-                self.await_commit(request, Dependency::OwnEntry(entry), entry.version, b"+OK\r\n");
-                None
+                self.await_commit(request, Dependency::OwnEntry(entry), entry.version, reply);
+                return None;
             }
-            Outcome::Waiting(ticket) => Some(Wait::Load(ticket)),
-            Outcome::WriteRefused => Some(Wait::WriteCapacity(partition)),
-            outcome => unreachable!("clearing a partition yielded {outcome:?}"),
+            Outcome::Read => None,
+            Outcome::WaitForCommit(version) => Some(version),
+            Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
+            Outcome::WriteRefused => return Some(Wait::WriteCapacity(partition)),
+            Outcome::LongRequestRefused => unreachable!("clearing a partition is no long request"),
+        };
+        if !self.confirm_read(host, header) {
+            return Some(Wait::Confirmation(partition));
         }
+        self.deliver_read(host, request, commit_dependency, reply)
     }
 
     fn start_key_scan(&mut self, host: &mut dyn Host, request: &Request<'_>, cursor: u64) -> Wait {

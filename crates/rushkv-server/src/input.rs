@@ -185,17 +185,8 @@ impl Server {
                 let result = match resolve_command(&arguments) {
                     Ok(command) if self.raise_barrier(caller, command) => return Break(Stop::Blocked),
                     Ok(command) => self.execute_command(host, caller, command, &frame),
-                    // A web page can make a browser send commands in the body of an HTTP request.
-                    Err(_)
-                        if [&b"post"[..], b"host:"]
-                            .iter()
-                            .any(|word| arguments[0].eq_ignore_ascii_case(word)) =>
-                    {
-                        return self.fail_connection(
-                            host,
-                            caller.id,
-                            "Protocol error: HTTP is not supported",
-                        );
+                    Err(_) if rushkv_resp::is_http_line(&arguments) => {
+                        return self.fail_connection(host, caller.id, rushkv_resp::HTTP_ERROR);
                     }
                     Err(error) => Err(error),
                 };
@@ -314,7 +305,7 @@ impl Server {
             _ if call.is_transaction => Operation::Transaction(call.watch_version.unwrap_or(Version::MAX)),
             (_, Some(batch)) => Operation::Batch(batch),
             ([command], _) if command.spec.name == "rkv.partition" => {
-                return self.submit_partition_command(host, origin, command.arguments);
+                return self.submit_partition_command(host, origin, call.envelope, command.arguments);
             }
             ([_], _) => Operation::Command,
             _ => {

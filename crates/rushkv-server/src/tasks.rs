@@ -380,11 +380,12 @@ impl Server {
         reply
     }
 
-    /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | VERSION | SCAN cursor [options])`.
+    /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | VERSION | SCAN cursor [options])`. Only `FLUSHALL` uses `envelope`.
     pub(crate) fn submit_partition_command(
         &mut self,
         host: &mut dyn Host,
         origin: Origin,
+        envelope: Option<rushkv_resp::native::Envelope>,
         arguments: &[&[u8]],
     ) -> CommandResult {
         let partition = self.parse_partition(arguments[1])?;
@@ -411,7 +412,9 @@ impl Server {
         };
         let mut frame = Vec::new();
         encode_request(&mut frame, command.arguments);
-        self.submit_operation(host, partition, Submission::new(origin, operation, &frame, &[command]));
+        let (commands, envelope) = (&[command], envelope.filter(|_| operation == Operation::Clear));
+        let submission = Submission { envelope, ..Submission::new(origin, operation, &frame, commands) };
+        self.submit_operation(host, partition, submission);
         Ok(())
     }
 

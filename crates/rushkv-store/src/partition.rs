@@ -256,10 +256,13 @@ impl Partition {
     }
 
     /// Adds a pending write that deletes all user keys.
-    pub fn stage_clear(&mut self, version: Version, time: WallTime) {
+    /// `mutations` may change only hidden keys.
+    pub fn stage_clear(&mut self, version: Version, time: WallTime, mutations: &MutationBuffer) {
         let time = self.pending_state.time.max(time);
         let state = PartitionState { time, key_count: 0, expiring_key_count: 0, ..self.pending_state };
-        let payload = Payload { state, clears_partition: true, mutations: &[] }.encode_payload();
+        let state = PreparedWrite::new(&self.cache, state, mutations).state;
+        let payload =
+            Payload { state, clears_partition: true, mutations: mutations.as_bytes() }.encode_payload();
         self.stage_exclusive_write(version, PreparedWrite { payload, state, is_large: false });
     }
 

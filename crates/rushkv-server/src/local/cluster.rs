@@ -115,7 +115,7 @@ pub(super) fn run_verify(server: &mut Server, call: &mut Invocation<'_>) -> Comm
 }
 
 pub(super) fn run_partition_command(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    server.submit_partition_command(call.host, Origin::new_ordered(call.connection), call.arguments)
+    server.submit_partition_command(call.host, Origin::new_ordered(call.connection), None, call.arguments)
 }
 
 impl Server {

@@ -1,6 +1,7 @@
 //! The facade that the server uses.
 
 mod backup;
+mod clearing;
 mod fragmenting;
 mod jobs;
 mod maintenance;
@@ -193,17 +194,6 @@ impl Store {
     /// the original write if an enveloped request was repeated, or else 0.
     pub fn get_reply_version(&self) -> Version {
         self.reply_version
-    }
-
-    /// Deletes all user keys of a partition with one write. The caller supplies the reply.
-    pub fn clear_partition(&mut self, call: Call) -> Outcome<'_> {
-        let partition = get_partition(&self.partitions, call.partition);
-        if !partition.is_writable() {
-            return Outcome::Waiting(self.block_request(call));
-        }
-        let Some(version) = call.next_version else { return Outcome::WriteRefused };
-        self.update_partition(call.partition, |partition, _| partition.stage_clear(version, call.wall_time));
-        Outcome::Write(get_partition(&self.partitions, call.partition).get_last_payload())
     }
 
     /// Deletes the keys that [`StoreEvent::KeysExpired`] announced, unless they have been written meanwhile.

@@ -159,7 +159,9 @@ fn uncommitted_entries_touch_their_keys_and_a_flush_or_a_fragment_touches_all() 
     let mut primary = open_primary(settings, &["HSET h x 1", &format!("SET large {}", "x".repeat(100))]);
     assert!(is_continued_payload(&primary.log[1]));
     let call = primary.build_call(None);
-    let Outcome::Write(flush) = primary.store.clear_partition(call) else { panic!("the flush waits") };
+    let Outcome::Write(flush) = primary.store.clear_partition(call, None, &mut Vec::new()) else {
+        panic!("the flush waits")
+    };
     let (flush, log) = (flush.to_vec(), &primary.log);
     let compute_time = |read, entries: &[&Vec<u8>]| {
         with_request(read, |request| compute_untouched_time(request, entries.iter().map(|entry| &entry[..])))

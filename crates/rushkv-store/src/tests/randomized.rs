@@ -359,7 +359,7 @@ impl Simulation {
 
     fn clear_partition(&mut self) {
         let call = self.harness.build_call(None);
-        match self.harness.store.clear_partition(call) {
+        match self.harness.store.clear_partition(call, None, &mut Vec::new()) {
             Outcome::Write(payload) => {
                 let payload = payload.to_vec();
                 self.append_payload(payload);

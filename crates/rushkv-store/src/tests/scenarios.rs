@@ -182,7 +182,11 @@ fn a_write_that_waited_for_a_load_precedes_later_blocked_writes() {
     harness.run_command("SET a 1");
     restart_cold(&mut harness);
     let earlier_ticket = attempt_command(&mut harness, "INCR a", None);
-    let Outcome::Write(payload) = harness.store.clear_partition(harness.build_call(None)) else { panic!() };
+    let Outcome::Write(payload) =
+        harness.store.clear_partition(harness.build_call(None), None, &mut Vec::new())
+    else {
+        panic!()
+    };
     harness.log.push(payload.to_vec());
     let later_ticket = attempt_command(&mut harness, "INCR b", None);
     assert_eq!(harness.run_turn(), [StoreEvent::Ready(earlier_ticket)]);

@@ -89,7 +89,9 @@ impl<'a> Keyspace<'a> {
             &[&[b"RKV.PARTITION", partition.to_string().as_bytes()], arguments].concat(),
         );
         let slot = get_slot_range(partition, self.partition_count).start;
-        fetch_reply(self.client, Request { slot, commands: &commands, ..Request::default() })
+        // Without an envelope, a delayed attempt would delete keys that were written after the reply.
+        let is_write = arguments[0] == b"FLUSHALL";
+        fetch_reply(self.client, Request { slot, is_write, commands: &commands, ..Request::default() })
     }
 
     async fn call_all_partitions(&self, name: &[u8]) -> Vec<CommandResult<Reply<'static>>> {

@@ -8,7 +8,10 @@ use std::rc::Rc;
 
 use rushkv_client::{Client, ReplyAllowance, Request};
 use rushkv_commands::{Command, CommandError, execute_keyless_command, resolve_command};
-use rushkv_resp::{Arguments, Protocol, ReplyWriter, append_arguments, encode_request, split_arguments};
+use rushkv_resp::{
+    Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, encode_request, is_http_line,
+    split_arguments,
+};
 use rushkv_types::{Version, WallTime};
 
 use super::backends::Backends;
@@ -93,6 +96,10 @@ impl Session {
                 Some(frame) => return self.dispatch_request(&frame),
                 None => self.start_command(command, frame),
             },
+            Err(_) if is_http_line(&arguments) => {
+                self.is_closing = true;
+                Err(format!("ERR {HTTP_ERROR}").into())
+            }
             Err(error) => Err(error),
         };
         match result {
@@ -144,6 +151,9 @@ impl Session {
     /// Adds a command to the pipeline, or writes its reply.
     fn start_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
         if command.spec.is_executable() && self.is_authenticated() && !self.is_queueing {
+            if command.spec.name == "unwatch" {
+                self.transaction = SplitRequest::default();
+            }
             return self.start_executable_command(command, frame);
         }
         match command.spec.name {
@@ -151,7 +161,6 @@ impl Session {
             _ if !self.is_authenticated() => return Err("NOAUTH Authentication required.".into()),
             _ if self.is_queueing => return self.continue_transaction(command),
             "multi" => self.is_queueing = true,
-            "unwatch" => self.transaction = SplitRequest::default(),
             "exec" => return Err("ERR EXEC without MULTI".into()),
             "discard" => return Err("ERR DISCARD without MULTI".into()),
             _ => return self.execute_local_command(command),

@@ -3,6 +3,7 @@
 mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
+mod flush;
 mod pipelines;
 mod resources;
 mod support;
@@ -124,6 +125,33 @@ fn watch_detects_a_key_that_is_created_and_deleted() {
     client.assert_replies(&[("WATCH {u}:lock", "OK")]);
     other_client.assert_replies(&[("SET {u}:other 2", "OK"), ("DEL {u}:other", "1")]);
     client.assert_replies(&acquire_lock("[OK]"));
+}
+
+#[test]
+fn unwatch_ends_the_watches_of_a_connection() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    client.assert_replies(&[("WATCH a", "OK"), ("UNWATCH", "OK"), ("SET a 1", "OK")]);
+    client.assert_replies(&[("MULTI", "OK"), ("INCR a", "QUEUED"), ("EXEC", "[2]")]);
+    client.assert_replies(&[("WATCH a", "OK"), ("UNWATCH", "OK")]);
+    client.assert_replies(&[("MULTI", "OK"), ("INCR b", "QUEUED"), ("EXEC", "[1]")]);
+    // Inside a transaction, it runs after the watches have been checked.
+    client.assert_replies(&[("WATCH a", "OK"), ("SET a 3", "OK")]);
+    client.assert_replies(&[("MULTI", "OK"), ("UNWATCH", "QUEUED"), ("INCR a", "QUEUED"), ("EXEC", "nil")]);
+}
+
+#[test]
+fn body_of_an_http_request_is_not_executed() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    for header in ["POST / HTTP/1.1\r\n", "PUT / HTTP/1.1\r\nHost: localhost\r\n"] {
+        let mut client = proxy.connect();
+        client.stream.write_all(format!("{header}\r\nSET a 1\r\nQUIT\r\n").as_bytes()).unwrap();
+        let last_reply = std::iter::from_fn(|| client.read_reply()).last();
+        assert_eq!(last_reply.as_deref(), Some("-ERR Protocol error: HTTP is not supported"));
+    }
+    proxy.connect().assert_replies(&[("GET a", "nil")]);
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! A proxy process.
 
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
-use crate::common::{Cluster, PlainClient};
+use crate::common::{BINARY, Cluster, PlainClient};
 
 /// A running proxy. Dropping it ends the process.
 pub struct Proxy {
@@ -13,9 +13,16 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn start(cluster: &Cluster, arguments: &[&str]) -> Self {
-        let mut command = cluster.create_tool_command("proxy");
-        let mut child =
-            command.args(["--listen", "127.0.0.1:0"]).args(arguments).stdout(Stdio::piped()).spawn().unwrap();
+        Self::spawn_process(cluster.create_tool_command("proxy").args(arguments))
+    }
+
+    /// Starts a proxy that knows only the server at `address`.
+    pub fn start_at(address: &str) -> Self {
+        Self::spawn_process(Command::new(BINARY).args(["proxy", "--address", address]))
+    }
+
+    fn spawn_process(command: &mut Command) -> Self {
+        let mut child = command.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let address =
