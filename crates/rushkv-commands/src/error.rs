@@ -99,6 +99,8 @@ pub(crate) fn quote_argument(argument: &[u8]) -> Cow<'_, str> {
     String::from_utf8_lossy(&argument[..length])
 }
 
+/// The reply to a request in which a command has panicked.
+pub const PANIC_ERROR: &str = "ERR internal error, see the server's log; the request was not applied";
 /// The reply to a command with an invalid combination of arguments.
 pub const SYNTAX_ERROR: &str = "ERR syntax error";
 pub(crate) const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";

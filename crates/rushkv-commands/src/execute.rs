@@ -12,8 +12,9 @@ pub use self::batch::is_transaction_delimiter;
 pub use self::clear::{ClearAdmission, admit_clear};
 use crate::collection::encode_member_element;
 use crate::command::Command;
+use crate::containment::contain_panic;
 use crate::context::{Context, Environment, check_output_size};
-use crate::error::{CommandError, Failure, Result};
+use crate::error::{CommandError, Failure, PANIC_ERROR, Result};
 use crate::handlers::blocking::BlockingMode;
 use crate::mutation::MutationBuffer;
 use crate::once::{Admission, SessionSlot};
@@ -248,16 +249,17 @@ impl<'a> Execution<'a> {
 
     #[inline]
     fn run_body(&mut self, body: RequestBody<'_>) -> std::result::Result<(), Miss> {
-        let result = match body {
+        let result = contain_panic(|| match body {
             RequestBody::Command(command) => self.run_command(command),
             RequestBody::Transaction { commands, watches } => self.run_transaction(commands, watches),
             RequestBody::Batch(commands, batch) => self.run_batch(commands, batch),
-        };
+        });
         match result {
-            Ok(()) => {}
-            Err(Abort::Oversized(error)) => self.refuse_request(error),
-            Err(Abort::Blocked) => self.discard_output(),
-            Err(Abort::Miss) => {
+            None => self.refuse_request(PANIC_ERROR),
+            Some(Ok(())) => {}
+            Some(Err(Abort::Oversized(error))) => self.refuse_request(error),
+            Some(Err(Abort::Blocked)) => self.discard_output(),
+            Some(Err(Abort::Miss)) => {
                 self.refuse_request(self.overlay.get_base().check_load_limit().err().ok_or(Miss)?)
             }
         }
@@ -395,9 +397,9 @@ impl<'a> Execution<'a> {
     }
 
     #[cold]
-    fn refuse_request(&mut self, error: LimitError) {
+    fn refuse_request(&mut self, error: impl Into<CommandError>) {
         self.discard_output();
-        self.reply.write_error(CommandError::from(error));
+        self.reply.write_error(error.into());
     }
 
     fn discard_output(&mut self) {

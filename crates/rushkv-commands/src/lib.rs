@@ -11,6 +11,7 @@
 mod arguments;
 mod collection;
 mod command;
+mod containment;
 mod context;
 mod decimal;
 mod error;
@@ -32,8 +33,9 @@ mod table;
 mod view;
 
 pub use command::{Command, resolve_command};
+pub use containment::install_panic_hook;
 pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
-pub use error::{CommandError, SYNTAX_ERROR};
+pub use error::{CommandError, PANIC_ERROR, SYNTAX_ERROR};
 pub use execute::{
     ClearAdmission, Outcome, Request, RequestBody, RequestOptions, Watch, admit_clear,
     execute_keyless_command, execute_request, is_transaction_delimiter,

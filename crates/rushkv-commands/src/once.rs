@@ -22,7 +22,7 @@ use crate::command::{Command, resolve_command};
 use crate::context::Context;
 use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, quote_argument};
 use crate::mutation::{Change, MutationBuffer, read_bytes, write_bytes};
-use crate::scripting::NO_SCRIPT_ERROR;
+use crate::scripting::{NO_SCRIPT_ERROR, convert_result_to_resp2};
 use crate::view::{Header, Key, Miss, ObjectType, View};
 
 /// How long `RKV.ONCE` remembers a request id, in milliseconds.
@@ -126,8 +126,7 @@ impl SessionSlot {
     }
 }
 
-/// A retry may arrive on a connection with the other protocol version, and one encoding of a reply does not
-/// determine the other. So the first attempt runs the command once for each, and stores both replies.
+/// A retry may arrive on a connection with the other protocol version, so the record has the reply in both.
 pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     check_limit("request id", arguments[2].len(), MAX_KEY_BYTES)?;
     let mut name = vec![b'r'];
@@ -148,10 +147,7 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
         return write_stored_reply(context, replies);
     }
 
-    let mutation_offset = context.mutations.mark_offset();
-    let resp2_reply = capture_reply(context, command, Protocol::Resp2)?;
-    context.mutations.truncate(mutation_offset);
-    let resp3_reply = capture_reply(context, command, Protocol::Resp3)?;
+    let (resp2_reply, resp3_reply) = capture_replies(context, command)?;
     let mut value = [&[DIGEST_MARKER][..], &digest].concat();
     let replies_offset = value.len();
     write_bytes(&mut value, &resp2_reply);
@@ -167,6 +163,20 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
 fn compute_digest(command: Command<'_>) -> u64 {
     let parts = [command.spec.name.as_bytes()].into_iter().chain(command.arguments[1..].iter().copied());
     parts.fold(0, |digest, part| xxh3_64_with_seed(part, digest))
+}
+
+/// Runs `command`, and returns its reply in RESP2 and in RESP3.
+///
+/// Whether a script reaches a limit depends on the state of the interpreter, so it must run only once. Any other
+/// command is a function of the view, and runs once per protocol, because one reply does not determine the other.
+fn capture_replies(context: &mut Context<'_>, command: Command<'_>) -> Result<(Vec<u8>, Vec<u8>)> {
+    let mutation_offset = context.mutations.mark_offset();
+    let resp3_reply = capture_reply(context, command, Protocol::Resp3)?;
+    if command.get_script_command().is_some() {
+        return Ok((convert_result_to_resp2(&resp3_reply), resp3_reply));
+    }
+    context.mutations.truncate(mutation_offset);
+    Ok((capture_reply(context, command, Protocol::Resp2)?, resp3_reply))
 }
 
 /// Runs `command`, and returns its reply, which may be an error.

@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 
-use crate::limits::MAX_INLINE_BYTES;
 use crate::number::parse_integer;
 use crate::request::{ProtocolError, read_length_line};
 
@@ -117,8 +116,9 @@ fn read_token(input: &[u8]) -> Result<Option<Token<'_>>, ProtocolError> {
             }
         }
         b'+' | b'-' | b':' | b'_' | b',' | b'#' | b'(' => {
-            match memchr::memchr(b'\n', &input[..input.len().min(MAX_INLINE_BYTES)]) {
-                None if input.len() < MAX_INLINE_BYTES => Ok(None),
+            // The error or the status of a script can be as long as any reply.
+            match memchr::memchr(b'\n', input) {
+                None => Ok(None),
                 Some(index) if input[index - 1] == b'\r' => {
                     Ok(Some(Token { text: &input[1..index - 1], encoded_bytes: index + 1, ..token }))
                 }

@@ -74,6 +74,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    rushkv_commands::install_panic_hook();
     let arguments =
         node::config_file::expand_config_file(&Arguments::command(), std::env::args_os().collect());
     match arguments.and_then(|arguments| run_command(Arguments::parse_from(arguments).command)) {

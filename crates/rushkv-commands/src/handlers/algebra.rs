@@ -54,6 +54,21 @@ impl MissCollector {
     }
 }
 
+/// The hash and the name of a member, and its score so far.
+type Candidate<'a> = ((u32, &'a [u8]), f64);
+
+/// Sorts `candidates`, which consist of sorted runs, and aggregates the scores of each member in their order.
+fn merge_candidates(candidates: &mut Vec<Candidate<'_>>, aggregate: Aggregate) {
+    candidates.sort_by_key(|&(member, _)| member);
+    candidates.dedup_by(|later, kept| {
+        let is_duplicate = later.0 == kept.0;
+        if is_duplicate {
+            kept.1 = aggregate(kept.1, later.1);
+        }
+        is_duplicate
+    });
+}
+
 /// Returns the distinct members of the result, in no particular order.
 fn combine_sources<'a>(
     mut sources: Vec<Source<'a>>,
@@ -64,7 +79,7 @@ fn combine_sources<'a>(
         sources.sort_by_key(|source| source.collection.member_count);
     }
     let mut misses = MissCollector::default();
-    let mut candidates = Vec::new();
+    let (mut candidates, mut merged_count) = (Vec::new(), 0);
     let (scanned_sources, probed_sources) =
         sources.split_at(if operation == Operation::Union { sources.len() } else { 1 });
     for source in scanned_sources {
@@ -72,16 +87,14 @@ fn combine_sources<'a>(
             candidates.push(((member.hash, member.name), replace_nan(member.get_score() * source.weight)));
             Ok(())
         }))?;
-    }
-    // Each source is a sorted run, so this is a merge. The probes below then also read their sources in order.
-    candidates.sort_by_key(|&(member, _)| member);
-    candidates.dedup_by(|later, kept| {
-        let is_duplicate = later.0 == kept.0;
-        if is_duplicate {
-            kept.1 = aggregate(kept.1, later.1);
+        // This keeps the memory proportional to the result, however often the sources repeat its members.
+        if candidates.len() > 2 * merged_count {
+            merge_candidates(&mut candidates, aggregate);
+            merged_count = candidates.len();
         }
-        is_duplicate
-    });
+    }
+    // The probes below then read their sources in order.
+    merge_candidates(&mut candidates, aggregate);
     let mut members = Vec::new();
     for ((_, member), mut total) in candidates {
         let mut is_included = true;

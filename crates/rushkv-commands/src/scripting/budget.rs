@@ -26,6 +26,8 @@ pub(super) const BYTES_PER_INSTRUCTION: usize = 16;
 const HEAP_BYTES_PER_INLINE_INSTRUCTION: usize = 128;
 /// The least growth of the heap that starts a collection.
 const MIN_GARBAGE_BYTES: usize = 256 << 10;
+/// An upper bound of the stack that one call of a library function requests: 8,000 values of 16 bytes, and a reserve.
+const MAX_PUSHED_BYTES: usize = 128 << 10;
 
 /// Why a run has been stopped. A script cannot catch that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +52,11 @@ pub(super) struct Usage {
     initial_bytes: usize,
     charged_bytes: usize,
     live_bytes: usize,
+    /// The size of the heap after the last collection between runs.
+    idle_bytes: usize,
+    /// The largest size of the heap at a tick of the run, and the size at which an allocation fails.
+    peak_bytes: usize,
+    limit_bytes: usize,
 }
 
 impl Usage {
@@ -60,6 +67,9 @@ impl Usage {
     }
 
     fn charge_instructions(&mut self, count: u64) -> mlua::Result<()> {
+        if self.cancellation.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)) {
+            return Err(self.stop_run(Stop::Cancellation));
+        }
         self.instruction_count = self.instruction_count.saturating_add(count);
         match self.stop.is_some() || self.instruction_count > self.instruction_limit {
             true => Err(self.stop_run(Stop::Instructions)),
@@ -72,14 +82,18 @@ impl Usage {
         let free_bytes = (self.initial_bytes + MAX_SCRIPT_MEMORY_BYTES).saturating_sub(self.live_bytes);
         self.charged_bytes = lua.used_memory();
         if self.charged_bytes > self.live_bytes + self.live_bytes.min(free_bytes / 2).max(MIN_GARBAGE_BYTES) {
-            let result = lua.gc_collect();
-            // A collection restarts the automatic collector.
-            lua.gc_stop();
-            self.live_bytes = lua.used_memory();
-            self.charged_bytes = self.live_bytes;
-            return result;
+            return self.collect_garbage(lua);
         }
         Ok(())
+    }
+
+    fn collect_garbage(&mut self, lua: &Lua) -> mlua::Result<()> {
+        let result = lua.gc_collect();
+        // A collection restarts the automatic collector.
+        lua.gc_stop();
+        self.live_bytes = lua.used_memory();
+        self.charged_bytes = self.live_bytes;
+        result
     }
 }
 
@@ -95,10 +109,16 @@ impl Budget {
     /// Starts a run with the work that `view` allows.
     pub(super) fn begin_run(&self, lua: &Lua, view: &dyn View) -> mlua::Result<()> {
         let mut usage = self.lock_usage();
-        usage.collect_garbage_if_due(lua)?;
+        // The garbage of earlier runs would raise the memory limit of this one.
+        if lua.used_memory() > usage.idle_bytes + usage.idle_bytes.max(MIN_GARBAGE_BYTES) {
+            usage.collect_garbage(lua)?;
+            usage.idle_bytes = usage.live_bytes;
+        }
         let instruction_limit =
             view.get_remaining_work().saturating_mul(INSTRUCTIONS_PER_WORK_UNIT).min(MAX_SCRIPT_INSTRUCTIONS);
-        let (is_inline, initial_bytes) = (instruction_limit < MAX_SCRIPT_INSTRUCTIONS, usage.charged_bytes);
+        let (is_inline, initial_bytes) = (instruction_limit < MAX_SCRIPT_INSTRUCTIONS, lua.used_memory());
+        let limit_bytes =
+            initial_bytes + MAX_SCRIPT_MEMORY_BYTES.min(instruction_limit as usize * BYTES_PER_INSTRUCTION);
         *usage = Usage {
             instruction_count: 0,
             instruction_limit,
@@ -106,10 +126,20 @@ impl Budget {
             is_inline,
             cancellation: view.get_cancellation(),
             initial_bytes,
+            charged_bytes: initial_bytes,
+            peak_bytes: initial_bytes,
+            limit_bytes,
             ..*usage
         };
-        let max_bytes = MAX_SCRIPT_MEMORY_BYTES.min(instruction_limit as usize * BYTES_PER_INSTRUCTION);
-        lua.set_memory_limit(initial_bytes + max_bytes).map(drop)
+        lua.set_memory_limit(limit_bytes).map(drop)
+    }
+
+    /// Returns whether the memory limit may have kept the stack from growing during this run. The stack is a part of
+    /// the heap, and it grows by its own size or by the values that one call pushes.
+    pub(super) fn may_lack_stack_memory(&self, lua: &Lua) -> bool {
+        let usage = self.lock_usage();
+        let peak_bytes = usage.peak_bytes.max(lua.used_memory());
+        peak_bytes + peak_bytes.max(MAX_PUSHED_BYTES) > usage.limit_bytes
     }
 
     pub(super) fn charge_instructions(&self, count: u64) -> mlua::Result<()> {
@@ -133,9 +163,7 @@ impl Budget {
     /// Charges `instruction_count`, and the allocations since the last tick.
     pub(super) fn handle_tick(&self, lua: &Lua, instruction_count: u64) -> mlua::Result<()> {
         let (mut usage, used_bytes) = (self.lock_usage(), lua.used_memory());
-        if usage.cancellation.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)) {
-            return Err(usage.stop_run(Stop::Cancellation));
-        }
+        usage.peak_bytes = usage.peak_bytes.max(used_bytes);
         let mut extra_count = used_bytes.saturating_sub(usage.charged_bytes) / BYTES_PER_INSTRUCTION;
         if usage.is_inline {
             extra_count += used_bytes.saturating_sub(usage.initial_bytes) / HEAP_BYTES_PER_INLINE_INSTRUCTION;

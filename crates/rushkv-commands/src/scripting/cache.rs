@@ -8,8 +8,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{CommandError, quote_argument};
 
-/// A script of this size compiles in about 5 ms, on the event loop.
+/// Scripts are compiled on the event loop. The time is linear in their size, except for [`JUMP_KEYWORDS`].
 const MAX_SOURCE_BYTES: usize = 256 << 10;
+/// The compiler walks a list of pending jumps for each of these words, so its time is quadratic in their number.
+const JUMP_KEYWORDS: [&[u8]; 4] = [b"and", b"or", b"elseif", b"break"];
+const MAX_JUMP_KEYWORD_COUNT: usize = 4096;
 /// The cache is halved when it exceeds this size. An entry counts as its source and [`ENTRY_OVERHEAD_BYTES`].
 const MAX_CACHE_BYTES: usize = 16 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -33,6 +36,7 @@ pub(super) struct Script {
 impl Script {
     pub(super) fn parse_source(source: &[u8]) -> Result<Self, CommandError> {
         check_limit("script", source.len(), MAX_SOURCE_BYTES)?;
+        check_jump_keyword_count(source)?;
         let (mut shebang_length, mut has_no_writes_flag) = (0, false);
         if source.starts_with(b"#!") {
             shebang_length =
@@ -40,6 +44,18 @@ impl Script {
             has_no_writes_flag = parse_shebang(&source[2..shebang_length])?;
         }
         Ok(Self { digest: compute_digest(source), source: source.into(), shebang_length, has_no_writes_flag })
+    }
+}
+
+/// Words in comments and strings count too.
+fn check_jump_keyword_count(source: &[u8]) -> Result<(), CommandError> {
+    let words = source.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
+    match words.filter(|word| JUMP_KEYWORDS.contains(word)).count() {
+        ..=MAX_JUMP_KEYWORD_COUNT => Ok(()),
+        keyword_count => Err(format!(
+            "ERR script has {keyword_count} of the words 'and', 'or', 'elseif' and 'break', which exceeds the limit of {MAX_JUMP_KEYWORD_COUNT}"
+        )
+        .into()),
     }
 }
 

@@ -13,7 +13,7 @@ use super::budget::{
     MAX_SCRIPT_MEMORY_BYTES, Stop,
 };
 use super::cache::Script;
-use super::conversion::{ResultWriter, append_argument, convert_reply};
+use super::conversion::{ResultWriter, append_argument, convert_reply, convert_strings};
 use super::interpreter::Interpreter;
 use crate::command::{Command, resolve_command};
 use crate::context::Context;
@@ -196,7 +196,9 @@ impl Session<'_> {
         let initial_work = self.view.get_remaining_work();
         self.execution.reply.buffer.clear();
         let result = self.execution.run_next_command(command, self.random.draw_u64());
-        let view_count = (initial_work - self.view.get_remaining_work()) * INSTRUCTIONS_PER_WORK_UNIT;
+        // A command may announce any amount of work, and one unit above the limit already stops the script.
+        let work_units = (initial_work - self.view.get_remaining_work()).min(MAX_SCRIPT_INSTRUCTIONS);
+        let view_count = work_units * INSTRUCTIONS_PER_WORK_UNIT;
         self.view_instruction_count += view_count;
         let value = match result {
             Ok(()) => None,
@@ -205,8 +207,9 @@ impl Session<'_> {
             Err(abort) => {
                 if self.abort.replace(abort).is_none() {
                     let mut usage = self.budget.lock_usage();
-                    let limit = usage.instruction_count
-                        + MIN_SPECULATIVE_INSTRUCTIONS.max(3 * usage.instruction_count);
+                    let extra_count =
+                        MIN_SPECULATIVE_INSTRUCTIONS.max(usage.instruction_count.saturating_mul(3));
+                    let limit = usage.instruction_count.saturating_add(extra_count);
                     usage.instruction_limit = usage.instruction_limit.min(limit);
                 }
                 Some(Value::Boolean(false))
@@ -220,7 +223,7 @@ impl Session<'_> {
             self.budget.handle_tick(lua, 0)?;
         }
         let ReplyWriter { buffer, protocol } = &self.execution.reply;
-        value.map_or_else(|| convert_reply(lua, buffer, *protocol), Ok)
+        value.map_or_else(|| convert_reply(lua, self.budget, buffer, *protocol), Ok)
     }
 }
 
@@ -232,7 +235,7 @@ fn run_function(
     reply: &mut ReplyWriter<'_>,
 ) -> mlua::Result<()> {
     let Interpreter { lua, budget, runner, .. } = interpreter;
-    let [keys, values] = inputs.map(|input| lua.create_sequence_from(input.iter().map(LuaString::wrap)));
+    let [keys, values] = inputs.map(|input| convert_strings(lua, budget, input));
     let (result, error, is_resp3): (Value, Option<LuaString>, bool) = lua.scope(|scope| {
         let call = |lua: &Lua, values: Variadic<Value>| session.borrow_mut().call_command(lua, &values);
         runner.call((function, scope.create_function(call)?, keys?, values?))

@@ -18,6 +18,9 @@ const COMPILED_OVERHEAD_BYTES: usize = 512;
 const MAX_INSPECTED_FRAMES: usize = 8;
 /// The value that Lua raises if an allocation fails.
 const MEMORY_ERROR: &str = "not enough memory";
+/// The texts in the errors that follow a failed `lua_checkstack`: that of `unpack`, and that of all other callers. They
+/// are the same for a failed allocation as for too many values.
+const STACK_ERRORS: [&str; 2] = ["too many results to unpack", "stack overflow ("];
 
 pub(super) struct Interpreter {
     pub(super) lua: Lua,
@@ -102,6 +105,10 @@ fn find_script_line(lua: &Lua) -> Option<usize> {
     })
 }
 
+fn is_stack_error(message: &[u8]) -> bool {
+    STACK_ERRORS.iter().any(|text| memchr::memmem::find(message, text.as_bytes()).is_some())
+}
+
 /// Returns the message of `error` if a native function raised it, and whether it starts with an error code. Fails
 /// if the script may not catch `error`.
 fn describe_error(lua: &Lua, budget: &Budget, error: Value) -> mlua::Result<(Value, bool)> {
@@ -110,7 +117,10 @@ fn describe_error(lua: &Lua, budget: &Budget, error: Value) -> mlua::Result<(Val
         cause = Some(inner_cause);
     }
     if matches!(cause, Some(mlua::Error::MemoryError(_) | mlua::Error::StackError))
-        || error.as_string().is_some_and(|message| *message == MEMORY_ERROR)
+        || error.as_string().is_some_and(|message| {
+            *message == MEMORY_ERROR
+                || (budget.may_lack_stack_memory(lua) && is_stack_error(&message.as_bytes()))
+        })
     {
         return Err(budget.lock_usage().stop_run(Stop::Memory));
     }

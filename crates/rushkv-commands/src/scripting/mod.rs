@@ -24,6 +24,7 @@ pub use self::budget::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
 use self::cache::{Script, ScriptCache};
 pub use self::calls::is_key_permitted;
 use self::calls::{CallPermissions, Session};
+pub(crate) use self::conversion::convert_result_to_resp2;
 use self::interpreter::Interpreter;
 use crate::arguments::{Keyword, parse_i64};
 use crate::command::Command;
@@ -33,6 +34,9 @@ use crate::handlers::keyless::describe_unknown_subcommand;
 
 /// The reply to `EVALSHA` of a script that is not cached.
 pub const NO_SCRIPT_ERROR: &str = "NOSCRIPT No matching script.";
+
+/// Any run may have to compile its script. This charge bounds the compilations of one request on the event loop.
+const SOURCE_BYTES_PER_WORK_UNIT: usize = 32;
 
 /// What a request needs in order to run scripts.
 #[derive(Clone, Copy, Debug)]
@@ -131,10 +135,13 @@ impl ScriptEngine {
         Ok(script)
     }
 
+    /// The interpreter is outside the engine during `run`, so a panic drops it.
     fn use_interpreter<T>(&self, run: impl FnOnce(&mut Interpreter) -> T) -> T {
-        let mut interpreter = self.interpreter.borrow_mut();
-        interpreter.take_if(|interpreter| interpreter.is_full());
-        run(interpreter.get_or_insert_with(Interpreter::new))
+        let interpreter = self.interpreter.take().filter(|interpreter| !interpreter.is_full());
+        let mut interpreter = interpreter.unwrap_or_else(Interpreter::new);
+        let result = run(&mut interpreter);
+        self.interpreter.replace(Some(interpreter));
+        result
     }
 }
 
@@ -159,9 +166,15 @@ fn run_script(
     let Some((keys, values)) = arguments[3..].split_at_checked(key_count) else {
         return fail_with("ERR Number of keys can't be greater than number of args");
     };
-    let script = match has_digest {
-        true => engine.cache.borrow_mut().find_by_digest(arguments[1]).ok_or(NO_SCRIPT_ERROR)?,
-        false => engine.load_script(arguments[1], false)?,
+    let charge_source =
+        |source: &[u8]| context.view.charge_work((source.len() / SOURCE_BYTES_PER_WORK_UNIT) as u64);
+    let script = if has_digest {
+        let script = engine.cache.borrow_mut().find_by_digest(arguments[1]).ok_or(NO_SCRIPT_ERROR)?;
+        charge_source(&script.source)?;
+        script
+    } else {
+        charge_source(arguments[1])?;
+        engine.load_script(arguments[1], false)?
     };
     let slot = keys.first().map(|key| compute_slot(key));
     let permissions =

@@ -13,6 +13,7 @@ const MAX_DEPTH: usize = 200;
 const STEPS_PER_CHARGE: u64 = 1024;
 
 /// Returns a function of a text, a pattern, a start index and the kind of search, which charges for that search.
+/// It returns the index from which it has searched, which the caller must pass to Lua, and the number of matches.
 pub(super) fn create_charge_function(lua: &Lua, budget: Budget) -> mlua::Result<Function> {
     lua.create_function(
         move |_, (text, pattern, start, kind): (LuaString, LuaString, Option<f64>, LuaString)| {
@@ -23,17 +24,20 @@ pub(super) fn create_charge_function(lua: &Lua, budget: Budget) -> mlua::Result<
             let start = start.map_or(1, |start| start as i64);
             let offset = (if start < 0 { start + text.len() as i64 } else { start - 1 })
                 .clamp(0, text.len() as i64) as usize;
+            budget.charge_instructions((pattern.len() / 4) as u64)?;
             if &*kind == b"plain" || (&*kind == b"find" && !has_syntax) {
-                return budget.charge_instructions(count_plain_steps(&text[offset..], &pattern));
+                budget.charge_instructions(count_plain_steps(&text[offset..], &pattern))?;
+                return Ok((offset + 1, None));
             }
             let mut search = Search { text: &text, budget: &budget, step_count: 0, captures: Vec::new() };
-            match terminated_pattern {
+            let match_count = match terminated_pattern {
                 [b'^', pattern @ ..] if &*kind != b"gmatch" => {
-                    _ = search.match_pattern(offset, pattern, 0)?
+                    search.match_pattern(offset, pattern, 0)?.is_some().into()
                 }
                 pattern => search.scan_text(offset, pattern, kind.starts_with(b"g"))?,
-            }
-            budget.charge_instructions(search.step_count)
+            };
+            budget.charge_instructions(search.step_count)?;
+            Ok((offset + 1, Some(match_count)))
         },
     )
 }
@@ -51,8 +55,20 @@ struct Search<'a> {
     budget: &'a Budget,
     /// The steps that have not been charged.
     step_count: u64,
-    /// The start and, once it is closed, the end of each capture.
-    captures: Vec<(usize, Option<usize>)>,
+    captures: Vec<Capture>,
+}
+
+#[derive(Clone, Copy)]
+enum Capture {
+    Open {
+        start: usize,
+    },
+    Closed {
+        start: usize,
+        end: usize,
+    },
+    /// `()`, to which no back-reference matches.
+    Position,
 }
 
 impl Search<'_> {
@@ -64,15 +80,16 @@ impl Search<'_> {
         self.budget.charge_instructions(std::mem::take(&mut self.step_count))
     }
 
-    fn scan_text(&mut self, mut offset: usize, pattern: &[u8], finds_all: bool) -> mlua::Result<()> {
-        while offset <= self.text.len() {
+    /// Returns the number of matches.
+    fn scan_text(&mut self, mut offset: usize, pattern: &[u8], finds_all: bool) -> mlua::Result<usize> {
+        let mut match_count = 0;
+        while offset <= self.text.len() && (finds_all || match_count == 0) {
             self.captures.clear();
-            match self.match_pattern(offset, pattern, 0)? {
-                Some(_) if !finds_all => break,
-                end => offset = end.unwrap_or(0).max(offset + 1),
-            }
+            let end = self.match_pattern(offset, pattern, 0)?;
+            match_count += usize::from(end.is_some());
+            offset = end.unwrap_or(0).max(offset + 1);
         }
-        Ok(())
+        Ok(match_count)
     }
 
     /// Returns the end of the match of `pattern` at `offset`. A malformed pattern matches nothing.
@@ -103,7 +120,8 @@ impl Search<'_> {
                     (is_frontier.then_some(0), rest)
                 }
                 [b'%', digit @ b'1'..=b'9', ref rest @ ..] => {
-                    let Some(&(start, Some(end))) = self.captures.get(usize::from(digit - b'1')) else {
+                    let Some(&Capture::Closed { start, end }) = self.captures.get(usize::from(digit - b'1'))
+                    else {
                         return Ok(None);
                     };
                     self.count_steps((end - start) / BYTES_PER_INSTRUCTION)?;
@@ -128,18 +146,25 @@ impl Search<'_> {
     }
 
     fn match_capture(&mut self, offset: usize, pattern: &[u8], depth: usize) -> mlua::Result<Option<usize>> {
-        if pattern[0] == b'(' {
-            self.captures.push((offset, None));
-            let end = self.match_pattern(offset, &pattern[1..], depth)?;
+        let new_capture = match pattern {
+            [b'(', b')', rest @ ..] => Some((Capture::Position, rest)),
+            [b'(', rest @ ..] => Some((Capture::Open { start: offset }, rest)),
+            _ => None,
+        };
+        if let Some((capture, rest)) = new_capture {
+            self.captures.push(capture);
+            let end = self.match_pattern(offset, rest, depth)?;
             self.captures.pop();
             return Ok(end);
         }
-        let Some(index) = self.captures.iter().rposition(|capture| capture.1.is_none()) else {
-            return Ok(None);
-        };
-        self.captures[index].1 = Some(offset);
+        let last_open = self.captures.iter().enumerate().rev().find_map(|(index, capture)| match *capture {
+            Capture::Open { start } => Some((index, start)),
+            _ => None,
+        });
+        let Some((index, start)) = last_open else { return Ok(None) };
+        self.captures[index] = Capture::Closed { start, end: offset };
         let end = self.match_pattern(offset, &pattern[1..], depth)?;
-        self.captures[index].1 = None;
+        self.captures[index] = Capture::Open { start };
         Ok(end)
     }
 
@@ -204,19 +229,20 @@ fn matches_class(class: &[u8], byte: u8) -> bool {
     match *class {
         [b'.'] => true,
         [b'%', name] => matches_escape(name, byte),
-        [b'[', b'^', ref set @ .., _] => !matches_set(set, byte),
-        [b'[', ref set @ .., _] => matches_set(set, byte),
+        [b'[', b'^', ref set @ ..] => !matches_set(set, byte),
+        [b'[', ref set @ ..] => matches_set(set, byte),
         _ => class == [byte],
     }
 }
 
+/// `set` includes its closing bracket, which Lua reads as the name of an escape if a range has consumed a `%`.
 fn matches_set(mut set: &[u8], byte: u8) -> bool {
     loop {
         let is_match;
         (is_match, set) = match *set {
-            [] => return false,
+            [] | [_] => return false,
             [b'%', name, ref rest @ ..] => (matches_escape(name, byte), rest),
-            [low, b'-', high, ref rest @ ..] => ((low..=high).contains(&byte), rest),
+            [low, b'-', high, ref rest @ ..] if !rest.is_empty() => ((low..=high).contains(&byte), rest),
             [literal, ref rest @ ..] => (literal == byte, rest),
         };
         if is_match {
@@ -240,4 +266,39 @@ fn matches_escape(name: u8, byte: u8) -> bool {
         _ => return name == byte,
     };
     is_in_class != name.is_ascii_uppercase()
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::Random;
+
+    use super::*;
+
+    /// A search that differs from Lua's would let Lua backtrack without a charge.
+    #[test]
+    fn search_finds_the_same_matches_as_lua() {
+        const PATTERN_PARTS: [&str; 26] = [
+            "a", "b", ".", "%", "%%", "%a", "%1", "%2", "%b", "%bab", "%f", "(", ")", "()", "[", "[^",
+            "[+-%", "]", "%]", "-", "*", "+", "?", "^", "$", "\0",
+        ];
+        const TEXT_PARTS: [&str; 9] = ["a", "a", "b", "]", "%", "-", "(", "^", "\0"];
+
+        let (lua, budget, mut random) = (Lua::new(), Budget::default(), Random::new(1));
+        budget.lock_usage().instruction_limit = u64::MAX;
+        let charge_search = create_charge_function(&lua, budget).unwrap();
+        let replace_matches: Function = lua.load("string.gsub").eval().unwrap();
+        let mut draw_text = |parts: &[&str]| -> String {
+            (0..random.draw_below(7)).map(|_| parts[random.draw_below(parts.len() as u64) as usize]).collect()
+        };
+        for _ in 0..300_000 {
+            let (text, pattern) = (draw_text(&TEXT_PARTS), draw_text(&PATTERN_PARTS));
+            if let Ok((_, expected_count)) =
+                replace_matches.call::<(LuaString, usize)>((&*text, &*pattern, ""))
+            {
+                let (_, match_count): (usize, usize) =
+                    charge_search.call((&*text, &*pattern, 1, "gsub")).unwrap();
+                assert_eq!(match_count, expected_count, "matches of {pattern:?} in {text:?}");
+            }
+        }
+    }
 }

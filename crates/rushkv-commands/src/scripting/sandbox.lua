@@ -59,6 +59,11 @@ end
 
 local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
 
+local function check_argument(value, expected_type, index, name)
+  if type(value) == expected_type then return end
+  error(("bad argument #%d to '%s' (%s expected, got %s)"):format(index, name, expected_type, type(value)), 3)
+end
+
 local function check_key(key, ...)
   if REFERENCE_TYPES[type(key)] then
     error("cannot iterate over a table with a key of type " .. type(key) .. ": its order depends on addresses", 0)
@@ -94,16 +99,28 @@ end
 
 -- Standard libraries ---------------------------------------------------------------------------------------------
 
-local find, gmatch, gsub, match, rep, sort = string.find, string.gmatch, string.gsub, string.match, string.rep, table.sort
+local find, gmatch, gsub, match, rep = string.find, string.gmatch, string.gsub, string.match, string.rep
+local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
+
+-- C wraps a number around that does not fit its `int`. So a charge and its call both get the result of this function.
+-- Any other value is left for the library to refuse.
+local function clamp_integer(value)
+  local number = tonumber(value or false)
+  if not number then return value end
+  return number ~= number and 0 or number > 2 ^ 31 - 1 and 2 ^ 31 - 1 or number < -2 ^ 31 and -2 ^ 31 or number
+end
+
+-- Charges for a C loop over the items of `values` from `first` on, at `cost` instructions each.
+local function charge_items(values, first, cost)
+  if type(values) == "table" and type(first) == "number" and #values - first > 16 then charge((#values - first) * cost) end
+end
 
 function string.find(text, pattern, start, is_plain)
-  charge_pattern(text, pattern, start, is_plain and "plain" or "find")
-  return find(text, pattern, start, is_plain)
+  return find(text, pattern, (charge_pattern(text, pattern, start, is_plain and "plain" or "find")), is_plain)
 end
 
 function string.match(text, pattern, start)
-  charge_pattern(text, pattern, start, "match")
-  return match(text, pattern, start)
+  return match(text, pattern, (charge_pattern(text, pattern, start, "match")))
 end
 
 function string.gmatch(text, pattern)
@@ -112,18 +129,68 @@ function string.gmatch(text, pattern)
 end
 
 function string.gsub(text, pattern, replacement, limit)
-  charge_pattern(text, pattern, 1, "gsub")
+  local _, match_count = charge_pattern(text, pattern, 1, "gsub")
+  limit = clamp_integer(limit)
+  if type(limit) == "number" and limit < match_count then match_count = limit end
+  if type(replacement) == "string" and #replacement > 4 then charge(match_count * #replacement / 4) end
   return gsub(text, pattern, replacement, limit)
 end
 
 function string.rep(text, count)
-  charge((tonumber(count) or 0) / 4)
+  count = clamp_integer(count)
+  if type(count) == "number" then charge(count / 4) end
   return rep(text, count)
 end
 
+function table.insert(values, ...)
+  if select("#", ...) ~= 2 then return insert(values, ...) end
+  local index, value = ...
+  index = clamp_integer(index)
+  charge_items(values, index, 1 / 4)
+  return insert(values, index, value)
+end
+
+function table.remove(values, index)
+  index = clamp_integer(index)
+  charge_items(values, index, 1 / 4)
+  return remove(values, index)
+end
+
+function table.concat(values, separator, first, last)
+  local text = concat(values, separator, first, last)
+  -- The loop ends at the first absent item, so the memory limit bounds it, and it can be charged afterwards.
+  local item_count = (clamp_integer(last) or #values) - (clamp_integer(first) or 1)
+  if item_count > 16 then charge(item_count) end
+  return text
+end
+
+local function compare_values(left, right)
+  return left < right
+end
+
+-- The hook counts each comparison, because a Lua function makes it.
 function table.sort(values, is_less)
-  if type(values) == "table" then charge(#values * 4 * math.log(#values + 1)) end
-  return sort(values, is_less)
+  if is_less == nil then return sort(values, compare_values) end
+  if type(is_less) ~= "function" then return sort(values, is_less) end
+  return sort(values, function(left, right) return is_less(left, right) end)
+end
+
+function table.foreachi(values, visit)
+  check_argument(values, "table", 1, "foreachi")
+  check_argument(visit, "function", 2, "foreachi")
+  for index = 1, #values do
+    local result = visit(index, rawget(values, index))
+    if result ~= nil then return result end
+  end
+end
+
+function table.maxn(values)
+  check_argument(values, "table", 1, "maxn")
+  local max_index = 0
+  for key in next, values do
+    if type(key) == "number" and key > max_index then max_index = key end
+  end
+  return max_index
 end
 
 string.dump, string.gfind, table.foreach = nil, nil, nil
@@ -181,7 +248,7 @@ local globals = {
 }
 
 function globals.pairs(values)
-  if type(values) ~= "table" then error("bad argument #1 to 'pairs' (table expected, got " .. type(values) .. ")", 2) end
+  if type(values) ~= "table" then check_argument(values, "table", 1, "pairs") end
   for key in next, values do
     if REFERENCE_TYPES[type(key)] then check_key(key) end
   end
@@ -212,6 +279,8 @@ local function run_script(script, call, keys, arguments)
   object_ids, object_count, is_resp3, error_line = nil, 0, false, nil
   redis.call, globals.KEYS, globals.ARGV = call, keys, arguments
   local is_successful, result = xpcall(script, record_error_line)
+  -- Otherwise the next run would count them as a part of the interpreter.
+  globals.KEYS, globals.ARGV, object_ids = false, false, nil
   if is_successful then return result, nil, is_resp3 end
   return nil, format_error(result), false
 end

@@ -13,6 +13,7 @@ use crate::partition::{Partition, split_words};
 
 thread_local! {
     static ALLOCATION_COUNT: Cell<u64> = const { Cell::new(0) };
+    pub static MAX_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
 struct CountingAllocator;
@@ -21,6 +22,7 @@ struct CountingAllocator;
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
+        MAX_ALLOCATION_BYTES.set(MAX_ALLOCATION_BYTES.get().max(layout.size()));
         unsafe { System.alloc(layout) }
     }
 

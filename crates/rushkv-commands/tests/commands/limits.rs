@@ -2,6 +2,7 @@
 
 use rushkv_resp::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
+use crate::hot_paths::MAX_ALLOCATION_BYTES;
 use crate::partition::Partition;
 
 #[test]
@@ -34,4 +35,18 @@ fn oversized_output_refuses_the_whole_request() {
     partition.check_script(&[("EXISTS j", ":0"), ("STRLEN k", ":8000001")]);
     partition.run_line(&format!("SADD t {}", "m".repeat(1000)));
     assert!(partition.run_line("SRANDMEMBER t -9223372036854775807").starts_with("-ERR reply size of"));
+}
+
+#[test]
+fn memory_of_a_union_is_proportional_to_its_result() {
+    let mut partition = Partition::default();
+    let members: Vec<_> = (0..1000).map(|index| index.to_string()).collect();
+    partition.run_line(&format!("SADD t {}", members.join(" ")));
+    MAX_ALLOCATION_BYTES.set(0);
+    partition.check_script(&[
+        (&format!("SUNIONSTORE u{}", " t".repeat(1000)), ":1000"),
+        (&format!("ZUNIONSTORE z 1000{}", " t".repeat(1000)), ":1000"),
+        ("ZCOUNT z 1000 1000", ":1000"),
+    ]);
+    assert!(MAX_ALLOCATION_BYTES.get() < 1 << 20, "an allocation of {} bytes", MAX_ALLOCATION_BYTES.get());
 }

@@ -1,6 +1,7 @@
 //! Tests of command execution over an in-memory partition.
 
 mod batches;
+mod containment;
 mod costs;
 mod differential;
 mod generator;
@@ -10,4 +11,5 @@ mod limits;
 mod lists;
 mod partition;
 mod random_key;
+mod script_limits;
 mod scripts;

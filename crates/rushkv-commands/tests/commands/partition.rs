@@ -4,11 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::{
     Change, Command, ElementScan, ElementVisitor, Environment, Header, Key, Keyspace, Miss, MutationBuffer,
-    Request, RequestBody, ScriptAccess, ScriptEngine, View, Watch, decode_mutations, execute_request,
-    resolve_command,
+    PANIC_ERROR, Request, RequestBody, ScriptAccess, ScriptEngine, View, Watch, decode_mutations,
+    execute_request, resolve_command,
 };
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{Protocol, ReplyWriter};
@@ -40,6 +42,10 @@ pub struct Partition {
     remaining_work: Cell<Option<u64>>,
     /// If true, each distinct read of a request misses until the next round.
     pub is_cold: bool,
+    /// A read of this key panics.
+    pub panicking_key: Option<&'static [u8]>,
+    /// See [`View::get_cancellation`].
+    pub cancellation: Option<Arc<AtomicBool>>,
     loaded_reads: BTreeSet<String>,
     missed_reads: RefCell<BTreeSet<String>>,
     /// The number of rounds of loads that the last request needed.
@@ -122,6 +128,9 @@ impl Partition {
             self.loaded_reads.append(self.missed_reads.get_mut());
             self.round_count += 1;
         };
+        // This keeps a failed assertion of the view, or a bug, from passing as an ordinary error reply.
+        let has_panicked = reply.ends_with(format!("{PANIC_ERROR}\r\n").as_bytes());
+        assert!(!has_panicked || self.panicking_key.is_some(), "a command has panicked");
         if !mutations.is_empty() {
             self.version += 1;
             self.partition_time = self.now;
@@ -184,6 +193,7 @@ impl Partition {
 
 impl View for Partition {
     fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss> {
+        assert!(self.panicking_key != Some(key.name), "the test has injected a panic");
         self.check_loaded(|| format!("{key:?}"))?;
         let object = self.objects[key.keyspace as usize].get(key.name);
         Ok(object.map(|object| Header::decode_from(&object.header).unwrap()))
@@ -223,6 +233,10 @@ impl View for Partition {
 
     fn get_remaining_work(&self) -> u64 {
         self.remaining_work.get().unwrap_or(u64::MAX)
+    }
+
+    fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
+        self.cancellation.clone()
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {

@@ -63,3 +63,9 @@ return cmsgpack.pack(1, -1, 300, -40000, 1.5, 0.1, 'a', ('x'):rep(40), {}, {1, {
 local cycle = {} cycle[1] = cycle return cmsgpack.pack(cycle)
 return cjson.encode({cmsgpack.unpack(cmsgpack.pack({a = {1, -300, 0.1, 1.5}}, 'text', false, 2 ^ 40))})
 return cmsgpack.unpack('\146\1')
+return {{big_number = '12345678901234567890123'}, {big_number = '1\r\n2'}, {big_number = 1}}
+return {{verbatim_string = {format = 'md', string = 'a\r\nb'}}, {verbatim_string = {format = 'text', string = ''}}, {verbatim_string = {string = 'a'}}}
+local items = {1, 2, 3} table.insert(items, '2', 7) table.insert(items, 9) table.insert(items, 2.9, 8) return {table.remove(items), table.remove(items, 1), table.remove(items, 9) == nil, select('#', table.remove({})), items}
+local sum = 0 return {table.foreachi({5, 6, 7}, function(index, value) sum = sum + value if index == 2 then return sum end end), table.maxn({1, [7.5] = 1, a = 1}), table.concat({1, 2, 3}, ',', '2')}
+local items = {'b', 'c', 'a'} table.sort(items, function(left, right) return left > right end) return {items, pcall(table.sort, {1, 'a'}) == false, pcall(table.sort, {1, 2}, 1) == false, pcall(table.insert, {}) == false, pcall(string.rep, 'a') == false}
+return {('a'):rep(-1), ('a'):rep('2'), ('a'):rep(2.9), ('aaa'):gsub('a', 'longer', 2), ('abc'):find('', 9), ('abc'):find('b', -2), ('abc'):match('.', 2.9), ('abc'):find('a', 0)}

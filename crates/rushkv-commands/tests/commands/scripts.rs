@@ -1,12 +1,12 @@
 //! Scripts: their sandbox, limits, permissions, determinism and cache. `differential` compares their results.
 
 use rushkv_commands::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
-use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_resp::{Protocol, Reply, ReplyWriter, parse_reply};
 use rushkv_types::Version;
 
 use crate::partition::{Partition, format_reply};
 
-fn run_script(partition: &mut Partition, source: &str) -> String {
+pub fn run_script(partition: &mut Partition, source: &str) -> String {
     format_reply(&partition.run_command(&["EVAL", source, "1", "{t}key"].map(str::as_bytes), None))
 }
 
@@ -203,4 +203,31 @@ fn generated_scripts_evict_each_other_before_a_loaded_one() {
     (1..200).for_each(|index| drop(run_script(&mut partition, &create_source(index))));
     assert_eq!(run_script_command(&partition, ["EXISTS", &first_digest]), "*1 :0");
     partition.check_script(&[(&format!("EVALSHA {loaded_digest} 0"), ":1")]);
+}
+
+#[test]
+fn once_repeats_the_reply_of_a_script_in_either_protocol() {
+    let source = "redis.setresp(tonumber(ARGV[1])) return {1, 'a\\r\\n_', true, false, {double = 0.1}, {double = 1 / 0},
+        {map = {a = {set = {b = true}}}}, {ok = 'fine'}, {err = 'BAD'}, {}, type, {big_number = '123'},
+        {verbatim_string = {format = 'md', string = 'a\\nb'}}}";
+    for version in ["2", "3"] {
+        let mut partition = Partition::default();
+        for protocol in [Protocol::Resp2, Protocol::Resp3, Protocol::Resp2] {
+            partition.protocol = protocol;
+            let arguments = ["RKV.ONCE", "k", "id", "EVAL", source, "1", "k", version].map(str::as_bytes);
+            let expected = format_reply(&partition.run_command(&arguments[3..], None));
+            assert!(expected.starts_with("*13 "), "{expected}");
+            assert_eq!(format_reply(&partition.run_command(&arguments, None)), expected);
+        }
+    }
+}
+
+#[test]
+fn long_error_and_status_of_a_script_can_be_parsed() {
+    let source = "return {redis.error_reply('BAD ' .. ('x'):rep(70000)), {ok = ('x'):rep(70000)}}";
+    let reply = Partition::default().run_command(&["EVAL", source, "0"].map(str::as_bytes), None);
+    let text = "x".repeat(70_000);
+    let items =
+        vec![Reply::Error(format!("BAD {text}").into_bytes().into()), Reply::Simple(text.as_bytes().into())];
+    assert!(parse_reply(&reply).unwrap() == Some((Reply::Array(items), reply.len())));
 }

@@ -388,3 +388,22 @@ fn the_fragment_window_grows_with_the_age_of_the_request() {
     };
     assert_eq!([0, 1, 3, 60].map(count_fragments), [2, 4, 16, 16]);
 }
+
+#[test]
+fn name_bound_of_any_length_selects_from_an_uncached_sorted_set() {
+    let mut harness = open_harness(1 << 24);
+    let (longest_name, bound) = ("m".repeat(64 << 10), "m".repeat(270_000));
+    (0..200).for_each(|index| drop(harness.run_command(&format!("ZADD names 0 a{index} 0 z{index}"))));
+    harness.run_command(&format!("ZADD names 0 {longest_name}"));
+    for (range, expected) in [
+        (format!("[{bound} +"), ":200\r\n"),
+        (format!("({bound} +"), ":200\r\n"),
+        (format!("- [{bound}"), ":201\r\n"),
+        (format!("- ({bound}"), ":201\r\n"),
+        (format!("[{longest_name} +"), ":201\r\n"),
+        (format!("- ({longest_name}"), ":200\r\n"),
+    ] {
+        restart_cold(&mut harness);
+        assert_eq!(harness.run_command(&format!("ZLEXCOUNT names {range}")), expected);
+    }
+}
