@@ -13,7 +13,7 @@ use rushkv_types::{Address, ClusterId, ClusterMap, Duration, Instant};
 use super::peers::Announcement;
 use super::raft::{Image, LogPoint};
 use super::verification::{Answer, Verification};
-use super::wire::{Body, Hello};
+use super::wire::{Body, Envelope, Hello};
 use super::{Consensus, QUARANTINE_TICKS, build_empty_image, get_tick};
 use crate::admin::{AdminReply, ManagerStatus};
 use crate::state::{
@@ -122,12 +122,20 @@ impl Consensus {
         }
     }
 
-    /// Returns whether an empty manager may take the state of `cluster`: no other cluster has as many of the configured
-    /// managers.
+    /// Returns whether an empty manager may take the state of `cluster`: one of the configured managers belongs to it, and
+    /// no other cluster has as many.
     pub(super) fn may_join_cluster(&self, cluster: ClusterId, now: Instant) -> bool {
         let mut counts = self.peers.count_clusters(&self.settings.managers, now);
         let own_count = counts.remove(&cluster).unwrap_or(0);
-        counts.into_values().all(|count| count < own_count)
+        counts.into_values().max().unwrap_or(0) < own_count
+    }
+
+    /// Returns whether this manager is empty, and neither lists the sender of `envelope` nor may join its cluster. A group
+    /// also sends to the addresses of its former members, and would add any empty manager that answers there.
+    pub(super) fn is_unrelated_sender(&self, envelope: &Envelope, now: Instant) -> bool {
+        self.get_state().group.is_none()
+            && !self.settings.managers.contains(&envelope.sender)
+            && envelope.group.is_none_or(|group| !self.may_join_cluster(group.cluster, now))
     }
 
     /// Describes each member of the group.

@@ -162,6 +162,9 @@ impl Consensus {
         let now = host.read_clock();
         // An expired candidacy must end before a vote is counted.
         self.run_ticks(host, now);
+        if self.is_unrelated_sender(&envelope, now) {
+            return Ok(None);
+        }
         if self.peers.record_stamp(&envelope, now) {
             self.reset_progress(envelope.sender_id);
             self.next_hello_at = now;
@@ -174,10 +177,10 @@ impl Consensus {
             (None, Some(group)) => self.may_join_cluster(group.cluster, now),
             (_, group) => group.is_none() || group == own_group,
         };
+        let is_foreign =
+            own_group.zip(envelope.group).is_some_and(|(own, other)| own.cluster != other.cluster);
         match envelope.body {
             Body::Hello(ref hello) => {
-                let is_foreign =
-                    own_group.zip(envelope.group).is_some_and(|(own, other)| own.cluster != other.cluster);
                 self.peers.record_hello(&envelope, hello, is_foreign, now);
                 self.handle_hello(host, envelope.group, hello, now);
             }
@@ -185,7 +188,7 @@ impl Consensus {
             Body::Raft(message) if !message.is_valid() => return Err(FrameError::InvalidValue),
             Body::Raft(message) if is_same_group => self.step_message(host, envelope.sender_id, message, now),
             Body::Raft(_) => {}
-            Body::Forward(frame) => return Ok(Some(frame)),
+            Body::Forward(frame) => return Ok((!is_foreign).then_some(frame)),
         }
         Ok(None)
     }

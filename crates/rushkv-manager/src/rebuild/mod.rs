@@ -144,6 +144,12 @@ impl Survey {
         let open_addresses: Vec<_> = open_stores.map(|(_, info)| info.client_address.as_str()).collect();
         if !open_addresses.is_empty() && age >= ROUND_TIMEOUT {
             let addresses = open_addresses.join(",");
+            if floor.is_some() {
+                return Err(format!(
+                    "these servers have answered, but have not stored their promise to this manager: {addresses}. Check \
+                     their disks, and that all managers reach each other; then run the command again"
+                ));
+            }
             return Err(format!(
                 "these servers have not answered: {addresses}. Start them, or if their data is lost and they are \
                  stopped or empty, add `--gone {addresses}`"

@@ -1,8 +1,10 @@
-//! The leader of another cluster runs at the address of a dead manager.
+//! A manager of another cluster runs at the address of a dead manager.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest};
 
 use crate::disk::MemoryDisk;
 use crate::group::wait_for_voters;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, ManagerNode};
 
 /// Returns a cluster of five managers in which the sole manager of another cluster has replaced the first.
 fn create_cluster(seed: u64) -> Cluster {
@@ -25,5 +27,25 @@ fn empty_manager_joins_the_cluster_of_most_listed_managers() {
         cluster.start_manager_with_disk(4, MemoryDisk::default());
         cluster.run_for(3_000);
         assert_eq!(cluster.fetch_status().managers[4].state, "follower", "seed {seed}");
+    }
+}
+
+#[test]
+fn empty_manager_of_a_new_cluster_ignores_a_group_that_it_does_not_list() {
+    for is_removed in [false, true] {
+        let mut cluster = Cluster::create(1, 4, 3, 1);
+        let retired = (cluster.find_leader().unwrap() + 1) % 4;
+        let address = format!("manager-{retired}");
+        cluster.managers[retired] = ManagerNode::default();
+        cluster.run_for(1_000);
+        if is_removed {
+            let reply = cluster.run_admin(&AdminRequest::Remove { server: address.clone() });
+            assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
+        }
+        let expected_managers = cluster.fetch_status().managers;
+        cluster.start_manager_with_list(retired, vec![address]);
+        cluster.run_for(3_000);
+        assert_eq!(cluster.fetch_status().managers, expected_managers);
+        assert_eq!(cluster.managers[retired].manager.as_ref().unwrap().get_map().revision, 0);
     }
 }

@@ -147,6 +147,11 @@ impl Cluster {
     /// Starts, or restarts, a manager on its current disk.
     pub fn start_manager(&mut self, index: usize) {
         let addresses = (0..self.initial_manager_count).map(|index| format!("manager-{index}")).collect();
+        self.start_manager_with_list(index, addresses);
+    }
+
+    /// Starts a manager whose `--managers` option is `addresses`.
+    pub fn start_manager_with_list(&mut self, index: usize, addresses: Vec<String>) {
         let mut settings = ManagerSettings::new(format!("manager-{index}"), addresses);
         if self.has_small_limits {
             settings.checkpoint_bytes = 4096;

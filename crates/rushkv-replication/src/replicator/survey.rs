@@ -18,8 +18,17 @@ use crate::storage::catalog::UNKNOWN_INCARNATION;
 impl Replicator {
     pub(crate) fn handle_survey(&mut self, host: &mut dyn Host, manager: &str, request: SurveyRequest) {
         let SurveyRequest { survey_id, map_revision, min_revision, managers } = request;
-        if let Some(revision) = min_revision.filter(|revision| *revision > self.promise.min_revision) {
-            (self.promise.min_revision, self.promise.survey_id) = (revision, Some(survey_id));
+        // Managers that do not reach each other each run a survey for the same request. Only one may complete it.
+        let recipient = Some((survey_id, manager.to_owned()));
+        let has_other_recipient = self
+            .promise
+            .recipient
+            .as_ref()
+            .is_some_and(|(id, address)| *id == survey_id && address != manager);
+        if let Some(revision) =
+            min_revision.filter(|revision| *revision > self.promise.min_revision && !has_other_recipient)
+        {
+            (self.promise.min_revision, self.promise.recipient) = (revision, recipient.clone());
             self.context.submit_job(JobLane::EngineWrite, move |storage| {
                 let result = storage.disk.write_at(&format!("{MARKER_PREFIX}{revision}"), 0, &[]);
                 Completion::PromiseStored(revision, result.and_then(|()| storage.disk.sync_directory()))
@@ -40,8 +49,7 @@ impl Replicator {
             survey_id,
             boot_id: self.boot_id,
             info: context.settings.info.clone(),
-            has_promised: promise.survey_id == Some(survey_id)
-                && promise.stored_revision == promise.min_revision,
+            has_promised: promise.recipient == recipient && promise.stored_revision == promise.min_revision,
             max_counter: promise.min_revision.max(incarnation.unwrap_or(0)),
             has_manager: context.is_manager_responsive() && context.manager.window.get_latest().is_some(),
             map: (context.map.revision > map_revision).then(|| context.map.clone()),

@@ -215,6 +215,23 @@ fn refused_rebuild_leaves_the_former_managers_able_to_return() {
     });
 }
 
+#[test]
+fn managers_that_do_not_reach_each_other_rebuild_at_most_one_group() {
+    run_script(|script| {
+        let gateway = script.get_primary();
+        erase_managers(script);
+        script.cut_link(&MANAGERS[..1], &MANAGERS[1..], 8_000);
+        let result = request_rebuild(script, gateway, RebuildOptions::default());
+        script.run_for(1_000);
+        assert_eq!(script.count_probe("manager_group_rebuilt"), u64::from(result.is_ok()), "{result:?}");
+        if let Err(message) = result {
+            assert!(message.contains("that all managers reach each other"), "{message}");
+            script.run_for(3_000);
+            request_rebuild(script, gateway, RebuildOptions::default()).unwrap();
+        }
+    });
+}
+
 /// Draws a fault that ends within 1.5 s.
 fn inject_random_fault(script: &mut Script, random: &mut Random) {
     let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
