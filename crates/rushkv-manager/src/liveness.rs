@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rushkv_placement::Availability;
-use rushkv_types::control::{Heartbeat, ReplicaPosition, StoreReport};
-use rushkv_types::{ClusterMap, Duration, Instant, Member, PartitionId, StoreId};
+use rushkv_types::control::{Heartbeat, LogDetails, ReplicaPosition, StoreReport};
+use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
 
 use crate::ManagerSettings;
 use crate::accusations::Accusations;
@@ -52,6 +52,7 @@ struct StoreActivity {
     report: Arc<StoreReport>,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
+    log_details: Arc<LogDetails>,
     positions_revision: u64,
     unsynced_partitions: Arc<[PartitionId]>,
 }
@@ -81,6 +82,7 @@ pub struct StoreView {
     pub is_unfit: bool,
     pub report: Arc<StoreReport>,
     positions: Arc<[ReplicaPosition]>,
+    log_details: Arc<LogDetails>,
 }
 
 impl StoreView {
@@ -93,6 +95,11 @@ impl StoreView {
     pub fn find_reported_position(&self, partition: PartitionId) -> Option<&ReplicaPosition> {
         let index = self.positions.binary_search_by_key(&partition, |position| position.partition).ok()?;
         self.is_up.then(|| &self.positions[index])
+    }
+
+    /// Returns the entry that precedes the log of the store's log replica of `partition`.
+    pub fn find_log_base(&self, partition: PartitionId) -> Option<EntryId> {
+        self.log_details.log_bases.iter().find(|(other, _)| *other == partition).map(|(_, base)| *base)
     }
 }
 
@@ -186,6 +193,7 @@ impl Liveness {
         positions.sort_by_key(|position| position.partition);
         let mut is_urgent = !positions.is_empty();
         activity.positions = positions.into();
+        activity.log_details = Arc::new(heartbeat.log_details);
         activity.positions_revision = heartbeat.positions_revision;
         activity.unsynced_partitions = heartbeat.unsynced_partitions.into();
         if let Some(mut report) = heartbeat.report {
@@ -347,6 +355,7 @@ impl Liveness {
                     is_unfit: activity.is_unfit,
                     report,
                     positions,
+                    log_details: activity.log_details.clone(),
                 },
             )
         });

@@ -13,8 +13,8 @@ use rushkv_types::control::ReplicaPosition;
 use rushkv_types::{Configuration, Duration, EntryId, Member, PartitionId, StoreId};
 
 use crate::liveness::StoreView;
-use crate::state::Recovery;
-use crate::view::ClusterView;
+use crate::state::{ForcedRecovery, Recovery};
+use crate::view::{ClusterView, FindPosition};
 
 /// How long two witnesses wait for a third member that is down, and for one that is up.
 const ABSENT_WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -45,8 +45,6 @@ pub struct Evidence {
     pub gone_stores: Vec<StoreId>,
     /// Members whose logs are damaged.
     pub damaged_stores: Vec<StoreId>,
-    /// The primary, if it works but has no snapshot.
-    pub log_replica: Option<StoreId>,
 }
 
 /// Decides whether and how `partition` can be recovered without data loss.
@@ -83,11 +81,7 @@ pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessmen
     }
 }
 
-fn assess_witnesses(
-    view: &ClusterView,
-    partition: PartitionId,
-    find_position: fn(&StoreView, PartitionId) -> Option<&ReplicaPosition>,
-) -> Assessment {
+fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: FindPosition) -> Assessment {
     let map = &view.state.map;
     let configuration = &map.partitions[partition];
     let (mut witnesses, mut evidence) = (Vec::new(), Evidence::default());
@@ -101,7 +95,7 @@ fn assess_witnesses(
                 witnesses.push((current, position));
                 evidence.damaged_stores.extend(position.is_damaged.then_some(member.store));
             }
-            _ if view.is_working_member(member) => evidence.log_replica = Some(member.store),
+            _ if view.is_working_member(member) => {}
             _ => evidence.silent_stores.push(member.store),
         }
     }
@@ -127,30 +121,54 @@ fn assess_witnesses(
     }
 }
 
-/// Returns the recovery that loses least, for each of `partitions`: from the latest log on any working
-/// store, member or not, or else from nothing on the store with the fewest such recoveries.
-pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<Recovery> {
+/// Returns the recovery that loses least, for each of `partitions`: from the latest state that the working stores hold,
+/// members or not, or else from nothing on the store with the fewest such recoveries.
+pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<ForcedRecovery> {
     let map = &view.state.map;
     let is_usable = |store: &StoreId| view.stores[store].is_up && !view.stores[store].is_unfit;
     let members =
         map.stores.keys().filter(|store| is_usable(store)).filter_map(|store| map.get_current_member(*store));
     let mut assigned_counts: BTreeMap<Member, u32> = members.map(|member| (member, 0)).collect();
-    let recoveries = partitions.iter().filter_map(|&partition| {
+    let plans = partitions.iter().filter_map(|&partition| {
         let configuration = &map.partitions[partition];
-        let positions = assigned_counts
-            .keys()
-            .filter_map(|member| Some((*member, view.stores[&member.store].find_position(partition)?)));
-        let best = positions.max_by_key(|(member, position)| {
-            (position.get_last_usable_entry(), rank_position(view, configuration, *member, position))
+        let candidates =
+            view.iter_positions(partition, StoreView::find_position).map(|(member, position)| {
+                let full_copy = find_full_copy(view, member.store, partition, StoreView::find_position);
+                (member, position, full_copy, get_recoverable_entry(position, full_copy))
+            });
+        let best = candidates.max_by_key(|&(member, position, full_copy, last_entry)| {
+            (last_entry, full_copy.is_none(), rank_position(view, configuration, member, position))
         });
-        let (primary, last_entry) = match best {
-            Some((member, position)) => (member, position.get_last_usable_entry()),
-            None => (*assigned_counts.iter().min_by_key(|(_, count)| **count)?.0, EntryId::default()),
+        let (primary, last_entry, full_copy) = match best {
+            Some((member, _, full_copy, last_entry)) => (member, last_entry, full_copy),
+            None => (*assigned_counts.iter().min_by_key(|(_, count)| **count)?.0, EntryId::default(), None),
         };
         *assigned_counts.get_mut(&primary)? += 1;
-        Some(Recovery { partition, base_epoch: configuration.epoch, primary, last_entry })
+        let recovery = Recovery { partition, base_epoch: configuration.epoch, primary, last_entry };
+        Some(ForcedRecovery { recovery, full_copy })
     });
-    recoveries.collect()
+    plans.collect()
+}
+
+/// Returns the store with the latest full copy of `partition` that reaches the log replica on `store`, if it is one.
+pub fn find_full_copy(
+    view: &ClusterView,
+    store: StoreId,
+    partition: PartitionId,
+    find_position: FindPosition,
+) -> Option<StoreId> {
+    let base = view.stores[&store].find_log_base(partition)?;
+    let full_copies = view.iter_positions(partition, find_position).filter(|(_, position)| {
+        position.stored_entry.is_none()
+            && position.last_entry >= base
+            && position.last_entry.version >= base.version
+    });
+    full_copies.max_by_key(|(_, position)| position.last_entry).map(|(member, _)| member.store)
+}
+
+/// Returns the last entry of the state that a replica yields, alone or together with `full_copy`.
+fn get_recoverable_entry(position: &ReplicaPosition, full_copy: Option<StoreId>) -> EntryId {
+    if full_copy.is_some() { position.last_entry } else { position.get_last_usable_entry() }
 }
 
 /// Fails if a running server has, or may have, a later log than the one that `recovery` uses.
@@ -165,10 +183,12 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
                 "server {address} has not reported its logs yet; retry, or stop it to ignore them"
             ));
         }
-        if store
-            .find_reported_position(partition)
-            .is_some_and(|position| position.get_last_usable_entry() > recovery.last_entry)
-        {
+        let Some(position) = store.find_reported_position(partition) else { continue };
+        let full_copy =
+            find_full_copy(view, record.member.store, partition, StoreView::find_reported_position);
+        if get_recoverable_entry(position, full_copy) > recovery.last_entry {
+            let address =
+                view.state.get_address(full_copy.filter(|_| !store.is_unfit).unwrap_or(record.member.store));
             return Err(format!(
                 "server {address} has a later log of partition {partition} but is unfit; repair it, or stop it to \
                  ignore that log"

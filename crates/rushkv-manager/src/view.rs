@@ -7,11 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
-use rushkv_types::control::PrimaryReport;
+use rushkv_types::control::{PrimaryReport, ReplicaPosition};
 use rushkv_types::{Member, PartitionId, Random, StoreId};
 
 use crate::liveness::StoreView;
+use crate::recovery::find_full_copy;
 use crate::state::ClusterState;
+
+/// Selects the reported positions that count.
+pub type FindPosition = fn(&StoreView, PartitionId) -> Option<&ReplicaPosition>;
 
 /// The cluster at one moment.
 #[derive(Clone)]
@@ -62,6 +66,34 @@ impl ClusterView {
         self.state.map.iter_partition_ids()
     }
 
+    /// Iterates over the positions of `partition` on the stores whose data is not gone.
+    pub fn iter_positions(
+        &self,
+        partition: PartitionId,
+        find_position: FindPosition,
+    ) -> impl Iterator<Item = (Member, &ReplicaPosition)> {
+        self.stores.iter().filter_map(move |(&store, view)| {
+            let position = find_position(view, partition)?;
+            Some((self.state.map.get_current_member(store)?, position))
+        })
+    }
+
+    /// Returns the former members, and each other store that can complete a log replica that is the primary.
+    fn list_holders(&self) -> BTreeMap<PartitionId, Vec<StoreId>> {
+        let mut holders = self.state.former_members.clone();
+        for (partition, configuration) in self.state.map.iter_configurations() {
+            let primary = configuration.primary.store;
+            if configuration.log_replicas.contains(&primary)
+                && let Some(store) = find_full_copy(self, primary, partition, StoreView::find_position)
+                && !configuration.contains_store(store)
+                && holders.get(&partition).is_none_or(|stores| !stores.contains(&store))
+            {
+                holders.entry(partition).or_default().push(store);
+            }
+        }
+        holders
+    }
+
     /// Returns a hash of the planner's input, in which sizes are rounded to 64 MiB and capacities to 1 GiB.
     pub fn hash_plan_input(&self) -> u64 {
         let header = [self.state.map.revision, u64::from(self.state.is_balance_paused)];
@@ -70,11 +102,12 @@ impl ClusterView {
             [store.availability as u64, disk.level as u64, disk.capacity_bytes.unwrap_or(0) >> 30]
         });
         let loads = self.loads.iter().flat_map(|load| [load.operation_rate, load.size_bytes >> 26]);
+        let holders = self.list_holders();
         header
             .into_iter()
             .chain(stores)
             .chain(loads)
-            .chain(self.failed_stores.iter().flat_map(|(&partition, stores)| {
+            .chain(self.failed_stores.iter().chain(&holders).flat_map(|(&partition, stores)| {
                 stores.iter().map(move |store| store.0 ^ u64::from(partition.0))
             }))
             .fold(0, |hash, value| Random::new(hash ^ value).draw_u64())
@@ -88,7 +121,7 @@ impl ClusterView {
             disks: &self.stores.iter().map(|(store, view)| (*store, view.report.disk_space)).collect(),
             loads: &self.loads,
             failed_stores: &self.failed_stores,
-            former_members: &self.state.former_members,
+            former_members: &self.list_holders(),
             is_balance_paused,
         })
     }

@@ -120,13 +120,15 @@ fn reinstate_holders(model: &Model, index: usize, targets: &mut StoreList) {
         }
         // A working member that is not a target is the donor of a move, which continues unless its receiver fails or is full.
         let has_returned = !partition.members.contains(&holder);
-        let replaceable = targets.iter_mut().find(|store| {
-            let receiver = &model.stores[**store];
+        let replaceable = targets.iter().position(|store| {
+            let receiver = &model.stores[*store];
             !partition.holders.contains(store)
                 && (has_returned || !receiver.is_working() || !receiver.can_hold(0))
         });
-        if let Some(target) = replaceable {
-            *target = holder;
+        // The partition does not serve, so a holder that works is worth more than one that does not.
+        let find_absent = || targets.iter().position(|&store| is_needed && !is_usable(model, index, store));
+        if let Some(position) = replaceable.or_else(find_absent) {
+            targets[position] = holder;
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A server sends to the manager that last answered it, and to all managers when that one is late. Only
 //! the leader answers, except for the administrative requests that create or rescue a cluster.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::storage::DiskSpace;
 use crate::survey::{SurveyReport, SurveyRequest};
@@ -75,8 +75,8 @@ pub struct Heartbeat {
     pub is_unfit: bool,
     /// Present about once per second, and sooner after the set of serving primaries changes.
     pub report: Option<StoreReport>,
-    /// The log position of every partition in which the store is an unverified member, or a non-member or
-    /// log replica with data. Reported only after every lease granted by an earlier incarnation has ended.
+    /// The log position of every partition in which the store is an unverified member, a log replica, or a
+    /// non-member with data. Reported only after every lease granted by an earlier incarnation has ended.
     pub positions: Vec<ReplicaPosition>,
     /// The revision of the map for which `positions` was collected, or 0 while the server withholds all positions.
     pub positions_revision: u64,
@@ -84,6 +84,22 @@ pub struct Heartbeat {
     pub unsynced_partitions: Vec<PartitionId>,
     /// The server has promised a rebuild of the managers' state to accept no map with a lower revision.
     pub min_revision: u64,
+    /// Earlier releases end the frame before this field, so it must stay the last one.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub log_details: LogDetails,
+}
+
+/// Describes the logs of [`Heartbeat::positions`] further.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogDetails {
+    /// The entry that precedes the log of each log replica.
+    pub log_bases: Vec<(PartitionId, EntryId)>,
+}
+
+fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// The state of every partition of which the server is the primary.
@@ -267,4 +283,19 @@ pub struct ClusterHealth {
     pub down_stores: Vec<StoreId>,
     /// The number of slots whose partition does not serve.
     pub failed_slot_count: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::{append_value, take_value};
+
+    #[test]
+    fn heartbeat_without_log_details_is_decoded() {
+        let (mut bytes, mut details) = (Vec::new(), Vec::new());
+        append_value(&mut bytes, &Heartbeat { min_revision: 7, ..Heartbeat::default() });
+        append_value(&mut details, &LogDetails::default());
+        let heartbeat: Heartbeat = take_value(&mut &bytes[..bytes.len() - details.len()]).unwrap();
+        assert_eq!(heartbeat.min_revision, 7);
+    }
 }

@@ -268,6 +268,9 @@ pub struct PartitionRecovery {
     pub partition: PartitionId,
     /// The server that becomes the primary.
     pub primary: Address,
+    /// The server that has the earlier data, if `primary` has only the recent log. It receives that log, and takes over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub full_copy: Option<Address>,
     /// The last version that the server holds. Every later write is lost.
     pub last_version: Version,
     /// The epoch of that version. A write that was acknowledged in a later epoch may be lost, whatever its version.

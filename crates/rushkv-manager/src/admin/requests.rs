@@ -288,15 +288,15 @@ fn decide_recovery(
     if partitions.is_empty() {
         partitions = view.iter_partitions().filter(is_stuck).collect();
     }
-    let recoveries = plan_data_loss(view, &partitions);
-    if recoveries.len() < partitions.len() {
+    let plans = plan_data_loss(view, &partitions);
+    if plans.len() < partitions.len() {
         return Err("no server is up and fit to become the primary".to_owned());
     }
-    recoveries.iter().try_for_each(|recovery| check_latest_log(view, recovery))?;
-    if accept_data_loss && !recoveries.is_empty() {
-        return Ok(Decision::Apply(AdminAction::AcceptDataLoss(recoveries)));
+    plans.iter().try_for_each(|plan| check_latest_log(view, &plan.recovery))?;
+    if accept_data_loss && !plans.is_empty() {
+        return Ok(Decision::Apply(AdminAction::ForceRecoveries(plans)));
     }
-    let partitions = recoveries.iter().map(|recovery| view.state.describe_recovery(recovery)).collect();
+    let partitions = plans.iter().map(|plan| view.state.describe_recovery(plan)).collect();
     Ok(Decision::Reply(AdminReply::Recovery { is_applied: false, partitions }))
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_placement::{Move, Plan};
-use rushkv_types::{Address, PartitionId, REPLICA_COUNT, StoreId, StoreState};
+use rushkv_types::{Address, EntryId, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
 use super::health::add_health;
 use super::managers::is_group_complete;
@@ -11,7 +11,9 @@ use super::space::{describe_exhausted_disks, list_space_warnings};
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
-use crate::recovery::{Assessment, Evidence, assess_partition};
+use crate::liveness::StoreView;
+use crate::recovery::{Assessment, Evidence, assess_partition, plan_data_loss};
+use crate::state::ForcedRecovery;
 use crate::view::ClusterView;
 
 /// Describes the cluster.
@@ -234,30 +236,7 @@ fn diagnose_partition(
 /// Says what the recovery of `partition` lacks, which command overrides that, and what the command risks. The text names
 /// no version, so that partitions with the same servers share it.
 fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, evidence: &Evidence) -> String {
-    let (cause, risk) = match evidence.latest_log {
-        _ if let Some(store) = evidence.log_replica => (
-            format!(
-                "{} has only the recent log, and no running server has the data before it",
-                view.state.get_address(store)
-            ),
-            "loses every write that no running server has in a full copy".to_owned(),
-        ),
-        None => (
-            "no member has reported a usable log".to_owned(),
-            "loses every write that no running server has".to_owned(),
-        ),
-        Some((store, last_entry)) if last_entry < view.state.get_commit_floor(partition) => (
-            format!("the latest log, on {}, lacks acknowledged writes", view.state.get_address(store)),
-            "loses them (omit the option to list the versions)".to_owned(),
-        ),
-        Some((store, _)) => {
-            let address = view.state.get_address(store);
-            (
-                format!("no second log confirms that the log of {address} is complete"),
-                format!("loses acknowledged writes if the disk of {address} is old or damaged"),
-            )
-        }
-    };
+    let (cause, risk) = describe_forced_recovery(view, partition, evidence);
     let describe_logs = |stores: &[StoreId], state: &str| match stores.len() {
         0 => String::new(),
         1 => format!(", and the log of {} is {state}", join_addresses(view, stores)),
@@ -272,6 +251,49 @@ fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, eviden
     format!(
         "down: {cause}{details}; {remedy}, or run `rushkv admin recover --accept-data-loss`, which {risk}"
     )
+}
+
+/// Returns why `partition` needs the recovery that [`plan_data_loss`] chooses, and what that recovery loses.
+fn describe_forced_recovery(
+    view: &ClusterView,
+    partition: PartitionId,
+    evidence: &Evidence,
+) -> (String, String) {
+    let plan = plan_data_loss(view, &[partition]).pop();
+    let last_entry = plan.map_or_else(EntryId::default, |plan| plan.recovery.last_entry);
+    let discarded_logs = view
+        .iter_positions(partition, StoreView::find_position)
+        .filter(|(_, position)| position.stored_entry.is_some() && position.last_entry > last_entry);
+    if let Some((member, _)) = discarded_logs.max_by_key(|(_, position)| position.last_entry) {
+        let address = view.state.get_address(member.store);
+        return (
+            format!("{address} has only the recent log, and no running server has the data before it"),
+            "loses every write that no running server has in a full copy".to_owned(),
+        );
+    }
+    let is_member_log = |plan: &ForcedRecovery| {
+        evidence.latest_log.is_some() || view.state.map.partitions[partition].primary == plan.recovery.primary
+    };
+    let Some(plan) = plan.filter(is_member_log) else {
+        return (
+            "no member has reported a usable log".to_owned(),
+            "loses every write that no running server has".to_owned(),
+        );
+    };
+    let address = view.state.get_address(plan.recovery.primary.store);
+    if last_entry < view.state.get_commit_floor(partition) {
+        return (
+            format!("the latest log, on {address}, lacks acknowledged writes"),
+            "loses them (omit the option to list the versions)".to_owned(),
+        );
+    }
+    let risk = format!("loses acknowledged writes if the disk of {address} is old or damaged");
+    match plan.full_copy.map(|store| view.state.get_address(store)) {
+        Some(full_copy) if evidence.latest_log.is_none() => {
+            (format!("{full_copy} has not received the recent log from {address} yet"), risk)
+        }
+        _ => (format!("no second log confirms that the log of {address} is complete"), risk),
+    }
 }
 
 pub(super) fn join_addresses(view: &ClusterView, stores: &[StoreId]) -> String {

@@ -15,7 +15,8 @@ use crate::ManagerSettings;
 
 const STATE_FILE: &str = "manager-state";
 const TEMPORARY_FILE: &str = "manager-state.new";
-const FORMAT_VERSION: u8 = 2;
+/// Version 2 lacks only some commands.
+const FORMAT_VERSION: u8 = 3;
 /// A batch occupies at least one block of the log, so small records fill it faster than their bytes show.
 const MAX_BATCHES_PER_CHECKPOINT: BatchNumber = 4096;
 
@@ -224,7 +225,7 @@ fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image,
         bytes.split_last_chunk().filter(|(body, checksum)| crc32c::crc32c(body).to_le_bytes() == **checksum);
     let convert_error = |error| StorageError::Corrupt(format!("{STATE_FILE}: {error}"));
     match contents {
-        Some(([FORMAT_VERSION, body @ ..], _)) => {
+        Some(([2..=FORMAT_VERSION, body @ ..], _)) => {
             let (position, image) = postcard::from_bytes(body).map_err(convert_error)?;
             Ok(Some((position, image, decode_record)))
         }

@@ -5,7 +5,7 @@
 //!
 //! - A later primary has left an entry of its epoch in the logs before it served.
 //! - The same primary may have changed its backups. The map includes all such changes if that process still runs, or if
-//!   the map shows that it has ended.
+//!   the map shows that it has ended. They do not matter if its server is gone, and its backups run with the latest log.
 //!
 //! A configuration that passes both tests is kept, and its partition serves throughout. In any other, the stores with
 //! the latest logs become unverified members, and [`crate::recovery`] appoints the primary by its usual rules.
@@ -202,8 +202,22 @@ impl Evidence {
         self.map.partitions.get(partition).filter(|configuration| {
             !has_later_log(configuration, logs)
                 && (!self.map.is_current(configuration.primary)
-                    || self.is_running(configuration.primary.store))
+                    || self.is_running(configuration.primary.store)
+                    || self.has_complete_backups(configuration, logs))
         })
+    }
+
+    /// Returns whether the primary is gone, and every backup still runs and has the latest of `logs`. Each then has every
+    /// entry that the primary has committed with any server that has answered, so it may take over.
+    fn has_complete_backups(&self, configuration: &Configuration, logs: &Logs) -> bool {
+        let has_latest_log = |store: StoreId| {
+            logs.iter()
+                .any(|(holder, replica)| *holder == store && replica.last_entry == logs[0].1.last_entry)
+        };
+        !self.reports.contains_key(&configuration.primary.store)
+            && configuration.backups.iter().all(|backup| {
+                self.map.is_current(*backup) && self.is_running(backup.store) && has_latest_log(backup.store)
+            })
     }
 
     /// Returns the logs of each partition.

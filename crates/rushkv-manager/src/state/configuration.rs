@@ -4,7 +4,7 @@ use rushkv_placement::{Move, build_first_configuration};
 use rushkv_types::control::{ChangeReason, Proposal};
 use rushkv_types::{Configuration, EntryId, Epoch, Member, PartitionId, REPLICA_COUNT, StoreId};
 
-use super::{ClusterState, Effects, Recovery};
+use super::{ClusterState, Effects, ForcedRecovery, Recovery};
 use crate::admin::PartitionRecovery;
 
 impl ClusterState {
@@ -19,11 +19,13 @@ impl ClusterState {
         configuration.iter_members().any(|member| member == proposer).then_some(configuration)
     }
 
-    /// Describes what `recovery` keeps and what it may lose.
-    pub fn describe_recovery(&self, recovery: &Recovery) -> PartitionRecovery {
+    /// Describes what `plan` keeps and what it may lose.
+    pub fn describe_recovery(&self, plan: &ForcedRecovery) -> PartitionRecovery {
+        let recovery = &plan.recovery;
         PartitionRecovery {
             partition: recovery.partition,
             primary: self.get_address(recovery.primary.store).to_owned(),
+            full_copy: plan.full_copy.map(|store| self.get_address(store).to_owned()),
             last_version: recovery.last_entry.version,
             last_epoch: recovery.last_entry.epoch,
             known_committed_version: self.get_commit_floor(recovery.partition).version,
@@ -97,12 +99,13 @@ impl ClusterState {
 
     /// Appoints a primary that may lack committed entries. The other members get incarnation 0, which
     /// marks their logs as part of the abandoned history.
-    pub(super) fn apply_data_loss(&mut self, recovery: Recovery, effects: &mut Effects) {
+    pub(super) fn apply_data_loss(&mut self, plan: ForcedRecovery, effects: &mut Effects) {
+        let recovery = plan.recovery;
         let mut next = self.appoint_primary(&recovery);
         next.backups.iter_mut().for_each(|backup| backup.incarnation = 0);
         next.recovery_epoch = next.epoch + 1;
         next.committed = EntryId::default();
-        next.log_replicas.clear();
+        next.log_replicas = Vec::from_iter(plan.full_copy.map(|_| next.primary.store));
         if !next.targets.contains(&next.primary.store) {
             next.targets.push(next.primary.store);
         }

@@ -53,6 +53,14 @@ pub struct Recovery {
     pub last_entry: EntryId,
 }
 
+/// A [`Recovery`] that an operator forces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForcedRecovery {
+    pub recovery: Recovery,
+    /// The store that has the data before the primary's log, if the primary stays a log replica.
+    pub full_copy: Option<StoreId>,
+}
+
 /// The permission to delete the data of a damaged store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
@@ -68,8 +76,13 @@ pub struct Release {
 pub enum AdminAction {
     SetStoreState(StoreId, StoreState),
     SetBalancePaused(bool),
-    SetInitialSize { partition_count: u32, server_count: u32 },
+    SetInitialSize {
+        partition_count: u32,
+        server_count: u32,
+    },
+    /// How format 2 stores [`Self::ForceRecoveries`].
     AcceptDataLoss(Vec<Recovery>),
+    ForceRecoveries(Vec<ForcedRecovery>),
 }
 
 /// The body of a Raft entry.
@@ -269,10 +282,15 @@ impl ClusterState {
                 self.initial_size = InitialSize { partition_count, server_count, ..self.initial_size };
                 return AdminReply::Pending { message: format!("waiting for {server_count} servers") };
             }
-            AdminAction::AcceptDataLoss(mut recoveries) => {
-                recoveries.retain(|recovery| self.is_recovery_applicable(recovery));
-                let partitions = recoveries.iter().map(|recovery| self.describe_recovery(recovery)).collect();
-                recoveries.into_iter().for_each(|recovery| self.apply_data_loss(recovery, effects));
+            AdminAction::AcceptDataLoss(recoveries) => {
+                let plans =
+                    recoveries.into_iter().map(|recovery| ForcedRecovery { recovery, full_copy: None });
+                return self.apply_admin_action(AdminAction::ForceRecoveries(plans.collect()), effects);
+            }
+            AdminAction::ForceRecoveries(mut plans) => {
+                plans.retain(|plan| self.is_recovery_applicable(&plan.recovery));
+                let partitions = plans.iter().map(|plan| self.describe_recovery(plan)).collect();
+                plans.into_iter().for_each(|plan| self.apply_data_loss(plan, effects));
                 return AdminReply::Recovery { is_applied: true, partitions };
             }
         };

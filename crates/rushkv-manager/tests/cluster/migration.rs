@@ -28,7 +28,13 @@ fn state_of_format_1_opens_whole_and_is_rewritten() {
         // The servers only forward requests. A registration would change the state.
         cluster.servers.iter_mut().for_each(|server| server.member.incarnation = 1);
         cluster.start_manager_with_disk(0, read_disk(name));
-        assert_eq!(cluster.managers[0].disk.0.borrow()["manager-state"][0], 2, "{name}");
+        assert_eq!(cluster.managers[0].disk.0.borrow()["manager-state"][0], 3, "{name}");
+        // Format 2 has the same encoding, and only lacks commands.
+        if let Some(bytes) = cluster.managers[0].disk.0.borrow_mut().get_mut("manager-state") {
+            bytes.truncate(bytes.len() - 4);
+            bytes[0] = 2;
+            bytes.extend(crc32c::crc32c(bytes).to_le_bytes());
+        }
         cluster.start_manager(0);
 
         let status = cluster.fetch_status();

@@ -51,11 +51,14 @@ impl Follower {
             Message::Prepare { previous, commit_version, epoch, payload } => {
                 self.handle_prepare(state, context, previous, commit_version, epoch, payload);
             }
-            Message::Probe { previous, commit_version } if state.contains_entry(context, previous) => {
+            Message::Probe { previous, commit_version } => {
+                state.adopt_history(context, previous);
+                if !state.contains_entry(context, previous) {
+                    return self.send_position(state, context, Some(previous.version));
+                }
                 self.record_match(state, context, previous.version, commit_version);
                 self.send_acknowledgement(state, context);
             }
-            Message::Probe { previous, .. } => self.send_position(state, context, Some(previous.version)),
             Message::Commit { entry, round } => self.handle_commit(state, context, entry, round),
             Message::StartLog { base } => self.start_log(state, context, base),
             Message::SnapshotOffer(offer) => self.handle_snapshot_offer(state, context, offer),

@@ -39,6 +39,22 @@ impl ReplicaState {
             .filter(|&free| free < max_bytes / 2)
     }
 
+    /// Makes this full, obsolete replica part of the history of a log replica that a forced recovery has appointed, if
+    /// `entry` of that primary is in this log and follows all committed entries. An entry id identifies the whole prefix.
+    pub fn adopt_history(&mut self, context: &mut Context, entry: EntryId) {
+        let configuration = self.get_configuration(context);
+        if self.is_obsolete(context)
+            && !self.is_log_replica()
+            && configuration.log_replicas.contains(&configuration.primary.store)
+            && entry.version >= self.commit_version
+            && self.log.get_id(entry.version) == Some(entry)
+        {
+            let (partition, recovery_epoch) = (self.partition, configuration.recovery_epoch);
+            self.recovery_epoch = recovery_epoch;
+            self.write_record(context, &LogRecord::Adopt { partition, recovery_epoch }, &[]);
+        }
+    }
+
     /// Turns this log replica into a full one, whose engine keys under `id` hold the entries up to `applied`.
     pub fn attach_snapshot(&mut self, context: &mut Context, id: ReplicaId, applied: EntryId) {
         assert!(
@@ -65,6 +81,11 @@ impl Follower {
         if !state.contains_entry(context, base) {
             // A checkpoint in flight would change what the engine holds.
             if self.succession_index.is_some() || state.applied_version != state.applying_version {
+                return;
+            }
+            // The new log replaces the committed entries, so the engine stores them first. A forced recovery may need them.
+            if state.log_start.is_none() && state.find_last_complete_version() > state.applied_version {
+                (state.is_dirty, context.checkpoint.is_requested) = (true, true);
                 return;
             }
             tracing::debug!(partition = state.partition.0, ?base, "starting a log replica");

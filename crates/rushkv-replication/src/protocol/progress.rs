@@ -190,7 +190,12 @@ impl Progress {
         let (log, last_entry) = (&state.log, position.last_entry);
         let base_version = log.get_base().version;
         let common_version = if position.is_obsolete {
-            None
+            // A log replica has no snapshot to send, so it probes the one entry at which the follower can adopt its history.
+            Some(position.commit_version.max(base_version)).filter(|&version| {
+                state.log_start.is_some()
+                    && version <= last_entry.version.min(log.get_last().version)
+                    && position.rejected_version != Some(version)
+            })
         } else if log.get_id(last_entry.version) == Some(last_entry) {
             Some(last_entry.version)
         } else if last_entry.version < base_version || position.rejected_version == Some(base_version) {

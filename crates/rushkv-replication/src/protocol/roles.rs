@@ -107,10 +107,15 @@ impl Primary {
     fn start_tenure(state: &mut ReplicaState, context: &mut Context, configuration: &Configuration) -> Self {
         let (partition, recovery_epoch) = (state.partition, configuration.recovery_epoch);
         if std::mem::replace(&mut state.recovery_epoch, recovery_epoch) != recovery_epoch {
-            if let Some(start) = state.log_start.take() {
-                state.restart_log(context, start.stored_entry);
+            if state.log_start.is_some() && configuration.log_replicas.contains(&context.member.store) {
+                // `LogRecord::Adopt` discards the log, so the catalog stores the epoch. An earlier crash leaves it obsolete.
+                context.checkpoint.is_requested = true;
+            } else {
+                if let Some(start) = state.log_start.take() {
+                    state.restart_log(context, start.stored_entry);
+                }
+                state.write_record(context, &LogRecord::Adopt { partition, recovery_epoch }, &[]);
             }
-            state.write_record(context, &LogRecord::Adopt { partition, recovery_epoch }, &[]);
         }
         let first_version = state.log.get_last().version + 1;
         let (epoch, version) = (state.epoch.0, first_version.0);

@@ -5,11 +5,11 @@
 //! run can have seen.
 
 use rushkv_types::control::{
-    FromManager, Heartbeat, ManagerReply, ManagerRequest, PrimaryReport, ReplicaPosition, StoreReport,
-    ToManager,
+    FromManager, Heartbeat, LogDetails, ManagerReply, ManagerRequest, PrimaryReport, ReplicaPosition,
+    StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
-use rushkv_types::{ClusterId, EntryId, MapDelta, PartitionId, StoreState, Version};
+use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState, Version};
 
 use crate::clock::RunTime;
 use crate::cluster::manager_link::compute_rate;
@@ -169,6 +169,7 @@ impl Replicator {
             positions_revision,
             unsynced_partitions,
             min_revision: self.promise.min_revision,
+            log_details: self.describe_logs(),
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
@@ -237,6 +238,14 @@ impl Replicator {
         }
     }
 
+    fn describe_logs(&self) -> LogDetails {
+        let replicas = self.replicas.iter().map(|replica| &replica.state);
+        let log_replicas = replicas.filter(|replica| replica.log_start.is_some());
+        LogDetails {
+            log_bases: log_replicas.map(|replica| (replica.partition, replica.log.get_base())).collect(),
+        }
+    }
+
     /// Returns the positions of the synced logs and the partitions of the others, unless none may be reported yet.
     fn collect_positions(&self) -> Option<(Vec<ReplicaPosition>, Vec<PartitionId>)> {
         let context = &self.context;
@@ -250,10 +259,10 @@ impl Replicator {
         let (mut positions, mut unsynced_partitions) = (Vec::new(), Vec::new());
         for Replica { state: replica, .. } in self.replicas.iter() {
             let Some(configuration) = context.map.find_configuration(replica.partition) else { continue };
-            // A log replica cannot serve, so a recovery with data loss may need its outdated data although it works.
-            let has_outdated_data =
-                replica.log_start.is_some_and(|start| start.stored_entry != EntryId::default());
-            if !has_outdated_data && configuration.iter_members().any(|member| member == context.member) {
+            // A log replica cannot serve, so a recovery may need its log or its outdated data although it works.
+            if replica.log_start.is_none()
+                && configuration.iter_members().any(|member| member == context.member)
+            {
                 continue;
             }
             let earlier_run =

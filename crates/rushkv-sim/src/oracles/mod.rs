@@ -61,6 +61,8 @@ struct PartitionRecord {
     abandoned_references: BTreeMap<Epoch, ReferenceLog>,
     /// The machines whose replicas belong to one of those.
     abandoned_machines: BTreeMap<Endpoint, Epoch>,
+    /// The recovery epoch of the latest log replica on each machine.
+    log_epochs: BTreeMap<Endpoint, Epoch>,
     observations: BTreeMap<Endpoint, Observation>,
     /// The machines that have been primary. A stale one may still believe so.
     past_primaries: Vec<Endpoint>,
@@ -117,6 +119,7 @@ impl Oracles {
             recovery_epoch: Epoch::NONE,
             abandoned_references: BTreeMap::new(),
             abandoned_machines: BTreeMap::new(),
+            log_epochs: BTreeMap::new(),
             observations: BTreeMap::new(),
             past_primaries: Vec::new(),
             first_commits: Vec::new(),
@@ -311,8 +314,13 @@ impl PartitionRecord {
             let old_epoch = std::mem::replace(&mut self.recovery_epoch, status.recovery_epoch);
             self.abandoned_references.insert(old_epoch, std::mem::take(&mut self.reference));
             self.commit_times = CommitTimes::default();
-            let source_epoch = self.abandoned_machines.get(&machine).unwrap_or(&old_epoch);
+            // A primary that stays a log replica continues its log, and not the data in its engine.
+            let epochs = if status.is_log_replica { &self.log_epochs } else { &self.abandoned_machines };
+            let source_epoch = epochs.get(&machine).unwrap_or(&old_epoch);
             self.reference = self.abandoned_references[source_epoch].copy_prefix(status.commit_version);
+        }
+        if status.is_log_replica {
+            self.log_epochs.insert(machine, status.recovery_epoch);
         }
         match self.abandoned_references.contains_key(&status.recovery_epoch) {
             // The engine of a log replica keeps its former data, which a further recovery may use.

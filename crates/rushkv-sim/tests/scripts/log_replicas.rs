@@ -1,12 +1,13 @@
 //! Partitions that lose two members, and serve before a copy has finished.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_sim::driver::{Endpoint, SECOND};
+use rushkv_sim::driver::{Device, Endpoint, SECOND};
 use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
 use rushkv_types::PartitionId;
 use rushkv_types::frame::{FrameKind, split_frame};
 
 use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script};
+use crate::manager_rebuild::{declare_gone, erase_managers, request_rebuild};
 
 /// No other frame of these scripts is about as long as a chunk.
 const CHUNK_BYTES: usize = 4_000;
@@ -177,6 +178,91 @@ fn recovery_with_data_loss_uses_the_outdated_data_of_a_running_log_replica() {
         script.inject_fault(&[outdated], POWER_LOSS, 100);
         assert_eq!(script.execute_command("GET {s}:old"), "1");
         script.simulation.clients.restart_history("after-loss");
+    });
+}
+
+/// Admits a log replica, and then restarts it and stops its primary. The former backups return after `duration_ms`.
+fn restart_log_replica_alone(script: &mut Script, duration_ms: u64) {
+    let [primary, _, log_replica] = admit_log_replica(script, duration_ms);
+    script.inject_fault(&[primary], POWER_LOSS, 20_000);
+    script.inject_fault(&[log_replica], POWER_LOSS, 100);
+    script.run_for(5_000);
+}
+
+#[test]
+fn status_names_the_loss_of_a_log_that_no_full_copy_reaches() {
+    run_adjusted_script(adjust_plan, |script| {
+        restart_log_replica_alone(script, 10_000);
+        let problem = describe_problem(script);
+        assert!(problem.contains("has only the recent log"), "{problem}");
+        assert!(
+            problem.ends_with("loses every write that no running server has in a full copy"),
+            "{problem}"
+        );
+        release_snapshots(script);
+        script.run_for(15_000);
+        assert_values(script);
+    });
+}
+
+#[test]
+fn forced_recovery_joins_a_log_replica_and_a_full_copy() {
+    run_adjusted_script(adjust_plan, |script| {
+        restart_log_replica_alone(script, 3_000);
+        let problem = describe_problem(script);
+        assert!(problem.starts_with("down: no second log confirms"), "{problem}");
+        script.simulation.accept_data_loss(PartitionId(0)).expect("the recovery appoints a primary");
+        assert_eq!(script.count_probe("manager_data_loss_accepted"), 1);
+        assert_values(script);
+        let members = script.list_members();
+        script.inject_fault(&members, POWER_LOSS, 100);
+        assert_values(script);
+        release_snapshots(script);
+    });
+}
+
+#[test]
+fn rebuild_without_the_primary_keeps_its_running_log_replica() {
+    run_adjusted_script(adjust_plan, |script| {
+        let [primary, _, log_replica] = admit_log_replica(script, 2_000);
+        erase_managers(script);
+        script.inject_fault(&[primary], POWER_LOSS, 14_000);
+        script.simulation.world.machines[primary].device = Device::default();
+        script.run_for(2_500);
+        request_rebuild(script, log_replica, declare_gone(script, &[primary])).unwrap();
+        assert_values(script);
+        release_snapshots(script);
+    });
+}
+
+#[test]
+fn former_backup_stores_its_committed_entries_before_it_becomes_a_log_replica() {
+    let checkpoint_by_size = |plan: &mut Plan| {
+        (plan.tuning.chunk_bytes, plan.tuning.retained_log_bytes) = (CHUNK_BYTES, 0);
+    };
+    run_adjusted_script(checkpoint_by_size, |script| {
+        withhold_snapshots(script);
+        script.execute_command("SET {s}:barrier 1");
+        let [primary, backup, outdated] = script.get_members();
+        let replica = script.get_replica(outdated);
+        assert!(replica.applied_version < replica.commit_version);
+        script.cut_link(&[outdated], &[primary, backup], 3_000);
+        for _ in 0..8 {
+            script.execute_command(&format!("SET {{s}}:filler {}", "y".repeat(300_000)));
+        }
+        script.execute_command("DEL {s}:filler");
+        script.run_for(500);
+        script.inject_fault(&[backup], CRASH, 20_000);
+        script.execute_command("SET {s}:new 2");
+        assert!(script.get_replica(outdated).is_log_replica, "{:?}", script.get_replica(outdated));
+        script.inject_fault(&[primary], CRASH, 8_000);
+        script.run_for(5_000);
+        let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+        let AdminReply::Recovery { partitions, .. } = script.execute_admin_request(&preview) else {
+            panic!("no preview")
+        };
+        assert!(partitions[0].last_version >= replica.commit_version, "{partitions:?} lacks {replica:?}");
+        release_snapshots(script);
     });
 }
 

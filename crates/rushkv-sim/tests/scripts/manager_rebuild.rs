@@ -23,7 +23,7 @@ fn swap_manager_disks(script: &mut Script, mut disks: [Device; 3]) -> [Device; 3
     disks
 }
 
-fn erase_managers(script: &mut Script) -> [Device; 3] {
+pub fn erase_managers(script: &mut Script) -> [Device; 3] {
     swap_manager_disks(script, Default::default())
 }
 
@@ -34,7 +34,7 @@ fn restart_all_servers(script: &mut Script) {
 }
 
 /// Sends the request through `gateway`, and returns the message of the reply.
-fn request_rebuild(
+pub fn request_rebuild(
     script: &mut Script,
     gateway: Endpoint,
     options: RebuildOptions,
@@ -61,7 +61,7 @@ fn declare_size(server_count: u32, partition_count: u32) -> RebuildOptions {
     RebuildOptions { server_count, partition_count, ..RebuildOptions::default() }
 }
 
-fn declare_gone(script: &Script, machines: &[Endpoint]) -> RebuildOptions {
+pub fn declare_gone(script: &Script, machines: &[Endpoint]) -> RebuildOptions {
     let get_address = |&machine: &Endpoint| script.simulation.world.machines[machine].client_address.clone();
     RebuildOptions { gone_servers: machines.iter().map(get_address).collect(), ..RebuildOptions::default() }
 }

@@ -204,12 +204,22 @@ fn format_plan(is_paused: bool, moves: &[PlannedMove]) -> anyhow::Result<String>
 
 fn format_recovery(is_applied: bool, partitions: &[PartitionRecovery]) -> anyhow::Result<String> {
     let mut text = String::new();
-    for PartitionRecovery { partition, primary, last_version, last_epoch, known_committed_version } in
-        partitions
+    for PartitionRecovery {
+        partition,
+        primary,
+        full_copy,
+        last_version,
+        last_epoch,
+        known_committed_version,
+    } in partitions
     {
+        let source = full_copy
+            .as_ref()
+            .map(|address| format!(", with the full copy on {address},"))
+            .unwrap_or_default();
         write!(
             text,
-            "partition {partition}: {primary} has versions up to {last_version} in epoch {last_epoch}; \
+            "partition {partition}: {primary}{source} has versions up to {last_version} in epoch {last_epoch}; \
              writes with later versions, or acknowledged in later epochs, are lost"
         )?;
         match known_committed_version.count_since(*last_version) {
