@@ -30,7 +30,7 @@ impl Table {
     }
 }
 
-/// The last key of each shard but the final one, in ascending order.
+/// The last key of each shard but the final one, in strictly ascending order.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Boundaries(pub Vec<Vec<u8>>);
 
@@ -121,10 +121,16 @@ impl Boundaries {
                 keys.extend(
                     (1..part_count).map(|part| run[part * run.len() / part_count - 1].0.last_key.clone()),
                 );
+                // Adjacent tables can have the same last key, because the exclusive end of a range deletion counts as one.
+                keys.dedup();
                 // The last table of the run may end beyond the shard, and the one before it at its boundary.
                 keys.pop_if(|key| Some(&*key) == self.0.get(index));
             }
         }
+        assert!(
+            keys.is_sorted_by(|left, right| left < right),
+            "the shard boundaries {keys:?} must ascend strictly"
+        );
         self.0 = keys;
     }
 }
@@ -164,6 +170,14 @@ pub(super) mod tests {
             (0..10).for_each(|_| boundaries.balance_shards(&tables, 256 << 20));
             assert!(boundaries.group_tables(&tables).iter().all(|shard| (8..=16).contains(&shard.len())));
         }
+    }
+
+    #[test]
+    fn tables_with_the_same_last_key_make_one_boundary() {
+        let tables = [(0, 4), (4, 4), (5, 9)].map(|(first, last)| create_table(LAST_LEVEL, 32, first, last));
+        let mut boundaries = Boundaries::default();
+        boundaries.balance_shards(&tables, 32 << 20);
+        assert_eq!(boundaries.0, [[4]]);
     }
 
     #[test]
