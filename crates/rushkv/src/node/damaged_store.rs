@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use anyhow::Context;
 use rushkv_replication::{RELEASED_MARKER, has_marker};
 use rushkv_runtime::FileDisk;
 use rushkv_types::storage::Disk;
@@ -14,7 +15,11 @@ pub(super) fn empty_released_store(disk: &FileDisk, engine_path: &Path) -> anyho
     }
     tracing::warn!("emptying the damaged store; its replicas will be copied from other members");
     for entry in fs::read_dir(engine_path)? {
-        fs::remove_file(entry?.path())?;
+        let path = entry?.path();
+        // A mount point has the subdirectory `lost+found`.
+        if !path.is_dir() {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
     }
     File::open(engine_path)?.sync_all()?;
     for (name, _) in disk.list_files()?.into_iter().filter(|(name, _)| name != RELEASED_MARKER) {
