@@ -13,7 +13,7 @@ use rushkv_check::workload::{Generator, Preloader, Workload};
 use rushkv_commands::{Request, RequestBody, resolve_command};
 use rushkv_resp::{Protocol, encode_request, split_arguments};
 use rushkv_store::{Call, MemoryEngine, Outcome, Store, StoreSettings, UnappliedEntries, apply_payloads};
-use rushkv_types::storage::WriteBatch;
+use rushkv_types::storage::{PartWriter, TOMBSTONE_BUDGET_BYTES, WriteBatch};
 use rushkv_types::{PartitionId, ReplicaId, Version};
 
 #[global_allocator]
@@ -101,10 +101,15 @@ impl Benchmark {
         let starts = std::iter::once(&0).chain(&self.payload_ends);
         let payloads: Vec<_> =
             starts.zip(&self.payload_ends).map(|(&start, &end)| &self.payload_bytes[start..end]).collect();
-        let (start, mut batch) = (read_cpu_time(), WriteBatch::default());
-        apply_payloads(&MemoryEngine::new(), ReplicaId(1), &payloads, &mut batch)
-            .expect("the payloads are valid");
-        let (write_count, operation_count) = (payloads.len(), batch.iter_operations().len());
+        let (start, write_count, mut operation_count) = (read_cpu_time(), payloads.len(), 0);
+        let mut count_operations = |part: &WriteBatch| {
+            operation_count += part.iter_operations().len();
+            Ok(())
+        };
+        PartWriter::write_parts(&mut count_operations, TOMBSTONE_BUDGET_BYTES, |writer| {
+            apply_payloads(&MemoryEngine::new(), ReplicaId(1), &payloads, writer)
+        })
+        .expect("the payloads are valid");
         let nanoseconds = (read_cpu_time() - start).as_nanos() / write_count as u128;
         println!(
             "  checkpoint: {nanoseconds} ns per write, {write_count} writes, {operation_count} engine operations"

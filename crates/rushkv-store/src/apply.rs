@@ -1,8 +1,8 @@
-//! Turns the committed payloads of one replica into one sorted engine batch.
+//! Turns the committed payloads of one replica into sorted engine operations.
 //!
 //! Every replica pays for this, so it avoids comparisons of keys: the writes are sorted by the integer position
 //! of their key, and only the elements of one key are compared as bytes. Only the last write of a header or an
-//! element reaches the batch. The resulting engine contents depend on the payloads alone, not on how they were
+//! element reaches the engine. The resulting engine contents depend on the payloads alone, not on how they were
 //! divided into checkpoints.
 
 use std::borrow::Cow;
@@ -10,14 +10,14 @@ use std::ops::Range;
 
 use rushkv_commands::{Change, Header, Key, Keyspace};
 use rushkv_types::ReplicaId;
-use rushkv_types::storage::{Engine, Scan, StorageResult, WriteBatch};
+use rushkv_types::storage::{Engine, PartWriter, Scan, StorageResult};
 
 use crate::fragments::join_fragments;
 use crate::layout::{self, ELEMENT_TAG, POSITION_BITS};
 use crate::payload::{PartitionState, Payload};
 
-/// A cleared collection with at most this many stored elements is deleted element by element. A range deletion
-/// costs every later read a little until it is compacted, so it is reserved for large collections.
+/// A cleared collection with at most this many stored elements is deleted element by element, within the
+/// [`PartWriter::tombstone_budget_bytes`]. A range deletion costs later reads a little until it is compacted.
 const MAX_POINT_DELETIONS: usize = if cfg!(test) { 8 } else { 512 };
 
 /// Consecutive changes of one key.
@@ -108,15 +108,15 @@ pub fn apply_payloads(
     engine: &dyn Engine,
     replica: ReplicaId,
     payloads: &[&[u8]],
-    batch: &mut WriteBatch,
+    writer: &mut PartWriter<'_>,
 ) -> StorageResult<()> {
     let payloads = join_fragments(payloads.iter().copied())?;
     let sorted = SortedWrites::new(&payloads)?;
     if sorted.is_cleared {
-        batch.delete_range(layout::build_keyspace_range(replica, Keyspace::User, 0));
+        writer.delete_range(layout::build_keyspace_range(replica, Keyspace::User, 0));
     }
     if let Some(state) = sorted.state {
-        batch.push_operation(&[&layout::build_state_key(replica)], Some(&state.encode_value()));
+        writer.push_operation(&[&layout::build_state_key(replica)], Some(&state.encode_value()))?;
     }
     let (mut prefix, mut value) = (Vec::new(), Vec::new());
     for writes in sorted.iter_keys() {
@@ -124,12 +124,12 @@ pub fn apply_payloads(
         if let Some(header) = sorted.find_last_header(writes) {
             value.clear();
             header.inspect(|header| header.encode_into(&mut value));
-            batch.push_operation(&[&prefix], header.map(|_| value.as_slice()));
+            writer.push_operation(&[&prefix], header.map(|_| value.as_slice()))?;
         }
         if writes.iter().any(|write| write.has_elements) {
             prefix.push(ELEMENT_TAG);
             let is_range_deleted = sorted.is_cleared && writes[0].key.keyspace == Keyspace::User;
-            apply_elements(engine, &prefix, sorted.iter_changes(writes), is_range_deleted, batch)?;
+            apply_elements(engine, &prefix, sorted.iter_changes(writes), is_range_deleted, writer)?;
         }
     }
     Ok(())
@@ -141,7 +141,7 @@ fn apply_elements<'a>(
     prefix: &[u8],
     changes: impl Iterator<Item = &'a Change<'a>>,
     is_range_deleted: bool,
-    batch: &mut WriteBatch,
+    writer: &mut PartWriter<'_>,
 ) -> StorageResult<()> {
     let stored_keys;
     let (mut elements, mut is_cleared) = (Vec::new(), false);
@@ -157,15 +157,14 @@ fn apply_elements<'a>(
         }
     }
     if is_cleared && !is_range_deleted {
-        stored_keys = list_stored_elements(engine, prefix)?;
-        if stored_keys.len() > MAX_POINT_DELETIONS {
-            batch.delete_range(prefix.to_vec()..layout::build_prefix_end(prefix));
-        } else {
-            elements.splice(..0, stored_keys.iter().map(|key| (key.as_slice(), None)));
+        stored_keys = list_point_deletions(engine, prefix, &mut writer.tombstone_budget_bytes)?;
+        match &stored_keys {
+            Some(keys) => drop(elements.splice(..0, keys.iter().map(|key| (key.as_slice(), None)))),
+            None => writer.delete_range(prefix.to_vec()..layout::build_prefix_end(prefix)),
         }
     }
     for (key, value) in keep_last_writes(elements) {
-        batch.push_operation(&[prefix, key], value);
+        writer.push_operation(&[prefix, key], value)?;
     }
     Ok(())
 }
@@ -185,14 +184,25 @@ fn keep_last_writes(mut elements: Vec<ElementWrite<'_>>) -> Vec<ElementWrite<'_>
     elements
 }
 
-/// Returns the keys of the stored elements, up to one more than [`MAX_POINT_DELETIONS`].
-fn list_stored_elements(engine: &dyn Engine, prefix: &[u8]) -> StorageResult<Vec<Vec<u8>>> {
-    let mut keys = Vec::new();
+/// Returns the stored elements under `prefix`, and charges their deletion to `budget_bytes`. Returns `None` if they
+/// exceed that or [`MAX_POINT_DELETIONS`].
+fn list_point_deletions(
+    engine: &dyn Engine,
+    prefix: &[u8],
+    budget_bytes: &mut usize,
+) -> StorageResult<Option<Vec<Vec<u8>>>> {
+    let (mut keys, mut byte_count, mut is_within_limits) = (Vec::new(), 0, true);
+    let range_bytes = 2 * prefix.len();
     let scan =
         Scan { start: prefix, end: &layout::build_prefix_end(prefix), is_reverse: false, snapshot: None };
     engine.scan_range(scan, &mut |key, _| {
         keys.push(key[prefix.len()..].to_vec());
-        keys.len() <= MAX_POINT_DELETIONS
+        byte_count += key.len();
+        is_within_limits = keys.len() <= MAX_POINT_DELETIONS && byte_count <= *budget_bytes + range_bytes;
+        is_within_limits
     })?;
-    Ok(keys)
+    if is_within_limits {
+        *budget_bytes -= byte_count.saturating_sub(range_bytes);
+    }
+    Ok(is_within_limits.then_some(keys))
 }

@@ -97,7 +97,7 @@ pub struct Scan<'a> {
 /// Receives each key and value of a scan, and returns whether to continue.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
-/// Adds one part to an engine write. Its keys follow those of the earlier parts.
+/// Adds one part to an engine write. Its keys and its deleted ranges follow the keys of the earlier parts.
 pub type AppendPart<'a> = &'a mut dyn FnMut(&WriteBatch) -> StorageResult<()>;
 
 /// Calls its argument with each part of an engine write.
@@ -169,9 +169,52 @@ pub fn is_continued_payload(payload: &[u8]) -> bool {
     payload.first().is_some_and(|&tag| tag >= MIN_CONTINUED_TAG)
 }
 
-/// Adds the effects of committed log payloads, given in version order, to a batch in key order. Runs on
+/// Adds the effects of committed log payloads, given in version order, to a write in key order. Runs on
 /// [`crate::driver::JobLane::EngineWrite`]. Empty payloads have no effect.
-pub type ApplyPayloads = fn(&dyn Engine, ReplicaId, &[&[u8]], &mut WriteBatch) -> StorageResult<()>;
+pub type ApplyPayloads = fn(&dyn Engine, ReplicaId, &[&[u8]], &mut PartWriter<'_>) -> StorageResult<()>;
+
+/// The usual [`PartWriter::tombstone_budget_bytes`] of a checkpoint: a quarter of the smallest working space of a disk.
+pub const TOMBSTONE_BUDGET_BYTES: usize = 8 << 20;
+/// A [`PartWriter`] ends a part at this size.
+const PART_BYTES: usize = 1 << 20;
+
+/// Divides the operations of one engine write into parts, so that its memory does not depend on its size.
+pub struct PartWriter<'a> {
+    part: WriteBatch,
+    append_part: AppendPart<'a>,
+    /// The bytes by which the point deletions of cleared collections may still exceed the range deletions that could
+    /// replace them. A short payload can clear a large collection, so no other limit bounds them.
+    pub tombstone_budget_bytes: usize,
+}
+
+impl<'a> PartWriter<'a> {
+    /// Passes the operations that `write_operations` adds to `append_part`.
+    pub fn write_parts(
+        append_part: AppendPart<'a>,
+        tombstone_budget_bytes: usize,
+        write_operations: impl FnOnce(&mut Self) -> StorageResult<()>,
+    ) -> StorageResult<()> {
+        let mut writer = Self { part: WriteBatch::default(), append_part, tombstone_budget_bytes };
+        write_operations(&mut writer)?;
+        (writer.append_part)(&writer.part)
+    }
+
+    /// See [`WriteBatch::delete_range`]. `range` must follow the keys of all earlier point operations.
+    pub fn delete_range(&mut self, range: Range<Vec<u8>>) {
+        self.part.delete_range(range);
+    }
+
+    /// See [`WriteBatch::push_operation`].
+    #[inline]
+    pub fn push_operation(&mut self, key_parts: &[&[u8]], value: Option<&[u8]>) -> StorageResult<()> {
+        self.part.push_operation(key_parts, value);
+        if self.part.get_byte_count() >= PART_BYTES {
+            (self.append_part)(&self.part)?;
+            self.part.clear();
+        }
+        Ok(())
+    }
+}
 
 /// An atomic engine write: range deletions, followed by point operations in strictly ascending key order.
 #[derive(Clone, Debug, Default)]
@@ -199,6 +242,15 @@ impl WriteBatch {
             Ok(())
         })?;
         Ok(batch)
+    }
+
+    /// Returns one batch with the operations that `write_operations` adds, with the usual budget for tombstones.
+    pub fn collect_operations(
+        mut write_operations: impl FnMut(&mut PartWriter<'_>) -> StorageResult<()>,
+    ) -> StorageResult<Self> {
+        Self::join_parts(&mut |append_part| {
+            PartWriter::write_parts(append_part, TOMBSTONE_BUDGET_BYTES, &mut write_operations)
+        })
     }
 
     /// Deletes the keys that exist in `range` before the batch.

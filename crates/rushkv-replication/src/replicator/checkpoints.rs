@@ -2,7 +2,9 @@
 
 use rushkv_log::LogPosition;
 use rushkv_types::driver::{Host, JobLane};
-use rushkv_types::storage::{SnapshotId, StorageError, StorageResult, get_replica_range};
+use rushkv_types::storage::{
+    SnapshotId, SpaceLevel, StorageError, StorageResult, TOMBSTONE_BUDGET_BYTES, get_replica_range,
+};
 use rushkv_types::{Duration, Version};
 
 use crate::clock::RunTime;
@@ -93,7 +95,14 @@ impl Replicator {
         let (store, first_intact_incarnation) = (context.member.store, state.first_intact_incarnation);
         let store_record =
             StoreRecord { store, cluster: state.cluster, log_position, first_intact_incarnation };
-        Box::new(Checkpoint { store_record, updates, retired: std::mem::take(&mut state.retired) })
+        let tombstone_budget_bytes =
+            if state.disk_space.level == SpaceLevel::Full { 0 } else { TOMBSTONE_BUDGET_BYTES };
+        Box::new(Checkpoint {
+            store_record,
+            updates,
+            retired: std::mem::take(&mut state.retired),
+            tombstone_budget_bytes,
+        })
     }
 
     /// Starts a checkpoint if one is due, and submits it once the log has reached its position.
@@ -143,7 +152,7 @@ impl Replicator {
 
     pub(crate) fn handle_checkpoint_result(
         &mut self,
-        checkpoint: Box<Checkpoint>,
+        mut checkpoint: Box<Checkpoint>,
         result: StorageResult<Vec<SnapshotId>>,
     ) {
         let context = &mut self.context;
@@ -152,6 +161,7 @@ impl Replicator {
             Ok(snapshots) => self.finish_checkpoint(checkpoint, snapshots),
             Err(StorageError::NoSpace) => {
                 context.count_event("replication_checkpoint_no_space");
+                checkpoint.tombstone_budget_bytes = 0;
                 let retry_at = context.get_run_time() + NO_SPACE_RETRY_DELAY;
                 context.checkpoint.stage = Stage::Waiting(checkpoint, 0, retry_at);
             }

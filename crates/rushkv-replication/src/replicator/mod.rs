@@ -120,7 +120,8 @@ impl Replicator {
             replica.log = state.log;
             replica.is_dirty = true;
         }
-        let checkpoint = replicator.capture_checkpoint(log_position);
+        let mut checkpoint = replicator.capture_checkpoint(log_position);
+        checkpoint.tombstone_budget_bytes = 0;
         let snapshots = checkpoint.write_to(storage.engine, apply_payloads)?;
         replicator.finish_checkpoint(checkpoint, snapshots);
         write_store_marker(storage.disk, member.store)?;

@@ -6,7 +6,7 @@ use crate::storage::catalog::{
     LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
 };
 use rushkv_types::storage::{
-    ApplyPayloads, Engine, SnapshotId, StorageResult, WriteBatch, get_replica_range,
+    ApplyPayloads, Engine, PartWriter, SnapshotId, StorageResult, WriteBatch, get_replica_range,
 };
 use rushkv_types::{EntryId, Epoch, PartitionId, ReplicaId};
 use serde_bytes::ByteBuf;
@@ -27,6 +27,8 @@ pub(crate) struct Checkpoint {
     /// Sorted by replica id.
     pub updates: Vec<ReplicaUpdate>,
     pub retired: Vec<ReplicaId>,
+    /// See [`PartWriter::tombstone_budget_bytes`]. It is 0 whenever the disk may be full.
+    pub tombstone_budget_bytes: usize,
 }
 
 impl Checkpoint {
@@ -40,14 +42,13 @@ impl Checkpoint {
             let (mut batch, mut payloads) = (WriteBatch::default(), Vec::new());
             self.append_catalog(&mut batch);
             append_part(&batch)?;
-            for update in &self.updates {
-                batch.clear();
-                payloads.clear();
-                payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
-                apply_payloads(engine, update.replica, &payloads, &mut batch)?;
-                append_part(&batch)?;
-            }
-            Ok(())
+            PartWriter::write_parts(append_part, self.tombstone_budget_bytes, |writer| {
+                self.updates.iter().try_for_each(|update| {
+                    payloads.clear();
+                    payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
+                    apply_payloads(engine, update.replica, &payloads, writer)
+                })
+            })
         })?;
         Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
     }

@@ -94,7 +94,8 @@ pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) 
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
-    table.set_pin_top_level_index_and_filter(true);
+    // A top level is small and hot, unless keys have tens of kilobytes. Then it is as large as its table.
+    table.set_pin_top_level_index_and_filter(false);
 
     options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
     options.set_use_direct_reads(settings.uses_direct_io);

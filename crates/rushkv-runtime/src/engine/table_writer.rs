@@ -26,6 +26,11 @@ pub(super) const WRITEBACK_BYTES: u64 = 256 << 10;
 /// The default limit of the buffer of RocksDB's writer. Direct writes of this size have twice the throughput of those
 /// of [`WRITEBACK_BYTES`].
 pub(super) const MAX_BUFFERED_BYTES: u64 = 1 << 20;
+/// A table ends once its index has this size, because the writer keeps that in memory. An index has one key per block,
+/// so with keys of tens of kilobytes it is as large as the data.
+const MAX_INDEX_BYTES: usize = 4 << 20;
+/// The finished tables are synced and closed in groups of this size.
+pub(super) const MAX_UNSYNCED_FILES: usize = 48;
 
 /// How a table reaches the device.
 pub(super) struct TableOutput<'a> {
@@ -38,7 +43,7 @@ pub(super) struct TableOutput<'a> {
     pub pacing: Option<WritePacing<'a>>,
     /// Each shard gets its own table.
     pub boundaries: Boundaries,
-    /// A shard without a range deletion gets further tables beyond this size.
+    /// A shard gets further tables beyond this size.
     pub table_bytes: u64,
 }
 
@@ -50,7 +55,7 @@ struct ShardWriter<'a, 'b> {
     shard_index: usize,
     /// The table of that shard, once it has an operation.
     table: Option<TableWriter<'a>>,
-    /// The deleted ranges of each shard, and whether its boundary must be deleted too.
+    /// The deleted ranges of each shard that no finished table holds, and whether its boundary must be deleted too.
     deletions: Vec<(Vec<Range<Vec<u8>>>, bool)>,
     /// The last key of the latest table that ended because of its size.
     split_key: Option<Vec<u8>>,
@@ -62,6 +67,8 @@ struct TableWriter<'a> {
     writer: SstFileWriter<'a>,
     /// `None` if `writer` has opened the real file.
     mover: Option<PieceMover>,
+    data_bytes: u64,
+    index_bytes: usize,
 }
 
 struct PieceMover {
@@ -105,8 +112,7 @@ pub(super) fn write_tables(
     while writer.shard_index < shard_count {
         writer.finish_shard()?;
     }
-    // A journaling file system commits the metadata of all files with the first sync.
-    writer.unsynced_files.iter().try_for_each(File::sync_data).map_err(convert_io_error)
+    writer.sync_files()
 }
 
 impl<'a> ShardWriter<'a, '_> {
@@ -137,24 +143,42 @@ impl<'a> ShardWriter<'a, '_> {
             // A range deletion does not cover the point operations of its own write.
             let deletes_boundary = &mut self.deletions[self.shard_index].1;
             *deletes_boundary = *deletes_boundary && key != self.output.boundaries.0[self.shard_index];
-            let byte_count = self.open_table()?.append_operation(key, value)?;
+            let table = self.open_table()?;
+            table.append_operation(key, value)?;
+            let TableWriter { data_bytes, index_bytes, .. } = *table;
             if let Some(pacing) = &mut self.output.pacing {
-                pacing.record_progress(self.finished_bytes + byte_count);
+                pacing.record_progress(self.finished_bytes + data_bytes);
             }
-            // The tables of one write must not overlap, or a range deletion would cover the puts of another.
-            if byte_count >= self.output.table_bytes && self.deletions[self.shard_index].0.is_empty() {
-                self.split_key = Some(key.to_vec());
-                self.finish_table()?;
+            if data_bytes >= self.output.table_bytes || index_bytes >= MAX_INDEX_BYTES {
+                self.split_table(key)?;
             }
         }
         Ok(())
     }
 
+    /// Ends the table with its latest operation, that of `key`. It gets only the deleted ranges before `key`: the tables
+    /// of one write must not overlap, or a range deletion would cover the puts of another.
+    fn split_table(&mut self, key: &[u8]) -> StorageResult<()> {
+        let boundaries = Boundaries(vec![key.to_vec()]);
+        for range in std::mem::take(&mut self.deletions[self.shard_index].0) {
+            for (index, part) in boundaries.split_range(&range) {
+                match index {
+                    0 => self.delete_range(part)?,
+                    _ => self.deletions[self.shard_index].0.push(part),
+                }
+            }
+        }
+        self.split_key = Some(key.to_vec());
+        self.finish_table()
+    }
+
+    fn delete_range(&mut self, range: Range<Vec<u8>>) -> StorageResult<()> {
+        self.open_table()?.writer.delete_range(&range.start, &range.end).map_err(convert_error)
+    }
+
     fn finish_shard(&mut self) -> StorageResult<()> {
         let (ranges, deletes_boundary) = std::mem::take(&mut self.deletions[self.shard_index]);
-        for range in ranges {
-            self.open_table()?.writer.delete_range(&range.start, &range.end).map_err(convert_error)?;
-        }
+        ranges.into_iter().try_for_each(|range| self.delete_range(range))?;
         if deletes_boundary {
             let key = self.output.boundaries.0[self.shard_index].clone();
             self.open_table()?.append_operation(&key, None)?;
@@ -168,7 +192,12 @@ impl<'a> ShardWriter<'a, '_> {
             self.finished_bytes += table.writer.file_size();
             self.unsynced_files.extend(table.finish_table()?);
         }
-        Ok(())
+        if self.unsynced_files.len() >= MAX_UNSYNCED_FILES { self.sync_files() } else { Ok(()) }
+    }
+
+    /// A journaling file system commits the metadata of all files with the first sync.
+    fn sync_files(&mut self) -> StorageResult<()> {
+        self.unsynced_files.drain(..).try_for_each(|file| file.sync_data()).map_err(convert_io_error)
     }
 }
 
@@ -186,7 +215,7 @@ impl<'a> TableWriter<'a> {
         if let Some(direct_options) = direct_options {
             let mut writer = SstFileWriter::create_with_env_options(options, direct_options);
             match writer.open(path) {
-                Ok(()) => return Ok(Self { writer, mover: None }),
+                Ok(()) => return Ok(Self { writer, mover: None, data_bytes: 0, index_bytes: 0 }),
                 Err(error) if is_direct_io_unsupported(error.as_ref()) => {}
                 Err(error) => return Err(convert_error(error)),
             }
@@ -194,24 +223,27 @@ impl<'a> TableWriter<'a> {
         let mover = PieceMover::create(path).map_err(convert_io_error)?;
         let mut writer = SstFileWriter::create(options);
         writer.open(format!("/proc/self/fd/{}", mover.memory_file.as_raw_fd())).map_err(convert_error)?;
-        Ok(Self { writer, mover: Some(mover) })
+        Ok(Self { writer, mover: Some(mover), data_bytes: 0, index_bytes: 0 })
     }
 
-    /// Returns the size of the table so far.
     #[inline]
-    fn append_operation(&mut self, key: &[u8], value: Option<&[u8]>) -> StorageResult<u64> {
+    fn append_operation(&mut self, key: &[u8], value: Option<&[u8]>) -> StorageResult<()> {
         let result = match value {
             Some(value) => self.writer.put(key, value),
             None => self.writer.delete(key),
         };
         result.map_err(convert_error)?;
         let byte_count = self.writer.file_size();
+        // The file grows by whole blocks.
+        if std::mem::replace(&mut self.data_bytes, byte_count) < byte_count {
+            self.index_bytes += key.len();
+        }
         if let Some(mover) = &mut self.mover
             && byte_count >= mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES
         {
             mover.move_piece().map_err(convert_io_error)?;
         }
-        Ok(byte_count)
+        Ok(())
     }
 
     /// Returns the file if it still needs a sync.

@@ -109,8 +109,10 @@ impl ReferenceLog {
         }
         let fragments = std::mem::take(&mut self.fragments);
         let payloads: Vec<_> = fragments.iter().map(Vec::as_slice).chain([payload]).collect();
-        let (mut batch, mut deletion) = (WriteBatch::default(), WriteBatch::default());
-        apply_payloads(&self.engine, REFERENCE_REPLICA, &payloads, &mut batch)?;
+        let batch = WriteBatch::collect_operations(|writer| {
+            apply_payloads(&self.engine, REFERENCE_REPLICA, &payloads, writer)
+        })?;
+        let mut deletion = WriteBatch::default();
         for range in batch.get_deleted_ranges() {
             digest = digest.wrapping_sub(compute_digest(&self.engine, &range.start, &range.end)?);
             deletion.delete_range(range.clone());

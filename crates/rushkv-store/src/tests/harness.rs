@@ -17,9 +17,9 @@ pub const PARTITION: PartitionId = PartitionId(3);
 pub const REPLICA: ReplicaId = ReplicaId(0x1ff);
 
 pub fn write_checkpoint(engine: &MemoryEngine, payloads: &[Vec<u8>]) -> WriteBatch {
-    let mut batch = WriteBatch::default();
-    apply_payloads(engine, REPLICA, &payloads.iter().map(Vec::as_slice).collect::<Vec<_>>(), &mut batch)
-        .unwrap();
+    let payloads: Vec<_> = payloads.iter().map(Vec::as_slice).collect();
+    let batch =
+        WriteBatch::collect_operations(|writer| apply_payloads(engine, REPLICA, &payloads, writer)).unwrap();
     engine.write_batch(&batch).unwrap();
     batch
 }

@@ -359,7 +359,10 @@ fn a_damaged_payload_never_causes_a_panic() {
     let mut harness = open_harness(1 << 20);
     harness.run_command("HSET profile name x city y");
     let apply_payload = |payload: &[u8]| {
-        apply_payloads(&MemoryEngine::new(), REPLICA, &[payload], &mut WriteBatch::default())
+        WriteBatch::collect_operations(|writer| {
+            apply_payloads(&MemoryEngine::new(), REPLICA, &[payload], writer)
+        })
+        .map(drop)
     };
     let mut error_count = 0;
     for (index, byte) in
