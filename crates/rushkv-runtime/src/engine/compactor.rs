@@ -20,7 +20,7 @@ use super::tables::TableReader;
 use crate::space::{compute_working_bytes, read_free_bytes};
 use crate::system::lower_thread_priority;
 
-const THREAD_COUNT: usize = 4;
+pub(super) const THREAD_COUNT: usize = 4;
 /// Unless compaction is urgent or keeps up with a bulk load, only this many may exceed the size of a checkpoint. They can
 /// take minutes, during which new runs keep arriving in all shards.
 const MAX_LARGE_COMPACTIONS: usize = 2;
@@ -44,9 +44,9 @@ pub(super) struct WriteLayout {
     pub table_bytes: Option<u64>,
 }
 
-struct Job {
-    compaction: Compaction,
-    is_collection: bool,
+pub(super) struct Job {
+    pub compaction: Compaction,
+    pub is_collection: bool,
     table_bytes: u64,
     /// The end of the shard, whose index may change meanwhile.
     shard_end: Option<Vec<u8>>,
@@ -93,6 +93,7 @@ impl Compactor {
         settings: EngineSettings,
         pacer: Pacer,
         reader: Arc<TableReader>,
+        thread_count: usize,
     ) -> io::Result<Self> {
         let tables = list_tables(database, &[]).map_err(io::Error::other)?;
         let boundaries = Boundaries::from_tables(&tables);
@@ -111,7 +112,7 @@ impl Compactor {
         let tree = Arc::new(Tree { database, settings, pacer, reclaimer, reader, state, work_signal });
         tree.refresh_state(&mut lock_mutex(&tree.state));
         let mut compactor = Self { tree, threads: Vec::new() };
-        for index in 0..THREAD_COUNT {
+        for index in 0..thread_count {
             let (tree, timeout) =
                 (compactor.tree.clone(), if index == 0 { POLL_INTERVAL } else { Duration::MAX });
             let builder = thread::Builder::new().name("compaction".to_owned());
@@ -138,6 +139,24 @@ impl Compactor {
         self.tree.refresh_state(&mut state);
         self.tree.report_shape(&mut state);
         self.tree.work_signal.notify_one();
+    }
+}
+
+/// The steps of a worker, for a test that takes the place of the threads.
+#[cfg(test)]
+impl Compactor {
+    pub fn start_job(&self) -> Option<Arc<Job>> {
+        let mut state = lock_mutex(&self.tree.state);
+        state.resumes_at = Some(Instant::now());
+        self.tree.start_job(&mut state)
+    }
+
+    pub fn run_job(&self, job: &Job) -> Result<u64, rust_rocksdb::Error> {
+        self.tree.run_compaction(job)
+    }
+
+    pub fn finish_job(&self, job: &Arc<Job>, result: Result<u64, rust_rocksdb::Error>) {
+        drop(self.tree.finish_job(job, result));
     }
 }
 

@@ -4,6 +4,7 @@ mod compactor;
 mod damage;
 mod debt;
 mod garbage;
+mod manifest;
 mod metrics;
 mod pacing;
 mod picker;
@@ -13,6 +14,8 @@ mod shallow_levels;
 mod shards;
 mod table_writer;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod write;
 
 use std::collections::BTreeMap;
@@ -28,6 +31,7 @@ use rust_rocksdb::{DB, LogLevel, Options, Range, Snapshot};
 
 use self::compactor::{Compactor, WriteLayout};
 use self::garbage::WriteGarbage;
+use self::manifest::ManifestMarker;
 use self::pacing::{Pacer, WritePacing};
 use self::shards::Boundaries;
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
@@ -55,6 +59,7 @@ pub struct RocksEngine {
     compactor: Option<Compactor>,
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
+    marker: Mutex<ManifestMarker>,
     tables: Arc<TableReader>,
     pacer: Pacer,
     /// The formats of the tables that are written by checkpoints and by imports.
@@ -74,18 +79,26 @@ struct SnapshotTable {
 impl RocksEngine {
     /// Opens or creates the engine in the directory `path`.
     pub fn open(path: &Path, settings: EngineSettings) -> StorageResult<Self> {
+        Self::open_with_threads(path, settings, compactor::THREAD_COUNT)
+    }
+
+    fn open_with_threads(path: &Path, settings: EngineSettings, thread_count: usize) -> StorageResult<Self> {
         fs::create_dir_all(path).map_err(convert_io_error)?;
+        let mut marker = ManifestMarker::open(path).map_err(convert_io_error)?;
         damage::check_current_file(path)?;
+        marker.recover_manifest()?;
         let import_options = build_options(settings);
         let tables = Arc::new(TableReader::new(settings.block_cache_bytes / 2, settings.uses_direct_io));
         let pacer = Pacer::new();
         let database =
             Box::new(shallow_levels::open_database(path, &import_options, &pacer).map_err(convert_error)?);
         write::remove_staging_files(path).map_err(convert_io_error)?;
+        marker.record_commits(&database)?;
         let mut engine = Self {
             compactor: None,
             snapshots: Mutex::default(),
             database,
+            marker: Mutex::new(marker),
             tables,
             pacer,
             checkpoint_options: read::build_checkpoint_options(),
@@ -94,8 +107,13 @@ impl RocksEngine {
             staging_file_count: AtomicU64::new(0),
         };
         engine.tables.set_database(Some(engine.borrow_database()));
-        let compactor =
-            Compactor::start(engine.borrow_database(), settings, engine.pacer.clone(), engine.tables.clone());
+        let compactor = Compactor::start(
+            engine.borrow_database(),
+            settings,
+            engine.pacer.clone(),
+            engine.tables.clone(),
+            thread_count,
+        );
         engine.compactor = Some(compactor.map_err(convert_io_error)?);
         Ok(engine)
     }

@@ -17,7 +17,7 @@ pub(super) const MAX_BACKLOG_RUNS: usize = 9;
 const MAX_EMPTY_LEVELS: usize = 12;
 /// While a shard waits for a large merge, its small runs are merged when there are more than this.
 const MAX_SMALL_RUNS: usize = 3;
-pub(super) const MIN_GARBAGE_BYTES: u64 = 1 << 20;
+pub(super) const MIN_GARBAGE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 1 << 20 };
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Compaction {

@@ -13,7 +13,7 @@ use rust_rocksdb::{DBCompressionType, IngestExternalFileOptions, Options};
 
 use super::shards::LEVEL_COUNT;
 use super::table_writer::{TableOutput, WRITEBACK_BYTES, write_tables};
-use super::{EngineSettings, RocksEngine, convert_error, convert_io_error};
+use super::{EngineSettings, RocksEngine, convert_error, convert_io_error, lock_mutex};
 
 /// The names of tables before their ingestion. RocksDB ignores files whose names it does not recognize. Only
 /// earlier versions write the second.
@@ -54,9 +54,14 @@ impl RocksEngine {
         }
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
+        // A failed ingestion can be removed only from the `MANIFEST` that the marker names.
+        lock_mutex(&self.marker).record_commits(&self.database)?;
         let result = self.database.ingest_external_file_opts(&options, paths.iter().collect());
         self.tables.refresh_tables();
-        result.map_err(convert_error)
+        result.map_err(convert_error)?;
+        // `NoSpace` would promise that the write is absent.
+        let result = lock_mutex(&self.marker).record_commits(&self.database);
+        result.map_err(|error| StorageError::Io(format!("cannot record a finished write: {error}")))
     }
 }
 
