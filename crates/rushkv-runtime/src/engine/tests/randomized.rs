@@ -19,6 +19,7 @@ use crate::engine::shards::LAST_LEVEL;
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 /// The number of times that each event has occurred.
 type Coverage = BTreeMap<&'static str, u64>;
+type JobResult = Result<u64, rust_rocksdb::Error>;
 
 const STEP_COUNT: u64 = 300;
 const DEFAULT_SEED_COUNT: u64 = 6;
@@ -49,7 +50,7 @@ struct Simulation<'a> {
     model: Model,
     snapshots: Vec<(SnapshotId, Model)>,
     /// The compactions that have been chosen, and the results of those that have run.
-    jobs: Vec<(Arc<Job>, Option<Result<u64, rust_rocksdb::Error>>)>,
+    jobs: Vec<(Arc<Job>, Option<JobResult>)>,
     coverage: &'a mut Coverage,
 }
 
