@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use rushkv_types::Version;
 
+use crate::context::MAX_MUTATION_BYTES;
 use crate::view::{Header, Key, Keyspace, ObjectType};
 
 /// The version of the encoding of mutations and headers, and of the layout of elements.
@@ -20,6 +21,10 @@ const TAG_DELETE_ELEMENT: u8 = 4;
 const TAG_CLEAR_ELEMENTS: u8 = 5;
 const FLAG_HIDDEN: u8 = 0x40;
 const FLAG_REPEATED_KEY: u8 = 0x80;
+/// The engine stores the name with each element. So that the limits on the size of a write also bound its stored size, a
+/// name above this length is encoded again whenever its elements have omitted [`MAX_OMITTED_NAME_BYTES`].
+const MAX_SHORT_NAME_BYTES: usize = 256;
+const MAX_OMITTED_NAME_BYTES: usize = 4096;
 
 /// A change to one key. Applying it needs no read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +97,8 @@ pub struct MutationBuffer {
     bytes: Vec<u8>,
     /// The position in `bytes` of the name of the last key, if the next mutation may refer to it.
     last_name: Option<Range<usize>>,
+    /// The bytes of that name, if it is long, that elements have omitted since.
+    omitted_name_bytes: usize,
     /// Whether a reply reveals the version that these mutations will get.
     pub(crate) is_version_reported: bool,
 }
@@ -132,6 +139,13 @@ impl MutationBuffer {
             Change::DeleteElement { .. } => TAG_DELETE_ELEMENT,
             Change::ClearElements { .. } => TAG_CLEAR_ELEMENTS,
         };
+        if key.name.len() > MAX_SHORT_NAME_BYTES && matches!(tag, TAG_PUT_ELEMENT | TAG_DELETE_ELEMENT) {
+            self.omitted_name_bytes += key.name.len();
+            // A larger write will be refused, and must not grow any faster until then.
+            if self.omitted_name_bytes > MAX_OMITTED_NAME_BYTES && self.bytes.len() <= MAX_MUTATION_BYTES {
+                self.last_name = None;
+            }
+        }
         self.write_tag_and_key(tag, key);
         match change {
             Change::PutHeader(header) => header.encode_into(&mut self.bytes),
@@ -193,6 +207,7 @@ impl MutationBuffer {
         } else {
             self.bytes.push(tag);
             write_bytes(&mut self.bytes, key.name);
+            self.omitted_name_bytes = 0;
             self.last_name = Some(self.bytes.len() - key.name.len()..self.bytes.len());
         }
     }
@@ -278,4 +293,34 @@ pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
 pub(crate) fn read_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = usize::try_from(read_varint(input)?).ok()?;
     input.split_off(..length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn measure_elements(name_bytes: usize, element_count: u32) -> usize {
+        let (name, mut buffer) = (vec![b'k'; name_bytes], MutationBuffer::default());
+        for index in 0..element_count {
+            buffer.push_change(
+                Key::from_user(&name),
+                Change::PutElement { element: &index.to_be_bytes(), value: &[] },
+            );
+        }
+        assert_eq!(
+            buffer.iter().filter(|mutation| mutation.key.name == name).count(),
+            element_count as usize
+        );
+        buffer.as_bytes().len()
+    }
+
+    #[test]
+    fn a_long_name_counts_towards_the_size_of_its_elements() {
+        assert!(measure_elements(256, 1_000) < 8_000);
+        assert!(measure_elements(1_000, 1_000) > 200_000);
+        assert!(measure_elements(60_000, 100) > 6_000_000);
+        assert!(
+            (MAX_MUTATION_BYTES..MAX_MUTATION_BYTES + (1 << 20)).contains(&measure_elements(60_000, 16_000))
+        );
+    }
 }

@@ -1,6 +1,6 @@
 //! Scripted tests of the properties that the comparison with the model cannot see: waits, loads and memory.
 
-use rushkv_types::storage::{Engine, StorageError, WriteBatch};
+use rushkv_types::storage::{Engine, PartWriter, StorageError, WriteBatch};
 use rushkv_types::{PartitionId, Version};
 
 use super::harness::{Harness, PARTITION, REPLICA, dump_replica, with_request};
@@ -408,5 +408,50 @@ fn name_bound_of_any_length_selects_from_an_uncached_sorted_set() {
     ] {
         restart_cold(&mut harness);
         assert_eq!(harness.run_command(&format!("ZLEXCOUNT names {range}")), expected);
+    }
+}
+
+/// Returns the parts of a checkpoint of the unapplied entries.
+fn collect_parts(harness: &Harness, tombstone_budget_bytes: usize) -> Vec<WriteBatch> {
+    let payloads: Vec<_> =
+        harness.log[harness.applied_version.0 as usize..].iter().map(Vec::as_slice).collect();
+    let mut parts = Vec::new();
+    let mut push_part = |part: &WriteBatch| {
+        parts.push(part.clone());
+        Ok(())
+    };
+    PartWriter::write_parts(&mut push_part, tombstone_budget_bytes, |writer| {
+        apply_payloads(&harness.engine, REPLICA, &payloads, writer)
+    })
+    .unwrap();
+    parts
+}
+
+#[test]
+fn the_elements_of_one_key_reach_the_engine_in_small_parts() {
+    let mut harness = open_harness(64 << 20);
+    let members: Vec<_> = (0..100).map(|index| index.to_string()).collect();
+    harness.run_command(&format!("SADD {} {}", "k".repeat(60_000), members.join(" ")));
+    let sizes: Vec<_> = collect_parts(&harness, 0).iter().map(WriteBatch::get_byte_count).collect();
+    assert!(
+        sizes.iter().sum::<usize>() > 6_000_000 && sizes.iter().all(|&size| size < 1_200_000),
+        "{sizes:?}"
+    );
+}
+
+#[test]
+fn tombstones_beyond_their_budget_become_range_deletions() {
+    let mut harness = open_harness(64 << 20);
+    let members = ["a", "b", "c", "d", "e"].map(|letter| letter.repeat(1_000)).join(" ");
+    (0..10).for_each(|index| drop(harness.run_command(&format!("SADD set{index} {members}"))));
+    harness.run_checkpoint();
+    (0..10).for_each(|index| drop(harness.run_command(&format!("DEL set{index}"))));
+    for (budget_bytes, expected_range_count) in [(60_000, 0), (16_000, 7), (0, 10)] {
+        let [batch] = &collect_parts(&harness, budget_bytes)[..] else { panic!("expected one part") };
+        assert_eq!(batch.get_deleted_ranges().len(), expected_range_count);
+        assert!(batch.get_byte_count() < budget_bytes + 1_000);
+        let engine = harness.engine.clone();
+        engine.write_batch(batch).unwrap();
+        assert_eq!(dump_replica(&engine).len(), 1, "only the state remains");
     }
 }
