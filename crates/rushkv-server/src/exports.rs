@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_store::ExportCursor;
 use rushkv_types::driver::{Host, JobLane};
-use rushkv_types::storage::{SnapshotId, Storage, StorageResult};
+use rushkv_types::storage::{SnapshotId, Storage, StorageError, StorageResult};
 use rushkv_types::{Duration, Instant, PartitionId, ReplicaId, Version};
 
 use crate::Server;
@@ -222,6 +222,11 @@ impl Server {
             }
             ExportCompletion::ChunkRead { origin, export, reply: Err(error) } => {
                 self.exports.close_snapshot(host, export.snapshot);
+                // The tables are intact, so the other members may have the same key, and a restart would not change it.
+                if matches!(error, StorageError::Corrupt(_)) {
+                    tracing::error!(%error, "an export failed");
+                    return self.send_error(host, origin, format!("ERR {error}"));
+                }
                 self.send_error(host, origin, format!("TRYAGAIN the server is stopping: {error}"));
                 self.replicator.fail_store(error);
             }

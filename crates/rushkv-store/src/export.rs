@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rushkv_commands::{Header, Key, Keyspace, MEMBER_ELEMENTS, export_header, export_members};
 use rushkv_types::ReplicaId;
-use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
+use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult};
 
 use crate::layout::{self, ELEMENT_TAG};
 use crate::object::OwnedHeader;
@@ -13,6 +13,7 @@ use crate::scan::{HeaderScan, scan_headers};
 /// One engine scan ends after this many entries or bytes. They also bound the size of one command.
 const PAGE_ENTRIES: usize = 256;
 const PAGE_BYTES: usize = 64 << 10;
+const MAX_QUOTED_NAME_BYTES: usize = 1024;
 
 type Entry = (Vec<u8>, Vec<u8>);
 
@@ -103,15 +104,19 @@ impl ExportCursor {
                 [&self.next_element, MEMBER_ELEMENTS.end].map(|bound| [&prefix, bound].concat());
             let (elements, next_element) = self.read_page(engine, &start, &end, prefix.len())?;
             export_members(output, name, header.object_type, &elements)
-                .map_err(|_| layout::build_corruption("an element"))?;
+                .map_err(|_| build_key_error(name, "has a malformed element"))?;
             self.member_count += elements.len() as u64;
             if let Some(next_element) = next_element {
                 self.next_element = next_element;
                 return Ok(false);
             }
             self.next_element = MEMBER_ELEMENTS.start.to_vec();
-            if std::mem::take(&mut self.member_count) != header.member_count {
-                return Err(layout::build_corruption("the member count of a collection"));
+            let member_count = std::mem::take(&mut self.member_count);
+            if member_count != header.member_count {
+                return Err(build_key_error(
+                    name,
+                    &format!("has {member_count} members, expected {}", header.member_count),
+                ));
             }
         }
         export_header(output, name, &header);
@@ -140,4 +145,11 @@ impl ExportCursor {
         })?;
         Ok((entries, next_key))
     }
+}
+
+fn build_key_error(name: &[u8], problem: &str) -> StorageError {
+    StorageError::Corrupt(format!(
+        "the key \"{}\" {problem}",
+        name[..name.len().min(MAX_QUOTED_NAME_BYTES)].escape_ascii()
+    ))
 }

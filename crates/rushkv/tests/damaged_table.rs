@@ -9,7 +9,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::ensure;
-use common::{PlainClient, TIMEOUT, TestCluster, wait_until};
+use common::{PlainClient, TIMEOUT, TestCluster, execute_on_primary, wait_until};
+use rushkv_runtime::{EngineSettings, RocksEngine};
+use rushkv_types::storage::{Engine, Scan, WriteBatch};
 
 const DAMAGED_SERVER: &str = "server-0";
 const KEY_COUNT: usize = 2000;
@@ -91,6 +93,8 @@ fn assert_repair(cluster: &mut TestCluster) {
 fn damaged_store_is_rebuilt_from_the_other_members() {
     let mut cluster = TestCluster::start(3);
     damage_table_and_wait_for_exit(&mut cluster);
+    // A mount point has this subdirectory.
+    fs::create_dir(cluster.get_node(DAMAGED_SERVER).data_dir.join("engine/lost+found")).unwrap();
     cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
     assert_repair(&mut cluster);
 }
@@ -169,4 +173,39 @@ fn transient_errors_of_io_uring_are_no_storage_failure() {
     cluster.wait_until_healthy(TIMEOUT).unwrap();
     write_keys_to_tables(&cluster);
     cluster.wait_until_healthy(TIMEOUT).unwrap();
+}
+
+#[test]
+fn backup_names_an_inconsistent_collection_and_stops_no_server() {
+    let mut cluster = TestCluster::start(3);
+    let address = cluster.list_addresses().remove(0);
+    execute_on_primary(&address, "HSET profile city Paris name lost-value");
+    wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
+    let servers = ["server-0", "server-1", "server-2"];
+    cluster.kill_nodes(&servers).unwrap();
+    for server in servers {
+        let settings =
+            EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 4 << 20, uses_direct_io: false };
+        let engine = RocksEngine::open(&cluster.get_node(server).data_dir.join("engine"), settings).unwrap();
+        let mut batch = WriteBatch::default();
+        let mut delete_field = |key: &[u8], value: &[u8]| {
+            if value == b"lost-value" {
+                batch.push_operation(&[key], None);
+            }
+            true
+        };
+        engine
+            .scan_range(Scan { start: &[1], end: &[2], is_reverse: false, snapshot: None }, &mut delete_field)
+            .unwrap();
+        engine.write_batch(&batch).unwrap();
+    }
+    cluster.restart_nodes(&servers).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    let run_backup =
+        |name| cluster.run_admin(&["backup", cluster.get_directory().join(name).to_str().unwrap()]);
+    let error = run_backup("first-backup").unwrap_err().to_string();
+    assert!(error.contains(r#"the key "profile" has 1 members, expected 2"#), "{error}");
+    assert_eq!(execute_on_primary(&address, "DEL profile"), "1");
+    run_backup("second-backup").unwrap();
+    assert!(cluster.list_crashed_nodes().is_empty());
 }

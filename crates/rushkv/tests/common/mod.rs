@@ -12,7 +12,7 @@ use std::time::Duration;
 pub use rushkv_chaos::{Cluster, ClusterSettings, Role, wait_until};
 use tempfile::TempDir;
 
-pub use self::keys::{KEY_COUNT, count_keys, write_keys};
+pub use self::keys::{KEY_COUNT, count_keys, execute_on_primary, write_keys};
 pub use self::plain_client::{PlainClient, parse_redirect};
 
 /// The path of the `rushkv` executable.
