@@ -69,7 +69,12 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<std::net::TcpListene
 
 /// Returns the number of client connections that a process with `file_limit` open files can have.
 pub fn compute_max_clients(file_limit: u64) -> usize {
-    file_limit.saturating_sub(RESERVED_DESCRIPTORS).max(file_limit / 2) as usize
+    (file_limit - compute_reserved_descriptors(file_limit)) as usize
+}
+
+/// Returns the part of `file_limit` that is kept for peers and storage. It grows with a high limit, for large stores.
+pub(crate) fn compute_reserved_descriptors(file_limit: u64) -> u64 {
+    RESERVED_DESCRIPTORS.min(file_limit.div_ceil(2)).max(file_limit / 8)
 }
 
 /// A descriptor that is given up to refuse a connection at the limit on open files. Without it, the connection would

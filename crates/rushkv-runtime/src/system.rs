@@ -33,15 +33,26 @@ pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
     bytes
 }
 
+fn read_file_limits() -> libc::rlimit {
+    let mut limits = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
+    // SAFETY: `limits` is a valid destination.
+    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limits) };
+    limits
+}
+
+/// Returns the limit on open files that is in effect.
+pub(crate) fn read_file_limit() -> u64 {
+    read_file_limits().rlim_cur
+}
+
 /// Raises the soft limit on open files to the hard limit, makes room for them, and returns the limit in effect.
 pub fn raise_file_limit() -> u64 {
-    let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
-    // SAFETY: both calls receive a pointer to a valid `rlimit`.
-    let file_limit = unsafe {
-        libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
-        let raised = libc::rlimit { rlim_cur: limit.rlim_max, ..limit };
-        if libc::setrlimit(libc::RLIMIT_NOFILE, &raised) == 0 { raised.rlim_cur } else { limit.rlim_cur }
+    let hard_limit = read_file_limits().rlim_max;
+    // SAFETY: the call receives a pointer to a valid `rlimit`. A failure leaves the limit unchanged.
+    unsafe {
+        libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: hard_limit, rlim_max: hard_limit })
     };
+    let file_limit = read_file_limit();
     reserve_descriptors(file_limit.min(RESERVED_DESCRIPTOR_COUNT));
     file_limit
 }

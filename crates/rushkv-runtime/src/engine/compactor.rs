@@ -6,17 +6,17 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use rushkv_types::storage::StorageError;
 use rust_rocksdb::{CompactionOptions, DB, ErrorKind};
 
-use super::EngineSettings;
 use super::debt::TreeShape;
 use super::garbage::{GarbageLedger, WriteGarbage};
-use super::lock_mutex;
 use super::pacing::Pacer;
 use super::picker::{Compaction, MAX_BACKLOG_RUNS, MAX_RUNS, MIN_GARBAGE_BYTES, Picker, PickerLimits};
 use super::reclaim::TableReclaimer;
 use super::shards::{Boundaries, Table};
 use super::tables::TableReader;
+use super::{EngineSettings, convert_error, lock_mutex};
 use crate::space::{compute_working_bytes, read_free_bytes};
 use crate::system::lower_thread_priority;
 
@@ -48,6 +48,8 @@ pub(super) struct Job {
     pub compaction: Compaction,
     pub is_collection: bool,
     table_bytes: u64,
+    /// The disk space for the output at the start.
+    max_output_bytes: u64,
     /// The end of the shard, whose index may change meanwhile.
     shard_end: Option<Vec<u8>>,
 }
@@ -97,7 +99,7 @@ impl Compactor {
     ) -> io::Result<Self> {
         let tables = list_tables(database, &[]).map_err(io::Error::other)?;
         let boundaries = Boundaries::from_tables(&tables);
-        let garbage = GarbageLedger::estimate_from_tables(database, &boundaries);
+        let garbage = GarbageLedger::estimate_from_tables(database, &tables, &boundaries);
         let (jobs, resumes_at) = (Vec::new(), None);
         let state = Mutex::new(State {
             tables,
@@ -277,7 +279,13 @@ impl Tree {
         }
         let shard_end = compaction.shard_index.and_then(|index| state.boundaries.0.get(index).cloned());
         let table_bytes = self.settings.compute_table_bytes(state.sum_table_bytes());
-        state.jobs.push(Arc::new(Job { compaction, is_collection, table_bytes, shard_end }));
+        state.jobs.push(Arc::new(Job {
+            compaction,
+            is_collection,
+            table_bytes,
+            max_output_bytes: limits.max_output_bytes,
+            shard_end,
+        }));
         state.jobs.last().cloned()
     }
 
@@ -317,6 +325,13 @@ impl Tree {
             }
             (Ok(_), _) => {}
             (Err(error), _) => {
+                // An output that did not fit shows that the estimate was too high. Each repetition would fill the disk.
+                let garbage_bytes = match input_bytes.checked_sub(job.max_output_bytes.saturating_add(1)) {
+                    Some(max_bytes) if convert_error(error.clone()) == StorageError::NoSpace => {
+                        garbage_bytes.min(max_bytes)
+                    }
+                    _ => garbage_bytes,
+                };
                 index.inspect(|&index| state.garbage.restore_bytes(index, garbage_bytes));
                 // RocksDB may add inputs, which can be busy.
                 let is_conflict = error.kind() == ErrorKind::Aborted;

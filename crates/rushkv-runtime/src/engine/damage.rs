@@ -7,6 +7,7 @@ use rushkv_types::storage::{StorageError, StorageResult};
 use rust_rocksdb::ErrorKind;
 
 use super::convert_io_error;
+use super::tables::has_intact_footer;
 use crate::disk::DAMAGE_ERRNOS;
 
 /// RocksDB reports a failed system call only as text. These are the starts of its descriptions of reads.
@@ -19,16 +20,26 @@ const READ_OPERATIONS: [&str; 5] = [
 ];
 
 /// Returns whether `error` reports a bad checksum, or a file that is missing or that the device cannot read. A failed
-/// write, a lack of permission and a lack of descriptors leave the stored data intact.
+/// write, a lack of permission, a lack of descriptors and an unknown format leave the stored data intact.
 pub(super) fn is_damage(error: &rust_rocksdb::Error) -> bool {
     let message = error.as_ref();
     let has_errno = |errno| {
         let text = io::Error::from_raw_os_error(errno).to_string();
         text.split(" (os error").next().is_some_and(|description| message.contains(description))
     };
-    error.kind() == ErrorKind::Corruption
+    error.kind() == ErrorKind::Corruption && !is_unknown_format(message)
         || READ_OPERATIONS.iter().any(|operation| message.contains(operation))
             && DAMAGE_ERRNOS.into_iter().chain([libc::ENOENT]).any(has_errno)
+}
+
+/// Returns whether `message` reports a table that a newer RocksDB has written. It has the same text if the version is
+/// damaged, because RocksDB checks that before the checksum.
+fn is_unknown_format(message: &str) -> bool {
+    let find_path = || {
+        let (_, rest) = message.split_once("unsupported format_version")?.1.split_once(" in ")?;
+        rest.split_inclusive(".sst").next()
+    };
+    find_path().is_some_and(|path| has_intact_footer(path.as_ref()))
 }
 
 /// Fails if `directory` has tables but no `CURRENT` file. RocksDB would create a new database, and delete the tables.

@@ -5,12 +5,20 @@ use std::collections::VecDeque;
 use rushkv_types::storage::{Engine, WriteBatch};
 use rust_rocksdb::DB;
 
-use super::shards::Boundaries;
+use super::read::estimate_size;
+use super::shards::{Boundaries, Table};
+use super::tables::{Deletions, read_deletions};
 
 /// Each sample stands for this fraction of the operations before it, so 10,000 need about 20 reads.
 const SAMPLE_DIVISOR: u64 = 2;
 /// The sequence number and the lengths of a stored entry.
 const ENTRY_OVERHEAD_BYTES: usize = 11;
+/// A sample would miss a few values of this size among many small ones, so their deletions are searched for.
+const LARGE_VALUE_BYTES: usize = 128 << 10;
+/// The reads and size estimates that one write may spend on that search. Each large value needs about 16.
+pub(super) const MAX_PROBE_COUNT: u32 = 16_384;
+/// At a start, the size of only this many deleted ranges per table is measured.
+const MAX_MEASURED_RANGES: usize = 256;
 
 /// Selects a logarithmic sample. The mean size of an entry would miss a few large values among many small ones.
 #[derive(Clone, Copy, Default)]
@@ -37,15 +45,17 @@ pub(super) struct WriteGarbage {
     /// The shard of the latest operation, and its samplers for deletions and for puts.
     shard_index: usize,
     samplers: [Sampler; 2],
+    remaining_probe_count: u32,
 }
 
 impl WriteGarbage {
-    pub fn new(boundaries: Boundaries) -> Self {
+    pub fn new(boundaries: Boundaries, max_probe_count: u32) -> Self {
         Self {
             shard_bytes: vec![0; boundaries.0.len() + 1],
             boundaries,
             shard_index: 0,
             samplers: Default::default(),
+            remaining_probe_count: max_probe_count,
         }
     }
 
@@ -56,6 +66,11 @@ impl WriteGarbage {
         {
             self.shard_bytes[index] += engine.estimate_size(&range.start, &range.end);
         }
+        let deleted_keys: Vec<_> =
+            batch.iter_operations().filter(|(_, value)| value.is_none()).map(|(key, _)| key).collect();
+        self.search_large_values(engine, &deleted_keys);
+        deleted_keys.last().inspect(|key| self.record_large_value(engine, key));
+        let is_search_complete = self.remaining_probe_count > 0;
         let mut previous_key = &[][..];
         for (key, value) in batch.iter_operations() {
             if self.boundaries.is_beyond_shard(self.shard_index, key) {
@@ -63,6 +78,7 @@ impl WriteGarbage {
             }
             if let Some(weight) = self.samplers[usize::from(value.is_some())].count_operation()
                 && let Ok(Some(old_value)) = engine.get_value(key)
+                && !(is_search_complete && value.is_none() && old_value.len() >= LARGE_VALUE_BYTES)
             {
                 let shared_bytes =
                     key.iter().zip(previous_key).take_while(|(left, right)| left == right).count();
@@ -73,6 +89,32 @@ impl WriteGarbage {
             }
             previous_key = key;
         }
+    }
+
+    /// Adds the large values of all `keys` but the last, by bisection of the stored bytes between them.
+    fn search_large_values(&mut self, engine: &dyn Engine, keys: &[&[u8]]) {
+        let [first_key, .., last_key] = keys else { return };
+        if !self.take_probe() || engine.estimate_size(first_key, last_key) < LARGE_VALUE_BYTES as u64 {
+            return;
+        }
+        if keys.len() == 2 {
+            return self.record_large_value(engine, first_key);
+        }
+        self.search_large_values(engine, &keys[..=keys.len() / 2]);
+        self.search_large_values(engine, &keys[keys.len() / 2..]);
+    }
+
+    fn record_large_value(&mut self, engine: &dyn Engine, key: &[u8]) {
+        if self.take_probe()
+            && let Ok(Some(value)) = engine.get_value(key)
+            && value.len() >= LARGE_VALUE_BYTES
+        {
+            self.shard_bytes[self.boundaries.find_shard(key)] += value.len() as u64;
+        }
+    }
+
+    fn take_probe(&mut self) -> bool {
+        self.remaining_probe_count.checked_sub(1).map(|count| self.remaining_probe_count = count).is_some()
     }
 }
 
@@ -85,17 +127,28 @@ pub(super) struct GarbageLedger {
 }
 
 impl GarbageLedger {
-    /// Estimates the deletions that an earlier process has not compacted, from the mean size of an entry. Its
-    /// overwritten values are not counted, and are dropped together with later garbage.
-    pub fn estimate_from_tables(database: &DB, boundaries: &Boundaries) -> Self {
-        let tables = database.live_files().unwrap_or_default();
-        let byte_count: u64 = tables.iter().map(|table| table.size as u64).sum();
-        let entry_bytes = byte_count / tables.iter().map(|table| table.num_entries).sum::<u64>().max(1);
+    /// Estimates the deletions that an earlier process has not compacted: those of keys from the mean size of a value, and
+    /// those of ranges from the bytes within them. Its overwritten values are dropped together with later garbage.
+    pub fn estimate_from_tables(database: &DB, tables: &[Table], boundaries: &Boundaries) -> Self {
         let mut shard_bytes = vec![0; boundaries.0.len() + 1];
+        let (mut deletion_counts, mut total_value_count) = (shard_bytes.clone(), 0);
         for table in tables {
-            shard_bytes[boundaries.find_shard_by_end(table.end_key.as_ref())] +=
-                table.num_deletions * entry_bytes;
+            let path = database.path().join(table.name.trim_start_matches('/'));
+            let Some(Deletions { deletion_count, value_count, ranges }) = read_deletions(&path) else {
+                continue;
+            };
+            deletion_counts[boundaries.find_shard(&table.last_key)] +=
+                deletion_count.saturating_sub(ranges.len()) as u64;
+            total_value_count += value_count as u64;
+            let weight = ranges.len().div_ceil(MAX_MEASURED_RANGES).max(1);
+            for (index, range) in
+                ranges.iter().step_by(weight).flat_map(|range| boundaries.split_range(range))
+            {
+                shard_bytes[index] += weight as u64 * estimate_size(database, &range.start, &range.end);
+            }
         }
+        let value_bytes = tables.iter().map(|table| table.byte_count).sum::<u64>() / total_value_count.max(1);
+        shard_bytes.iter_mut().zip(deletion_counts).for_each(|(bytes, count)| *bytes += count * value_bytes);
         Self { shard_bytes, retained_writes: VecDeque::new() }
     }
 
@@ -164,7 +217,7 @@ mod tests {
         for sequence in [5, 7] {
             ledger.add_write(
                 sequence,
-                WriteGarbage { shard_bytes: vec![1], ..WriteGarbage::new(Boundaries::default()) },
+                WriteGarbage { shard_bytes: vec![1], ..WriteGarbage::new(Boundaries::default(), 0) },
             );
         }
         for (oldest_sequence, expected_bytes) in [(Some(4), 0), (Some(5), 1), (None, 2)] {

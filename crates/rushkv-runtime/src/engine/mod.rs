@@ -3,6 +3,7 @@
 mod compactor;
 mod damage;
 mod debt;
+mod descriptors;
 mod garbage;
 mod manifest;
 mod metrics;
@@ -27,7 +28,7 @@ use std::{fs, io};
 use rushkv_types::storage::{
     AppendPart, Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult, Visit,
 };
-use rust_rocksdb::{DB, LogLevel, Options, Range, Snapshot};
+use rust_rocksdb::{DB, LogLevel, Options, Snapshot};
 
 use self::compactor::{Compactor, WriteLayout};
 use self::garbage::WriteGarbage;
@@ -35,6 +36,7 @@ use self::manifest::ManifestMarker;
 use self::pacing::{Pacer, WritePacing};
 use self::shards::Boundaries;
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
+pub use self::tables::TableFuzzer;
 use self::tables::TableReader;
 
 /// [`Engine::scan_until_deletions`] skips this many entries in a row, which takes about a millisecond.
@@ -158,7 +160,8 @@ impl Engine for RocksEngine {
         let pacing = Some(WritePacing::start(&self.pacer));
         let options = &self.checkpoint_options;
         let WriteLayout { boundaries, table_bytes } = self.get_compactor().get_layout();
-        let mut garbage = WriteGarbage::new(boundaries.clone());
+        let max_probe_count = if self.pacer.are_writers_held() { 0 } else { garbage::MAX_PROBE_COUNT };
+        let mut garbage = WriteGarbage::new(boundaries.clone(), max_probe_count);
         let (boundaries, table_bytes) =
             table_bytes.map_or((Boundaries::default(), u64::MAX), |size| (boundaries, size));
         let mut measured_parts = |append_part: AppendPart<'_>| {
@@ -203,8 +206,7 @@ impl Engine for RocksEngine {
     }
 
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64 {
-        let sizes = self.database.get_approximate_sizes(&[Range::new(start, end)]);
-        sizes.map_or(0, |sizes| sizes.iter().sum())
+        read::estimate_size(&self.database, start, end)
     }
 
     fn record_backlog(&self) {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, ErrorKind, Options, ReadOptions,
-    SliceTransform, Snapshot,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, Options, Range,
+    ReadOptions, SliceTransform, Snapshot,
 };
 
+use super::descriptors::DescriptorLimits;
 use super::tables::{FORMAT_VERSION, is_object_scan, is_within_object};
 use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
 
@@ -63,6 +64,11 @@ impl RocksEngine {
     }
 }
 
+/// See [`rushkv_types::storage::Engine::estimate_size`].
+pub(super) fn estimate_size(database: &DB, start: &[u8], end: &[u8]) -> u64 {
+    database.get_approximate_sizes(&[Range::new(start, end)]).map_or(0, |sizes| sizes.iter().sum())
+}
+
 fn build_table_format() -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
     table.set_format_version(FORMAT_VERSION as i32);
@@ -101,5 +107,8 @@ pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) 
     options.set_use_direct_reads(settings.uses_direct_io);
     options.set_block_based_table_factory(&table);
     options.set_max_file_opening_threads(2);
-    options.set_max_open_files(3072);
+    // Each shard of the table cache rounds its capacity up.
+    let cached_count = DescriptorLimits::from_file_limit().cached_count;
+    options.set_max_open_files(cached_count as i32);
+    options.set_table_cache_num_shard_bits((cached_count / 64).clamp(1, 64).ilog2() as i32);
 }

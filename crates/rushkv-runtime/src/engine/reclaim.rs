@@ -9,12 +9,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Sender, channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::fs::fstatvfs;
 
+use super::descriptors::{DescriptorLimits, DescriptorPermit, DescriptorPool};
 use crate::system::spawn_thread;
 
 const STEP_BYTES: u64 = 1 << 20;
@@ -23,20 +24,21 @@ const DRAIN_TIME: Duration = Duration::from_secs(4);
 const MIN_RATE: u64 = 32 << 20;
 /// A backlog beyond this fraction of the free space is freed without pauses.
 const MAX_BACKLOG_DIVISOR: u64 = 8;
-/// Each queued table needs a descriptor. Further tables are freed at once.
-const MAX_QUEUED_TABLES: usize = 512;
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(8);
 /// An input that still has a name after this time is being scanned, or was in the tree when another compaction began.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct QueuedTable {
     file: File,
+    _permit: DescriptorPermit,
     byte_count: u64,
     deletion_deadline: Instant,
 }
 
 pub(super) struct TableReclaimer {
-    sender: SyncSender<QueuedTable>,
+    sender: Sender<QueuedTable>,
+    /// A table that gets no permit is freed at once.
+    descriptors: DescriptorPool,
     /// The size of the queued tables, without the one that is being truncated.
     queued_bytes: Arc<AtomicU64>,
 }
@@ -44,8 +46,9 @@ pub(super) struct TableReclaimer {
 impl TableReclaimer {
     /// Starts a thread, which ends when the value is dropped.
     pub fn start() -> io::Result<Self> {
-        let (sender, receiver) = sync_channel::<QueuedTable>(MAX_QUEUED_TABLES);
-        let reclaimer = Self { sender, queued_bytes: Arc::default() };
+        let (sender, receiver) = channel::<QueuedTable>();
+        let descriptors = DescriptorPool::new(DescriptorLimits::from_file_limit().reclaimed_count);
+        let reclaimer = Self { sender, descriptors, queued_bytes: Arc::default() };
         let queued_bytes = reclaimer.queued_bytes.clone();
         spawn_thread("reclaim", move || {
             for table in receiver {
@@ -59,24 +62,23 @@ impl TableReclaimer {
     }
 
     /// Opens the inputs of a compaction that need more than one step.
-    pub fn open_tables(&self, directory: &Path, names: &[String]) -> Vec<File> {
+    pub fn open_tables(&self, directory: &Path, names: &[String]) -> Vec<(File, DescriptorPermit)> {
         let open_table = |name: &String| {
-            OpenOptions::new().write(true).open(directory.join(name.trim_start_matches('/'))).ok()
+            let permit = self.descriptors.acquire_permit()?;
+            let file =
+                OpenOptions::new().write(true).open(directory.join(name.trim_start_matches('/'))).ok()?;
+            (file.metadata().ok()?.len() > STEP_BYTES).then_some((file, permit))
         };
-        names
-            .iter()
-            .filter_map(open_table)
-            .filter(|table| table.metadata().is_ok_and(|metadata| metadata.len() > STEP_BYTES))
-            .collect()
+        names.iter().filter_map(open_table).collect()
     }
 
     /// Frees the inputs of a compaction that has succeeded.
-    pub fn reclaim_tables(&self, tables: Vec<File>) {
+    pub fn reclaim_tables(&self, tables: Vec<(File, DescriptorPermit)>) {
         let deletion_deadline = Instant::now() + DELETION_TIMEOUT;
-        for file in tables {
+        for (file, _permit) in tables {
             let byte_count = file.metadata().map_or(0, |metadata| metadata.len());
             self.queued_bytes.fetch_add(byte_count, Ordering::Relaxed);
-            if self.sender.try_send(QueuedTable { file, byte_count, deletion_deadline }).is_err() {
+            if self.sender.send(QueuedTable { file, _permit, byte_count, deletion_deadline }).is_err() {
                 self.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed);
             }
         }

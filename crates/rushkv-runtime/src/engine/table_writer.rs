@@ -17,6 +17,7 @@ use rushkv_types::storage::{PartSource, StorageResult, WriteBatch};
 use rust_rocksdb::{EnvOptions, Options, SstFileWriter};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
+use super::descriptors::DescriptorLimits;
 use super::pacing::WritePacing;
 use super::shards::Boundaries;
 use super::{convert_error, convert_io_error};
@@ -29,8 +30,6 @@ pub(super) const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 /// A table ends once its index has this size, because the writer keeps that in memory. An index has one key per block,
 /// so with keys of tens of kilobytes it is as large as the data.
 const MAX_INDEX_BYTES: usize = 4 << 20;
-/// The finished tables are synced and closed in groups of this size.
-pub(super) const MAX_UNSYNCED_FILES: usize = 48;
 
 /// How a table reaches the device.
 pub(super) struct TableOutput<'a> {
@@ -61,6 +60,7 @@ struct ShardWriter<'a, 'b> {
     split_key: Option<Vec<u8>>,
     finished_bytes: u64,
     unsynced_files: Vec<File>,
+    max_unsynced_files: usize,
 }
 
 struct TableWriter<'a> {
@@ -100,6 +100,7 @@ pub(super) fn write_tables(
         split_key: None,
         finished_bytes: 0,
         unsynced_files: Vec::new(),
+        max_unsynced_files: DescriptorLimits::from_file_limit().unsynced_count,
     };
     let mut next_part_time = Instant::now();
     parts(&mut |part| {
@@ -192,7 +193,7 @@ impl<'a> ShardWriter<'a, '_> {
             self.finished_bytes += table.writer.file_size();
             self.unsynced_files.extend(table.finish_table()?);
         }
-        if self.unsynced_files.len() >= MAX_UNSYNCED_FILES { self.sync_files() } else { Ok(()) }
+        if self.unsynced_files.len() >= self.max_unsynced_files { self.sync_files() } else { Ok(()) }
     }
 
     /// A journaling file system commits the metadata of all files with the first sync.

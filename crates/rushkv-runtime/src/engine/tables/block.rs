@@ -57,7 +57,7 @@ impl BlockHandle {
 }
 
 #[inline]
-fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
+pub(super) fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
     let mut value = 0;
     for shift in (0..usize::BITS).step_by(7) {
         let byte = *bytes.split_off_first()?;
@@ -85,19 +85,34 @@ pub(super) struct BlockFile {
 impl BlockFile {
     /// Returns the file, and the handle of the block that lists its metadata.
     pub fn open(path: &Path, uses_direct_io: bool) -> Option<(Self, BlockHandle)> {
+        let (file, footer, footer_offset) = Self::open_any_version(path, uses_direct_io)?;
+        let length = read_u32(&footer, 13)? as usize;
+        let handle = BlockHandle { offset: footer_offset.checked_sub(length + TRAILER_BYTES)?, length };
+        (read_u32(&footer, 41)? == FORMAT_VERSION).then_some((file, handle))
+    }
+
+    /// Returns the file, its verified footer, and the offset of that.
+    fn open_any_version(path: &Path, uses_direct_io: bool) -> Option<(Self, Vec<u8>, usize)> {
         let (flags, alignment) = if uses_direct_io { (libc::O_DIRECT, DIRECT_ALIGNMENT) } else { (0, 1) };
         let file = OpenOptions::new().read(true).custom_flags(flags).open(path).ok()?;
         fadvise(&file, 0, None, Advice::Random).ok()?;
         let footer_offset = (file.metadata().ok()?.len() as usize).checked_sub(FOOTER_BYTES)?;
         let mut file = Self { file, alignment, checksum_base: 0 };
-        let footer = file.read_bytes(footer_offset, FOOTER_BYTES, &mut ReadMode::Blocking)?;
-        let is_supported = footer[0] == XXH3_CHECKSUM
-            && read_u32(&footer, 41)? == FORMAT_VERSION
-            && footer.ends_with(&MAGIC_NUMBER.to_le_bytes());
+        let mut footer = file.read_bytes(footer_offset, FOOTER_BYTES, &mut ReadMode::Blocking)?;
         file.checksum_base = read_u32(&footer, 9)?;
-        let length = read_u32(&footer, 13)? as usize;
-        let handle = BlockHandle { offset: footer_offset.checked_sub(length + TRAILER_BYTES)?, length };
-        is_supported.then_some((file, handle))
+        let stored_checksum = read_u32(&footer, 5)?;
+        footer[5..9].fill(0);
+        let is_intact = footer[0] == XXH3_CHECKSUM
+            && footer.ends_with(&MAGIC_NUMBER.to_le_bytes())
+            && file.compute_checksum(&footer, footer_offset) == Some(stored_checksum);
+        is_intact.then_some((file, footer, footer_offset))
+    }
+
+    /// Returns the checksum of the `bytes` at `offset`, or `None` if they are empty.
+    pub fn compute_checksum(&self, bytes: &[u8], offset: usize) -> Option<u32> {
+        let (&last_byte, bytes) = bytes.split_last()?;
+        let checksum = xxh3_64(bytes) as u32 ^ u32::from(last_byte).wrapping_mul(0x6b90_83d9);
+        Some(checksum.wrapping_add(self.checksum_base ^ (offset as u32).wrapping_add((offset >> 32) as u32)))
     }
 
     /// Returns the verified and decompressed contents of a block.
@@ -108,11 +123,10 @@ impl BlockFile {
     ) -> Option<Vec<u8>> {
         let mut bytes = self.read_bytes(offset, length + TRAILER_BYTES, mode)?;
         let (compression, stored_checksum) = (bytes[length], read_u32(&bytes, length + 1)?);
+        let checksum = self.compute_checksum(&bytes[..=length], offset)?;
         bytes.truncate(length);
-        let checksum = xxh3_64(&bytes) as u32 ^ u32::from(compression).wrapping_mul(0x6b90_83d9);
-        let context = self.checksum_base ^ (offset as u32).wrapping_add((offset >> 32) as u32);
         match compression {
-            _ if checksum.wrapping_add(context) != stored_checksum => None,
+            _ if checksum != stored_checksum => None,
             NO_COMPRESSION => Some(bytes),
             LZ4_COMPRESSION => decompress_block(&bytes, mode),
             _ => None,
@@ -141,6 +155,11 @@ impl BlockFile {
         buffer.drain(..padding_bytes + skipped_bytes);
         Some(buffer)
     }
+}
+
+/// Returns whether the table at `path` ends with a footer of any version whose checksum is correct.
+pub(in crate::engine) fn has_intact_footer(path: &Path) -> bool {
+    BlockFile::open_any_version(path, false).is_some()
 }
 
 fn decompress_block(mut bytes: &[u8], mode: &mut ReadMode) -> Option<Vec<u8>> {

@@ -2,12 +2,14 @@
 //!
 //! An iterator of RocksDB costs 40 µs per load, and cannot be told never to block. This reader costs a fraction of that,
 //! because every key has the same prefix length and the memtable is always empty. It *declines* whatever else it meets:
-//! a range deletion, an unknown format, a failed read or a wrong checksum. RocksDB then continues the scan, and reports any
+//! a range deletion, an unknown format, a failed read, a wrong checksum or a lack of descriptors.
+//! RocksDB then continues the scan, and reports any
 //! error. The measurements are in `journal/table-reader.md`.
 
 mod block;
 mod cursor;
 mod filter;
+mod fuzzing;
 mod key_index;
 mod table;
 
@@ -17,10 +19,13 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, Visit};
 use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 
-pub(super) use self::block::FORMAT_VERSION;
 use self::block::ReadMode;
+pub(super) use self::block::{FORMAT_VERSION, has_intact_footer};
 use self::cursor::{Run, merge_runs};
+pub use self::fuzzing::TableFuzzer;
+pub(super) use self::table::{Deletions, read_deletions};
 use self::table::{MetadataBudget, Table};
+use super::descriptors::{DescriptorLimits, DescriptorPool};
 use super::lock_mutex;
 
 /// A scan on the event loop reads at most this many bytes.
@@ -51,7 +56,10 @@ impl TableReader {
         Self {
             runs: RwLock::default(),
             database: Mutex::default(),
-            budget: Arc::new(MetadataBudget::new(metadata_bytes)),
+            budget: Arc::new(MetadataBudget::new(
+                metadata_bytes,
+                DescriptorPool::new(DescriptorLimits::from_file_limit().cached_count),
+            )),
             uses_direct_io,
         }
     }

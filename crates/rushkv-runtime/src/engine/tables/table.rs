@@ -3,26 +3,35 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan};
 
-use super::block::{BlockCursor, BlockFile, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, decode_index};
+use super::block::{
+    BlockCursor, BlockFile, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, decode_index, take_varint,
+};
 use super::filter::{Filter, PrefixHash};
 use super::key_index::KeyIndex;
+use crate::engine::descriptors::{DescriptorPermit, DescriptorPool};
+
+/// An open table keeps its index, or the top level of that, in memory. With keys of kilobytes, either is about as large as
+/// the data, so a table with more than this per data block is left to RocksDB, whose cache is bounded.
+const MAX_INDEX_ENTRY_BYTES: usize = 1024;
 
 /// The memory for the partitions of all indexes and filters. Keys are hashed, so each partition of a level is as likely
 /// to be needed as any other, and evicting one gains nothing. One that does not fit is read again by each load.
 pub(super) struct MetadataBudget {
     max_bytes: usize,
     used_bytes: AtomicUsize,
+    /// One for each open table.
+    descriptors: DescriptorPool,
 }
 
 impl MetadataBudget {
-    pub fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, used_bytes: AtomicUsize::new(0) }
+    pub fn new(max_bytes: usize, descriptors: DescriptorPool) -> Self {
+        Self { max_bytes, used_bytes: AtomicUsize::new(0), descriptors }
     }
 
     /// The oldest run is the largest, and so has the coldest partitions. It leaves a quarter to the others.
@@ -166,6 +175,7 @@ pub(super) struct OpenTable {
     /// The length of the suffixes of the keys in the index. They have one if a key spans two blocks.
     suffix_bytes: usize,
     share: BudgetShare,
+    _permit: DescriptorPermit,
 }
 
 /// Calls `visit` at each entry of a block.
@@ -201,13 +211,61 @@ fn read_deleted_ranges(file: &BlockFile, handle: BlockHandle) -> Option<Vec<Rang
     Some(ranges)
 }
 
+/// A file, with the handles of its metadata blocks and its properties by name.
+struct TableDescription {
+    file: BlockFile,
+    blocks: HashMap<String, Vec<u8>>,
+    properties: HashMap<String, Vec<u8>>,
+}
+
+impl TableDescription {
+    fn read_from(path: &Path, uses_direct_io: bool) -> Option<Self> {
+        let (file, handle) = BlockFile::open(path, uses_direct_io)?;
+        let mut description = Self { blocks: read_names(&file, handle)?, file, properties: HashMap::new() };
+        description.properties =
+            read_names(&description.file, description.find_handle("rocksdb.properties")?)?;
+        Some(description)
+    }
+
+    fn find_handle(&self, name: &str) -> Option<BlockHandle> {
+        BlockHandle::take_handle(&mut self.blocks.get(name)?.as_slice())
+    }
+
+    fn find_number(&self, property: &str) -> Option<usize> {
+        take_varint(&mut self.properties.get(property)?.as_slice())
+    }
+
+    fn read_deleted_ranges(&self) -> Option<Vec<Range<Vec<u8>>>> {
+        self.find_handle("rocksdb.range_del")
+            .map_or(Some(Vec::new()), |handle| read_deleted_ranges(&self.file, handle))
+    }
+}
+
+/// What one table deletes.
+pub(in crate::engine) struct Deletions {
+    /// The entries that delete a key or a range.
+    pub deletion_count: usize,
+    pub value_count: usize,
+    pub ranges: Vec<Range<Vec<u8>>>,
+}
+
+/// Reads the deletions of the table at `path`. After a restart, RocksDB has counted those of only a few tables.
+pub(in crate::engine) fn read_deletions(path: &Path) -> Option<Deletions> {
+    let description = TableDescription::read_from(path, false)?;
+    let deletion_count = description.find_number("rocksdb.deleted.keys")?;
+    let value_count = description.find_number("rocksdb.num.entries")?.checked_sub(deletion_count)?;
+    Some(Deletions { deletion_count, value_count, ranges: description.read_deleted_ranges()? })
+}
+
 impl OpenTable {
     fn open(table: &Table) -> Option<Self> {
-        let (file, handle) = BlockFile::open(&table.path, table.uses_direct_io)?;
-        let blocks = read_names(&file, handle)?;
-        let find_handle = |name: &str| BlockHandle::take_handle(&mut blocks.get(name)?.as_slice());
+        let _permit = table.budget.descriptors.acquire_permit()?;
+        let description = TableDescription::read_from(&table.path, table.uses_direct_io)?;
+        let TableDescription { file, blocks, properties } = &description;
+        let find_handle = |name: &str| description.find_handle(name);
         let read_block = |handle| file.read_block(handle, &mut ReadMode::Blocking);
-        let properties = read_names(&file, find_handle("rocksdb.properties")?)?;
+        let index_entry_bytes = description.find_number("rocksdb.index.size")?
+            / description.find_number("rocksdb.num.data.blocks")?.max(1);
         let has_property =
             |name: &str, expected: &[u8]| properties.get(name).is_some_and(|value| value == expected);
         let has_index_type =
@@ -218,7 +276,8 @@ impl OpenTable {
                 "rocksdb.prefix.extractor.name",
                 format!("rocksdb.FixedPrefix.{OBJECT_PREFIX_BYTES}").as_bytes(),
             )
-            && !blocks.contains_key("rocksdb.compression_dict");
+            && !blocks.contains_key("rocksdb.compression_dict")
+            && index_entry_bytes <= MAX_INDEX_ENTRY_BYTES;
         if !is_supported {
             return None;
         }
@@ -236,11 +295,10 @@ impl OpenTable {
             [None, Some(handle)] => Directory::decode_block(&read_block(handle)?, suffix_bytes, false)?,
             [None, None] => Directory::Whole(Filter::default()),
         };
-        let deleted_ranges = find_handle("rocksdb.range_del")
-            .map_or(Some(Vec::new()), |handle| read_deleted_ranges(&file, handle))?;
+        let deleted_ranges = description.read_deleted_ranges()?;
         let share = BudgetShare { budget: table.budget.clone(), byte_count: AtomicUsize::new(0) };
         share.add_bytes(index.get_byte_count() + filter.get_byte_count());
-        Some(Self { file, deleted_ranges, filter, index, suffix_bytes, share })
+        Some(Self { file: description.file, deleted_ranges, filter, index, suffix_bytes, share, _permit })
     }
 
     /// Returns whether a range deletion of this table covers a key of `scan`.

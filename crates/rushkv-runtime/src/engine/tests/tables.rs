@@ -1,8 +1,12 @@
-//! The tables that a write makes.
+//! The tables that a write makes, their formats, and the return of their space.
 
-use rushkv_types::storage::{Engine, PartWriter};
+use std::fs;
 
-use super::{build_key, list_files, open_engine, write_value};
+use rushkv_types::Random;
+use rushkv_types::storage::{Engine, PartWriter, StorageError, WriteBatch};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{RocksEngine, build_key, list_files, open_engine, write_value};
 
 #[test]
 fn long_keys_within_a_deleted_range_are_divided_among_tables() {
@@ -24,4 +28,74 @@ fn long_keys_within_a_deleted_range_are_divided_among_tables() {
             "key {index}"
         );
     }
+}
+
+#[test]
+fn a_table_of_a_newer_format_is_no_damage_unless_its_checksum_is_wrong() {
+    let directory = tempfile::tempdir().unwrap();
+    write_value(&open_engine(directory.path()).unwrap(), &build_key(1, &[]), b"value").unwrap();
+    let path = list_files(directory.path(), ".sst").pop().unwrap();
+    let mut contents = fs::read(&path).unwrap();
+    let read_error = |contents: &[u8]| {
+        fs::write(&path, contents).unwrap();
+        open_engine(directory.path()).and_then(|engine| engine.get_value(&build_key(1, &[]))).unwrap_err()
+    };
+    // The checksum is at offset 5 of the footer, and the version at 41. A constant is added to the hash.
+    let hash_footer = |footer: &[u8; 53]| {
+        xxh3_64(&[&footer[..5], &[0; 4], &footer[9..52]].concat()) as u32
+            ^ u32::from(footer[52]).wrapping_mul(0x6b90_83d9)
+    };
+    let old_hash = hash_footer(contents.last_chunk().unwrap());
+    contents.last_chunk_mut::<53>().unwrap()[41] = 99;
+    assert!(matches!(read_error(&contents), StorageError::DamagedTable(_)));
+    let footer = contents.last_chunk_mut().unwrap();
+    let checksum = u32::from_le_bytes(*footer[5..].first_chunk().unwrap());
+    let checksum = checksum.wrapping_sub(old_hash).wrapping_add(hash_footer(footer));
+    footer[5..9].copy_from_slice(&checksum.to_le_bytes());
+    assert!(
+        matches!(read_error(&contents), StorageError::Io(message) if message.contains("format_version 99"))
+    );
+}
+
+/// Writes 4,000 keys, of which ten have a value of 256 KiB.
+fn write_mixed_values(engine: &RocksEngine) {
+    let (mut batch, mut random) = (WriteBatch::default(), Random::new(1));
+    for index in 0..4_000_u16 {
+        let word_count = if index % 400 == 398 { 32 << 10 } else { 1 };
+        let value: Vec<_> = (0..word_count).flat_map(|_| random.draw_u64().to_le_bytes()).collect();
+        batch.push_operation(&[&build_key(1, &index.to_be_bytes())], Some(&value));
+    }
+    engine.write_batch(&batch).unwrap();
+}
+
+/// Runs all compactions that are due, and returns the size of the tables.
+fn run_compactions(engine: &RocksEngine) -> usize {
+    let compactor = engine.get_compactor();
+    while let Some(job) = compactor.start_job() {
+        compactor.finish_job(&job, Ok(compactor.run_job(&job).unwrap()));
+    }
+    engine.database.live_files().unwrap().iter().map(|table| table.size).sum()
+}
+
+#[test]
+fn the_space_of_a_deleted_range_returns_after_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = open_engine(directory.path()).unwrap();
+    write_mixed_values(&engine);
+    let mut batch = WriteBatch::default();
+    batch.delete_range(build_key(1, &[])..build_key(2, &[]));
+    engine.write_batch(&batch).unwrap();
+    drop(engine);
+    assert!(run_compactions(&open_engine(directory.path()).unwrap()) < 256 << 10);
+}
+
+#[test]
+fn the_space_of_large_values_returns_when_they_are_deleted_with_many_small_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = open_engine(directory.path()).unwrap();
+    write_mixed_values(&engine);
+    let mut batch = WriteBatch::default();
+    (0..4_000_u16).for_each(|index| batch.push_operation(&[&build_key(1, &index.to_be_bytes())], None));
+    engine.write_batch(&batch).unwrap();
+    assert!(run_compactions(&engine) < 256 << 10);
 }
