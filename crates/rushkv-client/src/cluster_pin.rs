@@ -1,20 +1,35 @@
 //! The cluster that a client belongs to. An address is no identity: a server of another cluster can start at it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use rushkv_types::ClusterId;
+use rushkv_types::{Address, ClusterId};
 
 /// The command that returns a server's cluster id. It needs no authentication.
 pub const CLUSTER_COMMAND: &str = "RKV.CLUSTER";
 
-/// A cluster id that is set once. Clones share it, so all threads and users of a program agree.
+/// A cluster id that is set once, and recent addresses of that cluster's servers. Clones share both, so all threads and
+/// users of a program agree, and find the cluster after the configured servers have left it.
 #[derive(Clone, Debug, Default)]
-pub struct ClusterPin(Arc<OnceLock<ClusterId>>);
+pub struct ClusterPin(Arc<OnceLock<ClusterId>>, Arc<Mutex<Vec<Address>>>);
 
 impl ClusterPin {
     /// Pins `cluster`, or else the first cluster that is checked.
     pub fn new(cluster: Option<ClusterId>) -> Self {
-        Self(Arc::new(cluster.map(OnceLock::from).unwrap_or_default()))
+        Self(Arc::new(cluster.map(OnceLock::from).unwrap_or_default()), Arc::default())
+    }
+
+    /// Returns the addresses that a client has last passed to [`Self::record_addresses`].
+    pub fn list_addresses(&self) -> Vec<Address> {
+        self.lock_addresses().clone()
+    }
+
+    /// Replaces the recent addresses of the cluster's servers.
+    pub fn record_addresses(&self, addresses: Vec<Address>) {
+        *self.lock_addresses() = addresses;
+    }
+
+    fn lock_addresses(&self) -> MutexGuard<'_, Vec<Address>> {
+        self.1.lock().expect("the mutex of the cluster's addresses is poisoned")
     }
 
     /// Returns the pinned cluster.

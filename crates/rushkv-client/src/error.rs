@@ -14,6 +14,9 @@ pub enum Cause {
     /// The server answers calls more slowly than they arrive, and this one would exceed `max_queue_delay`.
     #[error("the server is overloaded")]
     Overloaded,
+    /// The caller has abandoned the write, so it was not sent, or not sent again.
+    #[error("the caller has abandoned the call")]
+    Abandoned,
     /// The request does not fit in one frame.
     #[error("the request of {size} bytes exceeds the limit of {limit} bytes")]
     TooLarge {

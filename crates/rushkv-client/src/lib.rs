@@ -16,5 +16,7 @@ pub use asynchronous::*;
 pub use cluster_pin::{CLUSTER_COMMAND, ClusterPin};
 pub use error::{CallError, Cause, is_retryable_error, parse_moved_error};
 pub use pipeline::{BatchId, Pipeline, ReplyAllowance, StepResult};
-pub use sans_io::{CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport};
+pub use sans_io::{
+    CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport, WriteId,
+};
 pub use settings::{ClientSettings, Credentials};

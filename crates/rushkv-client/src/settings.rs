@@ -66,6 +66,13 @@ pub struct ClientSettings {
 }
 
 impl ClientSettings {
+    /// Returns `addresses`, followed by the other servers that a client with a clone of these settings has learned.
+    pub fn list_known_addresses(&self) -> Vec<Address> {
+        let mut learned_addresses = self.cluster.list_addresses();
+        learned_addresses.retain(|address| !self.addresses.contains(address));
+        [self.addresses.clone(), learned_addresses].concat()
+    }
+
     /// Returns the default settings for a cluster that has a server at one of `addresses`.
     pub fn new(addresses: Vec<Address>) -> Self {
         Self {

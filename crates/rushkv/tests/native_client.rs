@@ -35,6 +35,28 @@ async fn commands_and_transactions_report_versions_and_errors() {
 }
 
 #[tokio::test]
+async fn errors_of_scripts_are_neither_retried_nor_reported_as_refusals() {
+    let cluster = TestCluster::start(3);
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    let source = "redis.call('INCR', KEYS[1]) return redis.error_reply('STALE token')";
+    assert_eq!(
+        client.execute_command(&["EVAL", source, "1", "n"]).await,
+        Err(Error::Script("STALE token".into()))
+    );
+    let result = client.execute_command(&["EVALSHA", &"0".repeat(40), "1", "n"]).await;
+    assert!(matches!(result, Err(Error::Server(message)) if message.starts_with("NOSCRIPT")));
+    for message in ["EXPIRED token", "TRYAGAIN later", "UNCERTAIN outcome"] {
+        let result = client
+            .execute_command(&["EVAL_RO", "return redis.error_reply(ARGV[1])", "1", "n", message])
+            .await;
+        assert_eq!(result, Err(Error::Server(message.into())));
+    }
+    let response =
+        client.execute_command(&["EVAL_RO", "return {redis.call('GET', KEYS[1])}", "1", "n"]).await;
+    assert_eq!(response.unwrap().reply, Reply::Array(vec![Reply::Bulk(b"1"[..].into())]));
+}
+
+#[tokio::test]
 async fn concurrent_increments_apply_once_while_a_primary_is_frozen() {
     let cluster = TestCluster::start(4);
     let client = Client::new(ClientConfig::new(cluster.list_addresses()));

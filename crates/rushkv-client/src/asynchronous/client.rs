@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{Reply, parse_reply};
@@ -10,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::config::ClientConfig;
 use super::driver::{Driver, Responder, TaskGuard, send_response};
-use crate::{BatchId, CallError, ClientCounters, Request};
+use crate::{BatchId, CallError, ClientCounters, Request, WriteId};
 
 /// Carries the arguments of [`crate::Pipeline::complete_batch`].
 pub type BatchSender = mpsc::UnboundedSender<(BatchId, Result<Vec<u8>, CallError>)>;
@@ -28,6 +29,15 @@ impl RawResponse {
     /// Returns the decoded reply, or `None` if it is malformed.
     pub fn decode_reply(&self) -> Option<Reply<'static>> {
         Some(parse_reply(&self.bytes).ok()??.0.into_owned())
+    }
+
+    /// Returns the encoded reply of the only command of a transaction, or the transaction's refusal.
+    pub fn into_command_reply(mut self) -> Vec<u8> {
+        const ARRAY_HEADER: &[u8] = b"*1\r\n";
+        if self.bytes.starts_with(ARRAY_HEADER) {
+            self.bytes.drain(..ARRAY_HEADER.len());
+        }
+        self.bytes
     }
 }
 
@@ -58,6 +68,8 @@ impl Client {
             // Only a primary blocks.
             let settings = &mut config.settings;
             (settings.hedges_reads, settings.spreads_hot_keys, settings.zone) = (false, false, None);
+            // The latency of a blocking command says nothing about the server's load.
+            settings.max_queue_delay = Duration::MAX;
             Self::new(config)
         })
     }
@@ -67,6 +79,27 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         self.submit_call(request, Responder::Future(sender));
         PendingCall { receiver, _turn_task: self.turn_task.clone() }
+    }
+
+    /// Executes a call that is already encoded. Once `abandonment` is ready, or the future is dropped, a write is not
+    /// sent or sent again. An attempt that is at a server may still succeed.
+    pub async fn execute_abandonable_request(
+        &self,
+        request: Request<'_>,
+        abandonment: impl Future<Output = ()>,
+    ) -> Result<RawResponse, CallError> {
+        let (sender, receiver) = oneshot::channel();
+        let result = self
+            .driver
+            .update_core(|core, now| core.submit_abandonable_call(now, request, Responder::Future(sender)));
+        let guard = WriteGuard { driver: &self.driver, id: result.map_err(|(_, error)| error)? };
+        let mut call = PendingCall { receiver, _turn_task: self.turn_task.clone() };
+        tokio::select! {
+            biased;
+            result = &mut call => return result,
+            () = abandonment => drop(guard),
+        }
+        call.await
     }
 
     /// Starts a batch for [`crate::Pipeline::send_batches`]. Its result goes to `sender` while a handle exists.
@@ -85,9 +118,28 @@ impl Client {
         self.driver.lock_core().get_counters()
     }
 
+    /// See [`crate::ClientCore::are_credentials_refused`].
+    pub fn are_credentials_refused(&self) -> bool {
+        self.driver.lock_core().are_credentials_refused()
+    }
+
     /// Returns the cluster's partition count, or `None` until a server has sent routes.
     pub fn get_partition_count(&self) -> Option<u32> {
         self.driver.lock_core().get_partition_count()
+    }
+}
+
+/// Abandons an unfinished write when dropped.
+struct WriteGuard<'a> {
+    driver: &'a Driver,
+    id: Option<WriteId>,
+}
+
+impl Drop for WriteGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.driver.update_core(|core, _| core.abandon_write(id));
+        }
     }
 }
 

@@ -1,11 +1,11 @@
 //! Commands and transactions with decoded replies.
 
-use rushkv_commands::{CommandError, resolve_command};
+use rushkv_commands::{CommandError, NO_SCRIPT_ERROR, resolve_command};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Arguments, Reply, encode_request};
 use rushkv_types::{Slot, Version, compute_slot};
 
-use super::Client;
+use super::{Client, RawResponse};
 use crate::{CallError, Request};
 
 /// The result of a command or transaction.
@@ -26,6 +26,9 @@ pub enum Error {
     /// The server answered with this error, such as `WRONGTYPE`. Nothing was changed.
     #[error("{0}")]
     Server(String),
+    /// A script that may write has ended with this error. The writes that it had made remain.
+    #[error("{0}")]
+    Script(String),
     /// A key that the transaction watched has another version. Nothing was changed.
     #[error("a watched key has changed")]
     WatchConflict,
@@ -39,6 +42,7 @@ pub enum Error {
 pub struct Transaction {
     slot: Option<Slot>,
     is_write: bool,
+    has_script: bool,
     watches: Vec<u8>,
     commands: Vec<u8>,
     /// The first error, which execution reports.
@@ -62,6 +66,7 @@ impl Transaction {
                 );
             }
             self.is_write |= command.is_write();
+            self.has_script |= command.get_script_command().is_some();
             command.compute_slot()?.map_or(Ok(()), |slot| self.require_slot(slot))
         });
         encode_request(&mut self.commands, &arguments);
@@ -115,17 +120,31 @@ impl Client {
 
     async fn execute_commands(&self, batch: &Transaction, is_transaction: bool) -> Result<Response, Error> {
         batch.error.clone().map_or(Ok(()), Err)?;
+        // Inside an array, the error of a script that logs nothing differs from a refusal.
+        let is_wrapped = !is_transaction && batch.has_script && !batch.is_write;
         let request = Request {
             slot: batch.slot.ok_or_else(|| CommandError::from("ERR the request names no key"))?,
             is_write: batch.is_write,
-            is_transaction,
+            is_transaction: is_transaction || is_wrapped,
             watches: Watches::parse_watches(&batch.watches).expect("append_watch encoded the watches"),
             commands: &batch.commands,
             ..Request::default()
         };
-        let response = self.submit_request(request).await?;
+        let mut response = self.submit_request(request).await?;
+        if is_wrapped {
+            response = RawResponse { version: response.version, bytes: response.into_command_reply() };
+        }
         match response.decode_reply().ok_or_else(create_decode_error)? {
-            Reply::Error(message) => Err(Error::Server(String::from_utf8_lossy(&message).into_owned())),
+            Reply::Error(message) => {
+                let message = String::from_utf8_lossy(&message).into_owned();
+                // A refusal has no version, and a transaction puts the errors of its commands in its array.
+                let has_run = response.version > 0 && !is_transaction && message != NO_SCRIPT_ERROR;
+                Err(if batch.has_script && batch.is_write && has_run {
+                    Error::Script(message)
+                } else {
+                    Error::Server(message)
+                })
+            }
             reply => Ok(Response { reply, version: response.version }),
         }
     }

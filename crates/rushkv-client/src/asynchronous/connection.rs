@@ -69,12 +69,12 @@ impl Connection {
         Ok((connection, cluster))
     }
 
-    /// Connects to whichever configured address answers first, so that a frozen server costs no timeout.
+    /// Connects to whichever known address answers first, so that a frozen server costs no timeout.
     pub async fn open_any(config: &ClientConfig) -> io::Result<Self> {
         config.discover_cluster().await?;
         let shared_config = Arc::new(config.clone());
-        let attempts = config.settings.addresses.iter().map(|address| {
-            let (address, config) = (address.clone(), shared_config.clone());
+        let attempts = config.settings.list_known_addresses().into_iter().map(|address| {
+            let config = shared_config.clone();
             async move { Self::open_checked(&address, &config).await }
         });
         race_attempts(attempts, CONNECT_STAGGER, |_, error| error.kind() == ErrorKind::PermissionDenied)

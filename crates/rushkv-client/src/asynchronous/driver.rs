@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 
 use super::client::{BatchSender, RawResponse};
 use super::config::{ClientConfig, create_crypto_provider};
-use crate::{BatchId, CallError, CallResult, ClientCore, Transport};
+use crate::{BatchId, CallError, CallResult, ClientCore, ClientSettings, Transport};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 const MAX_CHUNK_BYTES: usize = 256 << 10;
@@ -52,7 +52,9 @@ pub(super) struct Driver {
 
 impl Driver {
     pub fn new(config: ClientConfig) -> Self {
-        let core = Mutex::new(ClientCore::new(config.settings.clone(), draw_client_seed()));
+        let settings =
+            ClientSettings { addresses: config.settings.list_known_addresses(), ..config.settings.clone() };
+        let core = Mutex::new(ClientCore::new(settings, draw_client_seed()));
         Self { config, core, origin: tokio::time::Instant::now(), turn_request: Notify::new() }
     }
 

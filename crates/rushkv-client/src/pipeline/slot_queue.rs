@@ -137,7 +137,7 @@ impl SlotQueue {
             reservations.reserved_bytes -= batch.reserved_bytes as usize;
             match result {
                 Ok(reply) => self.accept_reply(steps, reservations, &batch, reply),
-                Err(error) => self.fail_batch(steps, &batch, &error),
+                Err(error) => self.fail_batch(steps, reservations, &batch, &error),
             }
             next_result = self.sent_batches.first_mut().and_then(|batch| Some(*batch.early_result.take()?));
         }
@@ -172,7 +172,7 @@ impl SlotQueue {
             }
             None => {
                 let cause = Cause::Refused("the server's reply is malformed".to_owned());
-                return self.fail_batch(steps, batch, &CallError::Uncertain(cause));
+                return self.fail_batch(steps, reservations, batch, &CallError::Uncertain(cause));
             }
         };
         let expected_bytes = &mut reservations.expected_reply_bytes;
@@ -188,20 +188,31 @@ impl SlotQueue {
         }
     }
 
-    /// Fails the steps of `batch`. After the last sent batch it also fails the unsent steps, which would otherwise
-    /// wait for one timeout after another.
+    /// Fails the steps of `batch`, and all later ones. A sent successor can execute only if `batch` does, so it shares
+    /// its outcome.
     #[cold]
-    fn fail_batch<Token>(&mut self, steps: &mut Steps<Token>, batch: &SentBatch, error: &CallError) {
+    fn fail_batch<Token>(
+        &mut self,
+        steps: &mut Steps<Token>,
+        reservations: &mut Reservations,
+        batch: &SentBatch,
+        error: &CallError,
+    ) {
         let (CallError::NotApplied(cause) | CallError::Uncertain(cause)) = error;
         let create_error = |is_sent_write| match is_sent_write {
             true => error.clone(),
             false => CallError::NotApplied(cause.clone()),
         };
         let mut next_index = Some(batch.first_index);
-        for _ in 0..batch.step_count {
+        let mut sent_step_count = batch.step_count;
+        for successor in self.sent_batches.drain(..) {
+            reservations.reserved_bytes -= successor.reserved_bytes as usize;
+            sent_step_count += successor.step_count;
+        }
+        for _ in 0..sent_step_count {
             next_index = steps.fail_step(next_index.expect("the batch has this step"), create_error);
         }
-        while let Some(index) = self.unsent_index.filter(|_| self.sent_batches.is_empty()) {
+        while let Some(index) = self.unsent_index {
             self.unsent_index = steps.fail_step(index, |_| create_error(false));
         }
     }

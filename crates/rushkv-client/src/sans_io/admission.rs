@@ -12,6 +12,8 @@
 //! - A stalled server, or one with a cold cache, answers slowly, but is offered no more than a server has recently
 //!   handled. The required duration is therefore measured in calls, relative to that [`PeakCapacity`].
 //! - A caller with a fixed concurrency may shift its calls to a slow server, but does not add any.
+//! - More callers on a slow path add calls, but each takes as long as before. The latency must therefore grow too, and
+//!   a limit ends if it lowers the throughput while the replies stay late.
 //!
 //! See `journal/overload.md`.
 
@@ -25,6 +27,8 @@ const TOLERATED_WORK_PERIOD_COUNT: u64 = 12;
 const MAX_GROWTH_PERIOD_COUNT: u32 = 32;
 /// For this many periods after a limit has ended, growth means that the overload continues.
 const RELAPSE_PERIOD_COUNT: u32 = 20;
+/// A limit ends after this many consecutive periods in which it has been futile.
+const MAX_FUTILE_PERIOD_COUNT: u32 = 8;
 /// The peak capacity decays linearly to zero in this time.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(120);
 /// Added to every limit. It lets the limit grow, and makes the shares of a server's clients converge.
@@ -77,6 +81,8 @@ struct Growth {
     /// The peak capacity at that time. An overload raises it, because replies then form larger batches.
     peak_reply_count: u64,
     max_server_count: u64,
+    /// The lowest mean latency of a period.
+    min_latency: Duration,
     period_count: u32,
     /// A period that an outage has lengthened counts only the submissions of a normal length.
     submission_count: u64,
@@ -90,6 +96,9 @@ pub(super) struct AdmissionControl {
     late_period_count: u32,
     growth: Growth,
     remaining_relapse_period_count: u32,
+    /// The replies of the last period without a limit.
+    unlimited_reply_count: u64,
+    futile_period_count: u32,
     /// The limit of the server's backlog, while it is overloaded.
     pub call_limit: Option<u64>,
 }
@@ -154,7 +163,8 @@ impl AdmissionControl {
     ) {
         let period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
         self.previous_reply_count = period.reply_count;
-        let is_late = Duration::from_micros(period.total_latency_us / period.reply_count) > max_delay;
+        let mean_latency = Duration::from_micros(period.total_latency_us / period.reply_count);
+        let is_late = mean_latency > max_delay;
         self.late_period_count = if is_late { self.late_period_count.saturating_add(1) } else { 0 };
         let peak_reply_count = capacity.record_period(now, period.reply_count);
         let (peak, growth) = (period.peak_backlog, &mut self.growth);
@@ -163,28 +173,41 @@ impl AdmissionControl {
             || growth.initial_backlog.client_count == 0
             || peak.server_count < growth.initial_backlog.server_count
         {
-            *growth = Growth { initial_backlog: peak, peak_reply_count, ..Growth::default() };
+            *growth = Growth {
+                initial_backlog: peak,
+                peak_reply_count,
+                min_latency: mean_latency,
+                ..Growth::default()
+            };
         } else {
             let length_factor = (now - period.started_at).as_nanos() / max_delay.as_nanos().max(1);
             growth.submission_count += period.submission_count / (length_factor as u64).max(1);
             growth.period_count = growth.period_count.saturating_add(1);
         }
         growth.max_server_count = growth.max_server_count.max(peak.server_count);
+        growth.min_latency = growth.min_latency.min(mean_latency);
         let limit = period.reply_count + EXTRA_CALL_COUNT;
         // The total of a caller with a fixed concurrency varies by the replies of one turn.
         let min_client_growth = limit.max(growth.initial_backlog.client_count / 8);
         let is_growing = peak.server_count == growth.max_server_count
             && peak.server_count >= growth.initial_backlog.server_count + limit
             && peak.client_count >= growth.initial_backlog.client_count + min_client_growth
-            && period.submission_count > period.reply_count;
+            && period.submission_count > period.reply_count
+            && mean_latency - growth.min_latency >= max_delay / 2;
         let is_sustained = self.late_period_count >= MIN_LATE_PERIOD_COUNT
             && (growth.submission_count >= growth.peak_reply_count * TOLERATED_WORK_PERIOD_COUNT
                 || growth.period_count >= MAX_GROWTH_PERIOD_COUNT
                 || self.remaining_relapse_period_count > 0);
+        if self.call_limit.is_none() {
+            self.unlimited_reply_count = period.reply_count;
+        }
+        let is_futile = mean_latency.saturating_sub(max_delay) > max_delay / 8
+            && period.reply_count * 4 < self.unlimited_reply_count * 3;
+        self.futile_period_count = if is_futile { self.futile_period_count + 1 } else { 0 };
         let is_overloaded = match self.call_limit {
             // The last calls of an outage make the mean late, although the server has no queue any more.
             None => is_sustained && is_growing && last_latency > max_delay,
-            Some(_) => is_late || period.has_refused,
+            Some(_) => (is_late || period.has_refused) && self.futile_period_count < MAX_FUTILE_PERIOD_COUNT,
         };
         self.call_limit = is_overloaded.then_some(limit);
         self.remaining_relapse_period_count = if is_overloaded {
@@ -212,6 +235,8 @@ mod tests {
         submission_times: VecDeque<Instant>,
         /// If present, the client always has this number of unfinished calls.
         concurrency: Option<u64>,
+        /// The latency of a call that does not queue.
+        path_latency: Duration,
         refused_count: u64,
         idle_count: u64,
     }
@@ -232,7 +257,9 @@ mod tests {
                     }
                 }
                 for _ in 0..service_count {
-                    let Some(submitted_at) = self.submission_times.pop_front() else {
+                    let Some(submitted_at) =
+                        self.submission_times.pop_front_if(|time| self.now - *time >= self.path_latency)
+                    else {
                         self.idle_count += 1;
                         continue;
                     };
@@ -320,6 +347,26 @@ mod tests {
     fn caller_with_a_fixed_concurrency_is_served() {
         let mut model = Model { concurrency: Some(100_000), ..Model::default() };
         assert!(model.run_for(5_000, 30, 10) > MAX_DELAY);
+        assert_eq!(model.refused_count, 0);
+    }
+
+    #[test]
+    fn callers_that_start_gradually_on_a_slow_path_are_served() {
+        let mut model = Model { path_latency: MAX_DELAY * 2, ..Model::default() };
+        for arrival_count in 1..=40 {
+            model.run_for(250, arrival_count, 100);
+        }
+        assert_eq!(model.refused_count, 0);
+    }
+
+    #[test]
+    fn limit_ends_after_an_overload_on_a_slow_path() {
+        let mut model = Model { path_latency: MAX_DELAY * 2, ..Model::default() };
+        model.run_for(10_000, 30, 10);
+        assert!(model.refused_count > 0);
+        model.run_for(10_000, 5, 10);
+        model.refused_count = 0;
+        assert_eq!(model.run_for(10_000, 5, 10), model.path_latency);
         assert_eq!(model.refused_count, 0);
     }
 

@@ -57,6 +57,8 @@ pub(super) struct CallState {
     pub is_uncertain: bool,
     /// Whether a server refused the envelope as expired.
     pub was_expired: bool,
+    /// Whether the call fails instead of starting another attempt.
+    pub is_abandoned: bool,
     pub phase: Phase,
     pub server: ServerIndex,
     /// The epoch of the route that selected `server`.
@@ -265,6 +267,10 @@ impl<Token> CallTable<Token> {
 
     pub fn get_oldest_call(&self) -> Option<CallIndex> {
         (self.oldest != NO_CALL).then_some(self.oldest)
+    }
+
+    pub fn get_newest_call(&self) -> Option<CallIndex> {
+        (self.newest != NO_CALL).then_some(self.newest)
     }
 
     /// Returns the unfinished call that was submitted after the one at `index`.

@@ -10,6 +10,7 @@ use rushkv_resp::native::{DeclineReason, ReadMode, Tag};
 use rushkv_types::{Duration, Instant};
 
 use super::calls::{CallIndex, Hedge, Phase};
+use super::link::Link;
 use super::{ClientCore, ServerIndex};
 
 /// A read counts as late only if it is still unanswered this much later. After a pause of the client itself, the
@@ -19,9 +20,21 @@ const RECHECK_DELAY: Duration = Duration::from_micros(300);
 const RESPONSIVE_DELAY_FACTOR: u32 = 4;
 /// At this multiple of the delay, a read is no longer hedged, and it leaves a silent backup for the primary.
 const MAX_DELAY_FACTOR: u32 = 16;
-/// A backup that has declined a read as overloaded gets none of that kind for this long. Spread reads return soon,
-/// because the primary has a queue too.
+/// A backup that has declined a read as overloaded gets none of that kind for at least this long. Spread reads return
+/// soon after a quick decline, because the primary has a queue too.
 const OVERLOAD_BACKOFFS: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(100)];
+/// The backoff of spread reads is this multiple of the time that the declined one has lost. Declines empty a backup's
+/// backlog, so it would otherwise attract the next reads.
+const SPREAD_BACKOFF_FACTOR: u32 = 16;
+const MAX_SPREAD_BACKOFF: Duration = Duration::from_secs(4);
+
+impl Link {
+    /// Records that the server has declined a read as overloaded after holding it for `lost_time`.
+    pub(super) fn delay_spread_reads(&mut self, now: Instant, lost_time: Duration) {
+        let backoff = (lost_time * SPREAD_BACKOFF_FACTOR).clamp(OVERLOAD_BACKOFFS[0], MAX_SPREAD_BACKOFF);
+        self.avoided_until[0] = self.avoided_until[0].max(now + backoff);
+    }
+}
 
 /// The schedule of the checks for late reads. The first check of each read follows the cursor of the call table.
 #[derive(Default)]
@@ -164,12 +177,17 @@ impl<Token> ClientCore<Token> {
     ) {
         self.counters.decline_count += 1;
         let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
+        let lost_time = now - self.get_submission_time(self.calls.get_call(index));
         let call = self.calls.get_call_mut(index);
         match reason {
             DeclineReason::TouchedKey | DeclineReason::NeedsPrimary => call.needs_primary = true,
             DeclineReason::Overloaded => {
                 let kind_index = usize::from(call.server != server || call.read_mode == ReadMode::Hedge);
-                self.links[server as usize].avoided_until[kind_index] = now + OVERLOAD_BACKOFFS[kind_index];
+                let link = &mut self.links[server as usize];
+                match kind_index {
+                    0 => link.delay_spread_reads(now, lost_time),
+                    _ => link.avoided_until[kind_index] = now + OVERLOAD_BACKOFFS[kind_index],
+                }
             }
             DeclineReason::NotBackup => {
                 self.backups[partition_index].servers.retain(|backup| *backup != server);

@@ -49,6 +49,8 @@ pub(super) struct Link {
     pub is_blocked: bool,
     /// Whether the server has sent nothing since a read became late.
     pub is_silent: bool,
+    /// Whether the last handshake that the server answered ended with `WRONGPASS`.
+    pub has_refused_credentials: bool,
     /// Whether the server is in the client's zone.
     pub is_in_zone: bool,
     /// Whether a read would have used the connection, which did not exist.
@@ -72,7 +74,7 @@ pub(super) struct Link {
     pub reconnect_at: Instant,
     pub failure_count: u32,
     timeout_count: u32,
-    last_progress_at: Instant,
+    pub last_progress_at: Instant,
     last_ping_at: Instant,
     /// The start of a handshake or ping since which the server has shown no progress.
     probe_started_at: Option<Instant>,
@@ -166,7 +168,7 @@ impl Link {
 
     pub fn finish_handshake(&mut self, now: Instant) {
         self.state = LinkState::Ready;
-        self.failure_count = 0;
+        (self.failure_count, self.has_refused_credentials) = (0, false);
         self.last_ping_at = now;
         if self.is_subscribed {
             native::write_subscribe_members(&mut self.output);

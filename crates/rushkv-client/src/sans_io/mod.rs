@@ -30,6 +30,7 @@
 //! overtake or fall behind another call. A call submitted after another has returned a reply or
 //! [`CallError::NotApplied`] takes effect after it. A [`crate::Pipeline`] orders commands without waiting.
 
+mod abandonment;
 mod admission;
 mod calls;
 mod hedge_policy;
@@ -51,12 +52,13 @@ use rushkv_resp::native::{self, Batch, Call, Envelope, ReadMode, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Address, Duration, Epoch, Instant, Random, Slot, WallTime, get_partition};
 
+pub use self::abandonment::WriteId;
 use self::admission::{Backlog, PeakCapacity};
 use self::calls::{CallIndex, CallState, CallTable, Phase};
 use self::hedge_policy::HedgePolicy;
 use self::hedging::HedgeSchedule;
 use self::hot_slots::HotSlots;
-use self::link::Link;
+use self::link::{Link, LinkState};
 use self::members::KnownBackups;
 use self::sessions::{ClusterClock, SessionSlots};
 use self::sharing::RecentReads;
@@ -94,7 +96,8 @@ pub struct Request<'a> {
     pub slot: Slot,
     /// Whether any command may modify data. Only writes get an exactly-once envelope.
     pub is_write: bool,
-    /// Whether `commands` run atomically and yield the reply of `EXEC`.
+    /// Whether `commands` run atomically and yield the reply of `EXEC`. A script that is no write needs this or `batch`,
+    /// because an error that it returns would otherwise look like a refusal.
     pub is_transaction: bool,
     /// Selects RESP3 rather than RESP2 for the reply.
     pub is_resp3: bool,
@@ -191,6 +194,8 @@ pub struct ClientCore<Token> {
     flush_timers: BinaryHeap<Reverse<(Instant, ServerIndex)>>,
     connections_to_close: Vec<ConnectionId>,
     retry_timers: BinaryHeap<Reverse<(Instant, Tag)>>,
+    /// The abandoned calls that have no attempt in progress. They fail in the next turn.
+    abandoned_calls: Vec<Tag>,
     /// Whether a route changed or a connection was lost since calls were last checked against both.
     needs_reroute: bool,
     next_tick_at: Instant,
@@ -224,6 +229,7 @@ impl<Token> ClientCore<Token> {
             flush_timers: BinaryHeap::new(),
             connections_to_close: Vec::new(),
             retry_timers: BinaryHeap::new(),
+            abandoned_calls: Vec::new(),
             needs_reroute: false,
             next_tick_at: Instant::ZERO,
             last_rotation_at: Instant::ZERO,
@@ -314,6 +320,13 @@ impl<Token> ClientCore<Token> {
         if self.last_obstacle.is_empty() { "no server has sent a route" } else { &self.last_obstacle }
     }
 
+    /// Returns whether a server has refused the credentials, and none of those that push routes accepts them.
+    pub fn are_credentials_refused(&self) -> bool {
+        let mut links = self.subscriptions.iter().map(|&server| &self.links[server as usize]);
+        links.clone().all(|link| link.state != LinkState::Ready)
+            && links.any(|link| link.has_refused_credentials)
+    }
+
     /// Returns the counts of events.
     pub fn get_counters(&self) -> ClientCounters {
         self.counters
@@ -360,6 +373,10 @@ impl<Token> ClientCore<Token> {
 
     /// Sends or queues a call that has no attempt in progress, if its partition has a route.
     fn route_call(&mut self, index: CallIndex) {
+        if self.calls.get_call(index).is_abandoned {
+            self.calls.get_call_mut(index).phase = Phase::Unrouted;
+            return self.abandoned_calls.push(self.calls.get_tag(index));
+        }
         let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
         let call = self.calls.get_call_mut(index);
         let Some(partition) =

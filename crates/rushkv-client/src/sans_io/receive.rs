@@ -12,6 +12,8 @@ use crate::{Cause, is_retryable_error};
 
 const MAX_HANDSHAKE_LINE_BYTES: usize = 4096;
 const RETAINED_INPUT_BYTES: usize = 256 << 10;
+/// The number of addresses that [`crate::ClusterPin`] keeps. A connection to any server may try each of them.
+const SHARED_ADDRESS_COUNT: usize = 16;
 /// Handshake errors that a retry cannot cure.
 const PERMANENT_HANDSHAKE_ERRORS: [&str; 6] =
     ["WRONGPASS", "NOAUTH", "NOPERM", "NOPROTO", "ERR AUTH", "ERR unknown command"];
@@ -129,6 +131,10 @@ impl<Token> ClientCore<Token> {
                     let attempt = self.find_attempt(server, tag).filter(|&(_, is_optional)| is_optional);
                     if let Some((index, _)) = attempt {
                         self.handle_decline(now, server, index, reason);
+                    } else if reason == DeclineReason::Overloaded {
+                        // Another member has answered the read while this one was silent.
+                        let link = &mut self.links[server as usize];
+                        link.delay_spread_reads(now, now - link.last_progress_at);
                     }
                 }
                 ServerFrame::Pong(wall_time) => {
@@ -163,6 +169,7 @@ impl<Token> ClientCore<Token> {
             self.mark_dirty(server);
             return Ok(());
         }
+        self.links[server as usize].has_refused_credentials = text.starts_with("WRONGPASS");
         if PERMANENT_HANDSHAKE_ERRORS.iter().any(|prefix| text.starts_with(prefix)) {
             let mut cursor = self.calls.get_oldest_call();
             while let Some(index) = cursor {
@@ -213,11 +220,12 @@ impl<Token> ClientCore<Token> {
         self.end_attempt(index, refusal_code != Some(b"UNCERTAIN"));
         if let Some(code) = refusal_code {
             let call = self.calls.get_call_mut(index);
-            if let Some(time) = native::parse_expired_reply(reply) {
+            let is_expired = code == b"EXPIRED" && call.envelope.is_some();
+            if let Some(time) = native::parse_expired_reply(reply).filter(|_| is_expired) {
                 let partition = get_partition(call.slot, self.partitions.len() as u32);
                 self.partitions[partition].time_floor = time;
             }
-            let can_renew_expiry = code == b"EXPIRED" && !call.is_uncertain;
+            let can_renew_expiry = is_expired && !call.is_uncertain;
             if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
                 call.was_expired |= can_renew_expiry;
                 self.last_obstacle = get_error_text(reply);
@@ -270,7 +278,18 @@ impl<Token> ClientCore<Token> {
             ));
         }
         routes.iter().for_each(|&route| self.adopt_route(route));
+        self.share_addresses();
         Ok(())
+    }
+
+    /// Tells the clients that start later where some current primaries are.
+    fn share_addresses(&self) {
+        let primaries = self.links.iter().filter(|link| link.primary_count > 0);
+        let addresses: Vec<_> =
+            primaries.take(SHARED_ADDRESS_COUNT).map(|link| link.address.clone()).collect();
+        if !addresses.is_empty() {
+            self.settings.cluster.record_addresses(addresses);
+        }
     }
 
     fn adopt_route(&mut self, route: Route<'_>) {

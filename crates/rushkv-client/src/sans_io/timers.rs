@@ -40,6 +40,7 @@ impl<Token> ClientCore<Token> {
                 self.resume_call(now, index);
             }
         }
+        self.fail_abandoned_calls(complete);
         let next_hedge_at = self.hedge_late_reads(now);
         for connection in self.connections_to_close.drain(..) {
             transport.close_connection(connection);

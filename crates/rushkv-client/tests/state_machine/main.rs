@@ -4,8 +4,8 @@ mod cluster;
 mod pipelines;
 mod reads;
 
-use rushkv_client::{CallError, Cause};
-use rushkv_types::{Duration, Random};
+use rushkv_client::{CallError, Cause, Request};
+use rushkv_types::{Duration, PartitionId, Random, get_slot_range};
 
 use self::cluster::{Cluster, PARTITION_COUNT, SERVER_COUNT, Server};
 
@@ -140,6 +140,57 @@ fn unanswered_write_is_uncertain_and_unanswered_read_is_not() {
     cluster.advance_time(15_001);
     assert!(matches!(cluster.results[write], Some(Err(CallError::Uncertain(Cause::TimedOut(_))))));
     assert!(matches!(cluster.results[read], Some(Err(CallError::NotApplied(Cause::TimedOut(_))))));
+}
+
+#[test]
+fn abandoned_write_finishes_its_attempt_and_starts_no_other() {
+    let mut cluster = Cluster::start_connected();
+    (cluster.servers[3].is_down, cluster.servers[4].is_frozen, cluster.servers[5].delay_ms) =
+        (true, true, 20);
+    cluster.advance_time(1);
+    let first_index = cluster.results.len();
+    let ids = [3, 4, 5].map(|partition| {
+        let slot = get_slot_range(PartitionId(partition), PARTITION_COUNT).start;
+        let commands = partition.to_string();
+        let request = Request { slot, is_write: true, commands: commands.as_bytes(), ..Request::default() };
+        cluster.results.push(None);
+        cluster
+            .client
+            .submit_abandonable_call(cluster.now, request, cluster.results.len() - 1)
+            .unwrap()
+            .unwrap()
+    });
+    cluster.advance_time(5);
+    ids.into_iter().for_each(|id| cluster.client.abandon_write(id));
+    [3, 4].into_iter().for_each(|partition| cluster.move_primary(partition, 0));
+    cluster.advance_time(100);
+    let errors =
+        [CallError::NotApplied, CallError::Uncertain].map(|create| Some(Err(create(Cause::Abandoned))));
+    assert_eq!(cluster.results[first_index..first_index + 2], errors);
+    assert_reply(&cluster, first_index + 2, ":1");
+    assert!(cluster.partitions[3].log.is_empty() && cluster.partitions[4].log.is_empty());
+
+    // These calls reuse the entries of the abandoned ones.
+    let calls = [3; 3].map(|partition| cluster.submit_call(partition, true));
+    ids.into_iter().for_each(|id| cluster.client.abandon_write(id));
+    cluster.move_primary(3, 1);
+    cluster.advance_time(100);
+    assert!(calls.iter().all(|&call| matches!(cluster.results[call], Some(Ok(_)))));
+}
+
+#[test]
+fn credentials_count_as_refused_only_if_no_subscribed_server_accepts_them() {
+    let mut cluster = Cluster::start_connected();
+    for (refusing_count, expected) in [(2, false), (SERVER_COUNT, true), (0, false)] {
+        for (index, server) in cluster.servers.iter_mut().enumerate() {
+            server.is_down = true;
+            server.handshake_error = (index < refusing_count).then_some("-WRONGPASS invalid\r\n");
+        }
+        cluster.advance_time(1);
+        cluster.servers.iter_mut().for_each(|server| server.is_down = false);
+        cluster.advance_time(3_000);
+        assert_eq!(cluster.client.are_credentials_refused(), expected, "{refusing_count} servers refuse");
+    }
 }
 
 #[test]

@@ -226,6 +226,22 @@ fn unknown_reply_sizes_stay_within_the_allowance() {
     caller.check_results();
 }
 
+#[test]
+fn sent_steps_behind_a_failed_one_fail_too() {
+    let mut caller = Caller::new(Cluster::start_connected(), 8 << 20);
+    let partition = rushkv_types::get_partition(compute_slot(b"a"), crate::PARTITION_COUNT);
+    caller.cluster.servers[partition].is_down = true;
+    for duration_ms in [1, 8_000, 7_100] {
+        caller.advance_time(duration_ms);
+        caller.push_step("a", caller.step_count < 2);
+    }
+    caller.cluster.servers[partition].is_down = false;
+    caller.advance_time(2_000);
+    caller.check_results();
+    let successes: Vec<_> = caller.results.iter().map(|(_, result)| result.is_ok()).collect();
+    assert_eq!(successes, [false, false, true]);
+}
+
 /// Returns the id and the step count of each batch that `pipeline` sends. Each step must have one byte.
 fn collect_batches(pipeline: &mut Pipeline<()>, total_bytes: usize) -> Vec<(BatchId, usize)> {
     let mut batches = Vec::new();

@@ -162,6 +162,36 @@ fn declined_reads_go_to_the_other_backup_or_wait_for_the_primary() {
 }
 
 #[test]
+fn backup_that_declines_late_is_avoided_for_longer() {
+    let mut cluster = Cluster::start_configured(|settings| {
+        (settings.zone, settings.hedges_reads) = (Some("z1".to_owned()), false);
+    });
+    (cluster.servers[4].decline_reason, cluster.servers[4].delay_ms) = (Some(DeclineReason::Overloaded), 3);
+    for _ in 0..1_000 {
+        cluster.submit_call(3, false);
+        cluster.advance_time(1);
+    }
+    let decline_count = cluster.client.get_counters().decline_count;
+    assert!((1..150).contains(&decline_count), "{decline_count} of 1,000 reads were declined");
+}
+
+#[test]
+fn backup_that_declines_after_a_silence_is_avoided_although_a_hedge_has_won() {
+    let mut cluster = Cluster::start_configured(|settings| settings.zone = Some("z1".to_owned()));
+    (cluster.servers[4].decline_reason, cluster.servers[4].is_frozen) =
+        (Some(DeclineReason::Overloaded), true);
+    let call = cluster.submit_call(3, false);
+    cluster.advance_time(100);
+    assert_reply(&cluster, call, ":0");
+    cluster.servers[4].is_frozen = false;
+    cluster.advance_time(500);
+    let call_count = cluster.servers[4].call_count;
+    cluster.submit_call(3, false);
+    cluster.advance_time(5);
+    assert_eq!(cluster.servers[4].call_count, call_count);
+}
+
+#[test]
 fn hedge_whose_connection_ends_is_replaced() {
     let mut cluster = Cluster::start_connected();
     (cluster.servers[3].is_frozen, cluster.servers[4].is_frozen) = (true, true);

@@ -10,6 +10,7 @@ use rushkv_runtime::generate_random_bytes;
 use rushkv_server::PasswordHash;
 
 use super::CommandResult;
+use super::fan_out::FanOutLimiter;
 use crate::frontend::Frontend;
 
 /// A password that a server accepted is trusted for this long, so that logins rarely need a connection.
@@ -21,18 +22,50 @@ struct UserBackend {
     verified_at: Instant,
 }
 
+/// A connection that has authenticated.
+struct Login {
+    client: Client,
+    /// Whether the servers refused the credentials at the previous check.
+    was_refused: bool,
+}
+
 /// Creates and shares native clients. It keeps an entry only for a user whom a server has accepted.
 pub struct Backends {
     config: ClientConfig,
     default_client: Option<Client>,
     users: RefCell<BTreeMap<String, UserBackend>>,
+    /// By connection id.
+    logins: RefCell<BTreeMap<u64, Login>>,
+    pub fan_out_limiter: FanOutLimiter,
 }
 
 impl Backends {
     pub fn new(frontend: &Frontend) -> Self {
         let default_client =
             (!frontend.requires_authentication).then(|| Client::new(frontend.cluster.clone()));
-        Self { config: frontend.cluster.clone(), default_client, users: RefCell::default() }
+        let (users, logins, fan_out_limiter) = Default::default();
+        Self { config: frontend.cluster.clone(), default_client, users, logins, fan_out_limiter }
+    }
+
+    /// Records that the connection `id` acts through `client`, which [`Self::authenticate_user`] has returned.
+    pub fn record_login(&self, id: u64, client: Client) {
+        self.logins.borrow_mut().insert(id, Login { client, was_refused: false });
+    }
+
+    pub fn remove_login(&self, id: u64) {
+        self.logins.borrow_mut().remove(&id);
+    }
+
+    /// Forgets the passwords that the servers refuse. Returns the connections whose credentials they also refused at
+    /// the previous check; a new client may reach a server with outdated users first.
+    pub fn check_credentials(&self) -> Vec<u64> {
+        self.users.borrow_mut().retain(|_, backend| !backend.client.are_credentials_refused());
+        let mut logins = self.logins.borrow_mut();
+        let check_login = |(&id, login): (&u64, &mut Login)| {
+            let is_refused = login.client.are_credentials_refused();
+            (std::mem::replace(&mut login.was_refused, is_refused) && is_refused).then_some(id)
+        };
+        logins.iter_mut().filter_map(check_login).collect()
     }
 
     /// Returns the client of connections that have not authenticated, or `None` if they may do nothing.
@@ -68,7 +101,7 @@ impl Backends {
                 }
                 Err(error.to_string().into())
             }
-            // The seed servers are unreachable, but the user's client may know other servers.
+            // No server answers, so the commands of a known user wait like those of its other connections.
             Err(error) => {
                 known_client.ok_or_else(|| format!("TRYAGAIN cannot verify the password: {error}").into())
             }

@@ -5,33 +5,56 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
-use std::pin::pin;
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rushkv_client::{CallError, Cause, Client, Request};
 use rushkv_commands::{BlockingCondition, Command};
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request};
 use rushkv_types::Slot;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{CommandResult, convert_call_error};
 
+/// The error of a write that does not start because its client may have left.
+pub const INPUT_ENDED_ERROR: &str =
+    "ERR the client ended its input while the command waited; it was not applied";
+/// The most input that may wait behind a blocked command. Only reading all of it reveals that the client has left.
+pub const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// The longest `RKV.AWAIT`. With a failover, it still ends within the call timeout.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(4);
+/// An `RKV.AWAIT` that is overdue by this much is given up. A failover restarts its timeout.
+const WAIT_MARGIN: Duration = Duration::from_millis(100);
 /// The pause after a wait that has failed, for example because a server has too many.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// What the connection knows about its client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum InputState {
+    #[default]
+    Open,
+    /// The unexecuted input has reached [`MAX_BACKLOG_BYTES`].
+    Overflowed,
+    /// The input has ended right after the request, as that of a client that only shuts down its sending side does. The
+    /// command may pop, but not wait.
+    JustEnded,
+    /// The command may neither pop nor wait.
+    Ended,
+}
 
 /// One blocking command of a connection.
 pub struct BlockedCommand<'a> {
     pub client: &'a Client,
     pub protocol: Protocol,
-    /// Is set before each poll once the connection's input has ended.
-    pub is_input_closed: &'a Cell<bool>,
+    /// Is updated before each poll.
+    pub input_state: &'a Cell<InputState>,
+    /// Whether the command has ended early because of `input_state`.
+    pub was_interrupted: bool,
 }
 
 impl BlockedCommand<'_> {
     /// Returns the reply to `command`, which is encoded in `frame`.
-    pub async fn execute_command(&self, command: Command<'_>, frame: &[u8]) -> CommandResult<Vec<u8>> {
+    pub async fn execute_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult<Vec<u8>> {
         let BlockingCondition { keys, timeout } =
             command.get_blocking_condition().expect("the command can block");
         let slot = command.compute_slot()?.ok_or("ERR the command names no key")?;
@@ -47,7 +70,19 @@ impl BlockedCommand<'_> {
             if let Some(reply) = self.attempt_command(slot, command, frame).await? {
                 return Ok(reply);
             }
-            if !self.wait_for_keys(slot, &keys, deadline).await {
+            let is_ready = tokio::select! {
+                biased;
+                () = self.wait_for_input_state(|state| state != InputState::Open) => None,
+                is_ready = self.wait_for_keys(slot, &keys, deadline) => Some(is_ready?),
+            };
+            self.was_interrupted = is_ready.is_none();
+            if self.was_interrupted && self.input_state.get() == InputState::Overflowed {
+                return Err(format!(
+                    "ERR the requests behind a blocked command exceed the limit of {MAX_BACKLOG_BYTES} bytes"
+                )
+                .into());
+            }
+            if is_ready != Some(true) {
                 let mut reply = Vec::new();
                 ReplyWriter::new(&mut reply, self.protocol).write_null_array();
                 return Ok(reply);
@@ -55,9 +90,13 @@ impl BlockedCommand<'_> {
         }
     }
 
+    fn wait_for_input_state(&self, is_expected: fn(InputState) -> bool) -> impl Future<Output = ()> {
+        poll_fn(move |_| if is_expected(self.input_state.get()) { Poll::Ready(()) } else { Poll::Pending })
+    }
+
     /// Runs the command in a transaction, where it does not block. Returns its reply unless that is null.
     async fn attempt_command(
-        &self,
+        &mut self,
         slot: Slot,
         command: Command<'_>,
         frame: &[u8],
@@ -70,50 +109,54 @@ impl BlockedCommand<'_> {
             commands: frame,
             ..Request::default()
         };
-        let bytes = self.client.submit_request(request).await.map_err(convert_call_error)?.bytes;
-        Ok(match bytes.strip_prefix(b"*1\r\n") {
-            Some(b"*-1\r\n" | b"$-1\r\n" | b"_\r\n") => None,
-            Some(reply) => Some(reply.to_vec()),
-            None => Some(bytes),
-        })
+        let result = if request.is_write && self.input_state.get() == InputState::Ended {
+            Err(CallError::NotApplied(Cause::Abandoned))
+        } else {
+            let abandonment = self.wait_for_input_state(|state| state == InputState::Ended);
+            self.client.execute_abandonable_request(request, abandonment).await
+        };
+        self.was_interrupted = matches!(
+            result,
+            Err(CallError::NotApplied(Cause::Abandoned) | CallError::Uncertain(Cause::Abandoned))
+        );
+        let reply = result.map_err(convert_call_error)?.into_command_reply();
+        Ok(Some(reply).filter(|reply| !matches!(&reply[..], b"*-1\r\n" | b"$-1\r\n" | b"_\r\n")))
     }
 
-    /// Returns true when the command should run again, and false at `deadline` or when the client has left.
-    async fn wait_for_keys(&self, slot: Slot, keys: &[&[u8]], deadline: Option<Instant>) -> bool {
-        let mut wait = pin!(async {
-            loop {
-                let duration = deadline.map_or(MAX_WAIT_DURATION, |deadline| {
-                    deadline.saturating_duration_since(Instant::now()).min(MAX_WAIT_DURATION)
-                });
-                if duration.is_zero() {
-                    return false;
-                }
-                let (mut commands, seconds) = (Vec::new(), duration.as_secs_f64().to_string());
-                encode_request(&mut commands, &[&[&b"RKV.AWAIT"[..]], keys, &[seconds.as_bytes()]].concat());
-                let request = Request { slot, commands: &commands, ..Request::default() };
-                match self
-                    .client
-                    .get_waiting_client()
-                    .submit_request(request)
-                    .await
-                    .map(|response| response.decode_reply())
-                {
-                    Ok(Some(Reply::Null)) => {}
-                    Ok(Some(Reply::Bulk(_))) => return true,
-                    // The next attempt reports a refusal that lasts.
-                    Ok(_) | Err(CallError::NotApplied(Cause::Refused(_))) => {
-                        tokio::time::sleep(RETRY_DELAY).await;
-                        return true;
-                    }
-                    Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+    /// Returns true when the command should run again, and false if none of `keys` exists at `deadline`.
+    async fn wait_for_keys(
+        &self,
+        slot: Slot,
+        keys: &[&[u8]],
+        deadline: Option<Instant>,
+    ) -> CommandResult<bool> {
+        let has_timed_out = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
+        while !has_timed_out() {
+            let remaining = deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
+            // A timeout of 0 would mean none.
+            let seconds =
+                remaining.clamp(Duration::from_millis(1), MAX_WAIT_DURATION).as_secs_f64().to_string();
+            let mut commands = Vec::new();
+            encode_request(&mut commands, &[&[&b"RKV.AWAIT"[..]], keys, &[seconds.as_bytes()]].concat());
+            let request = Request { slot, commands: &commands, ..Request::default() };
+            let wait = self.client.get_waiting_client().submit_request(request);
+            if let Ok(result) = timeout(remaining.saturating_add(WAIT_MARGIN), wait).await {
+                match result.map(|response| response.decode_reply()) {
+                    Ok(Some(Reply::Null)) => continue,
+                    Ok(Some(Reply::Bulk(_))) => return Ok(true),
+                    _ => sleep(RETRY_DELAY).await,
                 }
             }
-        });
-        poll_fn(
-            |context| {
-                if self.is_input_closed.get() { Poll::Ready(false) } else { wait.as_mut().poll(context) }
-            },
-        )
-        .await
+            // The wait has shown nothing. In a transaction, the same command tests the keys without blocking.
+            let result = self.client.submit_request(Request { is_transaction: true, ..request }).await;
+            match result.map(|response| response.into_command_reply()) {
+                Ok(reply) if reply == b"*-1\r\n" => {}
+                // The next attempt also reports a refusal that lasts.
+                Ok(_) | Err(CallError::NotApplied(Cause::Refused(_))) => return Ok(true),
+                Err(error) if has_timed_out() => return Err(convert_call_error(error)),
+                Err(_) => {}
+            }
+        }
+        Ok(false)
     }
 }

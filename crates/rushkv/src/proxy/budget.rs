@@ -73,6 +73,11 @@ impl MemoryBudget {
         self.connections.borrow_mut().insert(id, (charge, tokio::task::spawn_local(task).abort_handle()));
     }
 
+    /// Ends the task of the connection `id`, if it still exists.
+    pub fn close_connection(&self, id: u64) {
+        self.connections.borrow().get(&id).inspect(|(_, task)| task.abort());
+    }
+
     pub fn describe_thread(&self, backends: &Backends) -> ThreadState {
         ThreadState {
             connection_count: self.connections.borrow().len(),
@@ -134,8 +139,14 @@ pub struct MemoryAccount {
 }
 
 impl MemoryAccount {
+    /// Returns the pressure on this connection. Its own memory does not make that moderate: a client that sends a whole
+    /// pipeline before it reads could never relieve it.
     pub fn get_pressure(&self) -> Pressure {
-        self.budget.get_pressure()
+        let other_bytes = self.budget.used_bytes.get() - self.charge.get().unwrap_or_default().total_bytes;
+        match self.budget.get_pressure() {
+            Pressure::Moderate if other_bytes < self.budget.limit_bytes / 4 => Pressure::Low,
+            pressure => pressure,
+        }
     }
 
     /// Returns the size of the largest reply for which a connection may reserve memory beyond its own limit.

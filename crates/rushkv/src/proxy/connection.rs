@@ -4,20 +4,28 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rushkv_client::ReplyAllowance;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use rushkv_resp::{ParsedRequest, RequestParser};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
+use super::blocking::{InputState, MAX_BACKLOG_BYTES};
 use super::budget::{MemoryAccount, Pressure, Usage};
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// For this long after its arrival, a blocking command may pop although the input has ended. TCP does not show whether
+/// the client has left, or has only shut down its sending side.
+const HALF_CLOSE_PERIOD: Duration = Duration::from_millis(100);
+/// The interval at which a connection whose client is not reading checks whether its limits have risen.
+const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The memory that is charged for each argument of an exclusive request, beside its bytes.
+const ARGUMENT_BYTES: usize = size_of::<&[u8]>();
 /// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
 const SMALL_TRANSFER_BYTES: usize = 4 << 10;
 
@@ -60,7 +68,33 @@ enum Stop {
     NeedsInput,
     Backpressure,
     /// This request runs alone, and the pipeline is empty.
-    Exclusive(Vec<u8>),
+    Exclusive(ExclusiveRequest),
+}
+
+#[derive(PartialEq, Eq)]
+struct ExclusiveRequest {
+    frame: Vec<u8>,
+    argument_count: usize,
+    can_block: bool,
+}
+
+/// Closes a connection that stays unauthenticated.
+#[derive(Default)]
+struct AuthenticationTimer(Option<Pin<Box<Sleep>>>);
+
+impl AuthenticationTimer {
+    fn update_state(&mut self, is_authenticated: bool) {
+        let timer = self.0.take();
+        self.0 =
+            (!is_authenticated).then(|| timer.unwrap_or_else(|| Box::pin(sleep(AUTHENTICATION_TIMEOUT))));
+    }
+
+    fn check_timeout(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        match self.0.as_mut().map(|timer| timer.as_mut().poll(context)) {
+            Some(Poll::Ready(())) => Err(io::ErrorKind::TimedOut.into()),
+            _ => Ok(()),
+        }
+    }
 }
 
 struct Connection<Stream> {
@@ -72,7 +106,9 @@ struct Connection<Stream> {
     has_input_grant: bool,
     /// Whether the last attempt to read filled its buffer, so that the socket probably holds more requests.
     has_unread_input: bool,
-    authentication_timer: Option<Pin<Box<Sleep>>>,
+    authentication_timer: AuthenticationTimer,
+    /// The last time at which the connection waited only for input. No unanswered request was complete earlier.
+    busy_since: Instant,
 }
 
 /// Serves requests until the client has all replies and has disconnected, quit or violated the protocol.
@@ -89,7 +125,8 @@ pub async fn serve_connection(
         account,
         has_input_grant: false,
         has_unread_input: false,
-        authentication_timer: None,
+        authentication_timer: AuthenticationTimer::default(),
+        busy_since: Instant::now(),
     };
     connection.serve_requests().await?;
     connection.socket.close_stream().await
@@ -101,16 +138,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // The servers then work on the next batches while the replies to the previous ones are forwarded.
             if self.session.requests.has_backlog() {
                 self.send_requests();
-                self.update_charge(0);
+                self.update_charge();
                 tokio::task::yield_now().await;
             }
             let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
             self.session.requests.collect_replies(&mut self.socket.output);
             let stop = self.execute_input(limits);
             self.session.requests.metrics.finish_pass();
-            if let Stop::Exclusive(frame) = stop {
+            if let Stop::Exclusive(request) = stop {
                 // Boxing the rare path keeps the future of an idle connection small.
-                Box::pin(self.execute_exclusive_request(&frame)).await?;
+                Box::pin(self.execute_exclusive_request(&request)).await?;
                 continue;
             }
             self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
@@ -132,12 +169,19 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Stop::NeedsInput => has_input_memory,
                 _ => self.socket.is_write_blocked && input_bytes < limits.blocked_input_bytes,
             };
-            self.update_charge(0);
+            self.update_charge();
             self.socket.max_read_bytes = if self.has_input_grant { CHUNK_BYTES } else { limits.read_bytes };
             let should_read = has_input_room && !self.session.is_closing && !self.socket.input.is_closed;
             let is_throttled = stop == Stop::Backpressure && pressure == Pressure::High;
-            self.wait_for_progress(should_read, is_throttled || !has_reply_memory || !has_input_memory)
-                .await?;
+            let needs_memory = is_throttled || !has_reply_memory || !has_input_memory;
+            // Neither a call nor the client may wake this connection again.
+            let awaits_low_pressure =
+                pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
+            let is_idle = stop == Stop::NeedsInput && self.session.requests.is_empty();
+            self.wait_for_progress(should_read, needs_memory, awaits_low_pressure).await?;
+            if is_idle {
+                self.busy_since = Instant::now();
+            }
         }
     }
 
@@ -180,10 +224,14 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Ok(ParsedRequest::Skipped { length }) => offset += length,
                 Ok(ParsedRequest::Request { length, frame }) => match session.dispatch_request(&frame) {
                     Dispatch::Started => offset += length,
-                    Dispatch::Exclusive if !session.requests.is_empty() => break Stop::Backpressure,
-                    Dispatch::Exclusive => {
+                    Dispatch::Exclusive { .. } if !session.requests.is_empty() => break Stop::Backpressure,
+                    Dispatch::Exclusive { argument_count, can_block } => {
                         offset += length;
-                        break Stop::Exclusive(frame.into_owned());
+                        break Stop::Exclusive(ExclusiveRequest {
+                            frame: frame.into_owned(),
+                            argument_count,
+                            can_block,
+                        });
                     }
                 },
                 Ok(ParsedRequest::Oversized { length, error }) => {
@@ -204,18 +252,34 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     /// Executes a request that runs alone, and sends the earlier replies meanwhile.
-    async fn execute_exclusive_request(&mut self, frame: &[u8]) -> io::Result<()> {
-        self.update_charge(frame.len());
-        let is_input_closed = Cell::new(false);
-        let mut execution = pin!(self.session.execute_exclusive_request(frame, &is_input_closed));
+    async fn execute_exclusive_request(&mut self, request: &ExclusiveRequest) -> io::Result<()> {
+        self.authentication_timer.update_state(self.session.is_authenticated());
+        let request_bytes = request.frame.len() + request.argument_count * ARGUMENT_BYTES;
+        let session_bytes = self.session.get_transaction_bytes() + self.session.requests.get_memory_bytes();
+        // Only a read reveals that a blocked client has left.
+        let max_input_bytes = if request.can_block { MAX_BACKLOG_BYTES } else { 0 };
+        let input_state = Cell::new(InputState::Open);
+        let mut half_close_timer = pin!(sleep_until(self.busy_since + HALF_CLOSE_PERIOD));
+        let mut execution = pin!(self.session.execute_exclusive_request(&request.frame, &input_state));
         let reply = poll_fn(|context| {
+            self.authentication_timer.check_timeout(context)?;
             _ = self.socket.poll_output(context)?;
-            // Only a read reveals that a blocked client has left.
             while !self.socket.input.is_closed
-                && self.socket.input.get_bytes().len() < CHUNK_BYTES
+                && self.socket.input.get_bytes().len() < max_input_bytes
                 && self.socket.poll_input(context)?.is_ready()
             {}
-            is_input_closed.set(self.socket.input.is_closed);
+            input_state.set(match self.socket.input.is_closed {
+                true if Instant::now() >= half_close_timer.deadline() => InputState::Ended,
+                true if half_close_timer.as_mut().poll(context).is_ready() => InputState::Ended,
+                true => InputState::JustEnded,
+                false if self.socket.input.get_bytes().len() >= MAX_BACKLOG_BYTES => InputState::Overflowed,
+                false => InputState::Open,
+            });
+            let socket_bytes = self.socket.input.get_memory_bytes() + self.socket.output.get_byte_count();
+            let total_bytes = socket_bytes + session_bytes + request_bytes;
+            // Only a blocked command waits without a timeout.
+            let buffered_bytes = if request.can_block { total_bytes } else { socket_bytes };
+            self.account.set_charge(Usage { total_bytes, buffered_bytes });
             execution.as_mut().poll(context).map(io::Result::Ok)
         })
         .await?;
@@ -223,31 +287,35 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         Ok(())
     }
 
-    fn update_charge(&self, extra_bytes: usize) {
+    fn update_charge(&self) {
         let granted_bytes = if self.has_input_grant { 2 * self.parser.get_expected_bytes() } else { 0 };
         let buffered_bytes = self.socket.input.get_memory_bytes().max(granted_bytes)
             + self.socket.output.get_byte_count()
             + self.session.get_transaction_bytes();
-        let total_bytes = buffered_bytes + self.session.requests.get_memory_bytes() + extra_bytes;
+        let total_bytes = buffered_bytes + self.session.requests.get_memory_bytes();
         let buffered_bytes = if self.session.requests.has_calls() { buffered_bytes } else { total_bytes };
         self.account.set_charge(Usage { total_bytes, buffered_bytes });
     }
 
-    /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory.
-    async fn wait_for_progress(&mut self, should_read: bool, needs_memory: bool) -> io::Result<()> {
-        let timer = self.authentication_timer.take();
-        self.authentication_timer = (!self.session.is_authenticated())
-            .then(|| timer.unwrap_or_else(|| Box::pin(tokio::time::sleep(AUTHENTICATION_TIMEOUT))));
+    /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory. If
+    /// `awaits_low_pressure`, it waits for at most [`PRESSURE_CHECK_INTERVAL`].
+    async fn wait_for_progress(
+        &mut self,
+        should_read: bool,
+        needs_memory: bool,
+        awaits_low_pressure: bool,
+    ) -> io::Result<()> {
+        self.authentication_timer.update_state(self.session.is_authenticated());
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
+        let mut pressure_timer = awaits_low_pressure.then(|| Box::pin(sleep(PRESSURE_CHECK_INTERVAL)));
         let mut read_bytes = 0;
         poll_fn(|context| {
-            if self.authentication_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready())
-            {
-                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-            }
+            self.authentication_timer.check_timeout(context)?;
             let mut has_progress = self.socket.poll_output(context)?.is_ready();
             has_progress |= self.session.requests.poll_results(context).is_ready();
             has_progress |= spare_memory.as_mut().is_some_and(|wait| wait.as_mut().poll(context).is_ready());
+            has_progress |=
+                pressure_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
             // The batches that have waited for more input must start if there is none.
             has_progress |= std::mem::take(&mut self.has_unread_input);
             if should_read && let Poll::Ready(size) = self.socket.poll_input(context)? {
@@ -272,7 +340,7 @@ mod tests {
     use rushkv_client::ClientConfig;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
     use tokio::task::LocalSet;
-    use tokio::time::{Instant, sleep, timeout};
+    use tokio::time::timeout;
 
     use super::super::{Backends, MemoryBudget, ThreadMetrics};
     use super::*;
@@ -280,12 +348,19 @@ mod tests {
 
     /// Returns the client's end of an in-memory connection to a proxy that knows no server.
     fn open_connection(requires_authentication: bool) -> DuplexStream {
-        let (address, cluster) = (([127, 0, 0, 1], 0).into(), ClientConfig::new(Vec::new()));
+        open_connection_with(requires_authentication, Vec::new(), &MemoryBudget::new(256 << 20))
+    }
+
+    fn open_connection_with(
+        requires_authentication: bool,
+        servers: Vec<String>,
+        budget: &Rc<MemoryBudget>,
+    ) -> DuplexStream {
+        let (address, cluster) = (([127, 0, 0, 1], 0).into(), ClientConfig::new(servers));
         let backends = Backends::new(&Frontend { address, cluster, tls: None, requires_authentication });
         let session = Session::new(1, Rc::new(backends), Rc::new(ThreadMetrics::new(None)), false);
         let (client, stream) = tokio::io::duplex(CHUNK_BYTES);
-        MemoryBudget::new(256 << 20)
-            .spawn_connection(1, |account| serve_connection(stream, session, account));
+        budget.spawn_connection(1, |account| serve_connection(stream, session, account));
         client
     }
 
@@ -301,6 +376,37 @@ mod tests {
             timeout(Duration::from_secs(3600), client.read_to_string(&mut replies)).await.unwrap().unwrap();
             assert_eq!(replies, "-NOAUTH Authentication required.\r\n".repeat(2));
             assert_eq!(start_time.elapsed().as_secs(), 30);
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unauthenticated_connection_is_closed_while_its_passwords_are_being_verified() {
+        let test = async {
+            let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let servers = vec![silent_server.local_addr().unwrap().to_string()];
+            let mut client = open_connection_with(true, servers, &MemoryBudget::new(256 << 20));
+            let start_time = Instant::now();
+            client.write_all(&b"AUTH a b\r\n".repeat(50)).await.unwrap();
+            client.read_to_end(&mut Vec::new()).await.unwrap();
+            assert_eq!(start_time.elapsed().as_secs(), 30);
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pipeline_of_a_client_that_does_not_read_continues_after_moderate_pressure() {
+        let test = async {
+            let budget = MemoryBudget::new(256 << 20);
+            budget.spawn_connection(2, |account| async move {
+                account.set_charge(Usage { total_bytes: 70 << 20, buffered_bytes: 0 });
+                sleep(Duration::from_secs(60)).await;
+            });
+            let (mut client, mut request) = (open_connection_with(false, Vec::new(), &budget), Vec::new());
+            rushkv_resp::encode_request(&mut request, &["ECHO", &"x".repeat(1 << 10)]);
+            // The connection's own buffers exceed a quarter of the budget.
+            let pipeline = request.repeat(80 << 10);
+            timeout(Duration::from_secs(120), client.write_all(&pipeline)).await.unwrap().unwrap();
         };
         LocalSet::new().run_until(test).await;
     }

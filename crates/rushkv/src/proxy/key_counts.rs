@@ -14,7 +14,7 @@ use super::multi_key::build_partial_write_error;
 use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error};
 
 /// The number of keys that are grouped between two yields, and the number from which no further call is sent.
-const WINDOW_KEY_COUNT: usize = 4096;
+pub const WINDOW_KEY_COUNT: usize = 4096;
 
 /// Returns whether `command` must be passed to [`execute_long_count`].
 #[inline]

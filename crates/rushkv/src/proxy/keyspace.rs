@@ -35,6 +35,12 @@ impl<'a> Keyspace<'a> {
         Ok(Self { client, partition_count: client.get_partition_count().ok_or(UNEXPECTED_REPLY)? })
     }
 
+    /// Returns the number of calls of `command`, if it calls all partitions at once.
+    pub fn count_parallel_calls(&self, command: Command<'_>) -> Option<usize> {
+        matches!(command.spec.name, "dbsize" | "flushall" | "flushdb")
+            .then_some(self.partition_count as usize)
+    }
+
     /// Executes one of the commands of this module.
     pub async fn execute_command(&self, command: Command<'_>, writer: &mut ReplyWriter<'_>) -> CommandResult {
         match (command.spec.name, command.arguments) {

@@ -1,5 +1,6 @@
 //! The commands that the proxy answers itself, as a standalone Redis server would.
 
+use rushkv_client::Client;
 use rushkv_commands::{Command, SYNTAX_ERROR};
 use rushkv_resp::Protocol;
 use rushkv_resp::limits::{MAX_CLIENT_NAME_BYTES, check_limit};
@@ -16,7 +17,7 @@ impl Session {
             [_, user, password] => (user, password),
             _ => return Err(SYNTAX_ERROR.into()),
         };
-        self.client = Some(self.backends.authenticate_user(user, password).await?);
+        self.set_client(self.backends.authenticate_user(user, password).await?);
         self.create_writer().write_ok();
         Ok(())
     }
@@ -28,7 +29,7 @@ impl Session {
             Some(b"3") => Protocol::Resp3,
             Some(_) => return Err("NOPROTO unsupported protocol version".into()),
         };
-        let (mut client, mut name) = (self.client.clone(), None);
+        let (mut client, mut name) = (None, None);
         let mut options = arguments.get(2..).unwrap_or_default();
         while let [option, values @ ..] = options {
             options = match (&option.to_ascii_lowercase()[..], values) {
@@ -43,10 +44,16 @@ impl Session {
                 _ => return Err("ERR Syntax error in HELLO option".into()),
             };
         }
-        let client = client
-            .ok_or("NOAUTH HELLO must be called with the client already authenticated, or with AUTH")?;
+        if client.is_none() && !self.is_authenticated() {
+            return Err(
+                "NOAUTH HELLO must be called with the client already authenticated, or with AUTH".into()
+            );
+        }
         name.map(|name| self.set_name(name)).transpose()?;
-        (self.client, self.protocol) = (Some(client), protocol);
+        if let Some(client) = client {
+            self.set_client(client);
+        }
+        self.protocol = protocol;
         let id = self.id;
         write_hello_reply(&mut self.create_writer(), id, "standalone", None);
         Ok(())
@@ -82,6 +89,11 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    fn set_client(&mut self, client: Client) {
+        self.backends.record_login(self.id, client.clone());
+        self.client = Some(client);
     }
 
     fn set_name(&mut self, name: &[u8]) -> CommandResult {

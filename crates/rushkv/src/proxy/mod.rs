@@ -8,6 +8,7 @@ mod backends;
 mod blocking;
 mod budget;
 mod connection;
+mod fan_out;
 mod key_counts;
 mod keyspace;
 mod local;
@@ -26,8 +27,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rushkv_client::{CallError, Client, ReadOptions, Request};
-use rushkv_commands::CommandError;
-use rushkv_resp::Reply;
+use rushkv_commands::{Command, CommandError, execute_keyless_command};
+use rushkv_resp::{Reply, ReplyWriter};
 use rushkv_runtime::{
     ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, bind_listener, compute_max_clients,
     raise_file_limit, serve_monitoring,
@@ -48,6 +49,7 @@ use crate::node::resolve_address;
 use crate::size::parse_size;
 
 const MESSAGE_QUEUE_LENGTH: usize = 256;
+const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// An idle connection is probed after this time, which frees the connections of vanished clients.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
@@ -193,6 +195,7 @@ async fn serve_connections(
 ) {
     let (backends, metrics) = (Rc::new(Backends::new(&settings.frontend)), Rc::new(metrics));
     let budget = MemoryBudget::new(settings.thread_memory_bytes);
+    tokio::task::spawn_local(close_revoked_connections(backends.clone(), budget.clone()));
     while let Some(message) = receiver.recv().await {
         let AcceptedConnection { stream, id, permit } = match message {
             Message::Connected(connection) => connection,
@@ -220,15 +223,29 @@ async fn serve_connections(
     }
 }
 
+/// Closes the connections of users whom the servers no longer accept, as the servers do with their own.
+async fn close_revoked_connections(backends: Rc<Backends>, budget: Rc<MemoryBudget>) {
+    loop {
+        tokio::time::sleep(CREDENTIAL_CHECK_INTERVAL).await;
+        backends.check_credentials().into_iter().for_each(|id| budget.close_connection(id));
+    }
+}
+
 /// Returns the error reply for a failed call. Only a call that was not applied gets a retryable code.
 fn convert_call_error(error: CallError) -> CommandError {
-    use rushkv_client::Cause::{Refused, TooLarge};
+    use rushkv_client::Cause::{Abandoned, Refused, TooLarge};
     match error {
         CallError::NotApplied(Refused(message)) => message.into(),
+        CallError::NotApplied(Abandoned) => blocking::INPUT_ENDED_ERROR.into(),
         CallError::NotApplied(cause @ TooLarge { .. }) => format!("ERR {cause}").into(),
         CallError::NotApplied(cause) => format!("TRYAGAIN {cause}").into(),
         CallError::Uncertain(cause) => format!("UNCERTAIN {cause}").into(),
     }
+}
+
+/// Executes a command without keys other than `TIME`, which only a server answers: its clock decides when keys expire.
+fn write_constant_reply(command: Command<'_>, writer: &mut ReplyWriter<'_>) {
+    execute_keyless_command(command, 0, writer);
 }
 
 /// Starts `request` at once. The future decodes its reply, and turns an error reply into an error.

@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 
 use rushkv_client::{CallError, Client, Request};
-use rushkv_commands::{Command, CommandError, MAX_REPLY_BYTES, execute_keyless_command};
+use rushkv_commands::{Command, CommandError, MAX_REPLY_BYTES};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Protocol, ReplyFramer, ReplyWriter, encode_request, parse_integer};
 use rushkv_types::{Slot, Version, compute_slot};
 
-use super::session::read_wall_time;
-use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error};
+use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, write_constant_reply};
 
 /// The memory that is charged for the bookkeeping of one command.
 const PLAN_BYTES: usize = 16;
@@ -33,6 +32,8 @@ type Position = (Slot, usize);
 enum Plan {
     /// The command has no keys, and this is its reply.
     Constant(Vec<u8>),
+    /// `TIME`, which is the last command of the first group.
+    Time,
     /// The command was not split.
     Whole(Position),
     /// `MGET`: an array of the parts' only elements.
@@ -51,6 +52,7 @@ pub struct SplitRequest {
     watch_version: Option<Version>,
     groups: BTreeMap<Slot, Group>,
     plans: Vec<Plan>,
+    has_time: bool,
     size: usize,
 }
 
@@ -59,8 +61,9 @@ impl SplitRequest {
         self.groups.values().any(|group| group.is_write)
     }
 
-    pub fn has_watches(&self) -> bool {
-        !self.watches.is_empty()
+    /// Returns whether the request cannot be part of a batch, because it has watches, or needs a server but has no slot.
+    pub fn is_exclusive(&self) -> bool {
+        !self.watches.is_empty() || (self.has_time && self.groups.is_empty())
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -98,13 +101,14 @@ impl SplitRequest {
                 command.is_write(),
                 may_span_slots,
             )?),
+            Ok(None) if command.spec.name == "time" => {
+                self.charge_bytes(PLAN_BYTES)?;
+                self.has_time = true;
+                Plan::Time
+            }
             Ok(None) => {
                 let mut reply = Vec::new();
-                execute_keyless_command(
-                    command,
-                    read_wall_time(),
-                    &mut ReplyWriter::new(&mut reply, protocol),
-                );
+                write_constant_reply(command, &mut ReplyWriter::new(&mut reply, protocol));
                 self.charge_bytes(reply.len() + PLAN_BYTES)?;
                 Plan::Constant(reply)
             }
@@ -156,8 +160,18 @@ impl SplitRequest {
         Ok(())
     }
 
+    /// Appends `TIME` to the first group, if a command needs it. No command may be added afterwards.
+    fn append_time(&mut self) {
+        if self.has_time {
+            let group = self.groups.entry(self.groups.keys().next().copied().unwrap_or(0)).or_default();
+            encode_request(&mut group.commands, &["TIME"]);
+            group.command_count += 1;
+        }
+    }
+
     /// Returns a transaction with its `MULTI` and `EXEC` for each slot, and the plan for merging their results.
-    pub fn into_parts(self, is_transaction: bool, protocol: Protocol) -> (Vec<Part>, MergePlan) {
+    pub fn into_parts(mut self, is_transaction: bool, protocol: Protocol) -> (Vec<Part>, MergePlan) {
+        self.append_time();
         let create_part = |(&slot, group): (&Slot, &Group)| {
             let commands = [b"*1\r\n$5\r\nMULTI\r\n", &group.commands[..], b"*1\r\n$4\r\nEXEC\r\n"].concat();
             Part { slot, is_write: group.is_write, commands }
@@ -165,9 +179,10 @@ impl SplitRequest {
         (self.groups.iter().map(create_part).collect(), self.into_merge_plan(is_transaction, protocol))
     }
 
-    /// Runs a transaction that has watches, and returns its reply.
-    pub async fn execute_watched(self, client: &Client, protocol: Protocol) -> Vec<u8> {
-        let (&slot, group) = self.groups.first_key_value().expect("a watch has a slot");
+    /// Runs a transaction for which [`Self::is_exclusive`] holds, and returns its reply.
+    pub async fn execute_exclusive(mut self, client: &Client, protocol: Protocol) -> Vec<u8> {
+        self.append_time();
+        let (&slot, group) = self.groups.first_key_value().expect("a watch or TIME has a group");
         let call = client.submit_request(Request {
             slot,
             is_write: group.is_write,
@@ -289,8 +304,10 @@ impl MergePlan {
         if self.is_transaction {
             writer.write_array_header(self.request.plans.len());
         }
+        let time_reply =
+            replies.values().next().and_then(|replies| replies.last().copied()).unwrap_or_default();
         for plan in &self.request.plans {
-            write_merged_reply(plan, |&(slot, index)| replies[&slot][index], writer);
+            write_merged_reply(plan, time_reply, |&(slot, index)| replies[&slot][index], writer);
         }
         Ok(())
     }
@@ -303,11 +320,13 @@ pub fn build_partial_write_error(error: CommandError) -> CommandError {
 
 fn write_merged_reply<'a>(
     plan: &Plan,
+    time_reply: &[u8],
     get_reply: impl Fn(&Position) -> &'a [u8],
     writer: &mut ReplyWriter<'_>,
 ) {
     let parts = match plan {
         Plan::Constant(reply) => return writer.write_raw(reply),
+        Plan::Time => return writer.write_raw(time_reply),
         Plan::Whole(part) => return writer.write_raw(get_reply(part)),
         Plan::Concatenate(parts) | Plan::Sum(parts) | Plan::Acknowledge(parts) => parts,
     };

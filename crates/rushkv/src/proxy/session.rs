@@ -7,28 +7,31 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rushkv_client::{Client, ReplyAllowance, Request};
-use rushkv_commands::{Command, CommandError, execute_keyless_command, resolve_command};
+use rushkv_commands::{Command, CommandError, resolve_command};
 use rushkv_resp::{
     Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, encode_request, is_http_line,
     split_arguments,
 };
-use rushkv_types::{Version, WallTime};
+use rushkv_types::Version;
 
 use super::backends::Backends;
-use super::blocking::BlockedCommand;
-use super::key_counts::{execute_long_count, is_long_count};
+use super::blocking::{BlockedCommand, INPUT_ENDED_ERROR, InputState};
+use super::key_counts::{WINDOW_KEY_COUNT, execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::requests::Requests;
 use super::scripts::expand_script;
-use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, fetch_reply};
+use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, fetch_reply, write_constant_reply};
 
 /// What [`Session::dispatch_request`] has done.
 pub enum Dispatch {
     Started,
     /// Nothing. The request must be passed to [`Session::execute_exclusive_request`] once the pipeline is empty.
-    Exclusive,
+    Exclusive {
+        argument_count: usize,
+        can_block: bool,
+    },
 }
 
 /// The state of one client connection.
@@ -49,6 +52,15 @@ pub struct Session {
     transaction: SplitRequest,
     is_queueing: bool,
     is_aborted: bool,
+    /// Whether the end of the input has interrupted a blocking command. The writes behind it were meant to follow its
+    /// result, and nobody may receive what they remove.
+    refuses_writes: bool,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.backends.remove_login(self.id);
+    }
 }
 
 impl Session {
@@ -66,6 +78,7 @@ impl Session {
             transaction: SplitRequest::default(),
             is_queueing: false,
             is_aborted: false,
+            refuses_writes: false,
         }
     }
 
@@ -91,7 +104,16 @@ impl Session {
         let mut arguments = Arguments::new();
         append_arguments(&mut arguments, frame);
         let result = match resolve_command(&arguments) {
-            Ok(command) if self.is_exclusive(command) => return Dispatch::Exclusive,
+            Ok(command)
+                if self.refuses_writes
+                    && (command.is_write() || matches!(command.spec.name, "flushall" | "flushdb")) =>
+            {
+                Err(INPUT_ENDED_ERROR.into())
+            }
+            Ok(command) if self.is_exclusive(command) => {
+                let can_block = command.get_blocking_condition().is_some();
+                return Dispatch::Exclusive { argument_count: arguments.len(), can_block };
+            }
             Ok(command) => match self.expand_script(command) {
                 Some(frame) => return self.dispatch_request(&frame),
                 None => self.start_command(command, frame),
@@ -129,9 +151,10 @@ impl Session {
 
     fn is_exclusive(&self, command: Command<'_>) -> bool {
         if command.spec.is_executable() {
-            // A script without keys belongs to no partition, so it cannot be part of a batch.
+            // A script without keys, or `TIME`, belongs to no partition, so it cannot be part of a batch.
             let is_keyless_script = command.get_script_command().is_some() && command.get_keys().is_empty();
             return (is_keyless_script
+                || command.spec.name == "time"
                 || is_long_count(command)
                 || command.get_blocking_condition().is_some())
                 && !self.is_queueing
@@ -139,7 +162,7 @@ impl Session {
         }
         match command.spec.name {
             "reset" => true,
-            "exec" => self.is_queueing && !self.is_aborted && self.transaction.has_watches(),
+            "exec" => self.is_queueing && !self.is_aborted && self.transaction.is_exclusive(),
             "auth" | "hello" => !self.is_queueing,
             "watch" | "scan" | "keys" | "randomkey" | "dbsize" | "flushall" | "flushdb" => {
                 !self.is_queueing && self.is_authenticated()
@@ -172,7 +195,7 @@ impl Session {
     fn start_executable_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult {
         match command.compute_slot() {
             Ok(Some(slot)) => self.requests.push_command(slot, command, frame),
-            Ok(None) => execute_keyless_command(command, read_wall_time(), &mut self.create_writer()),
+            Ok(None) => write_constant_reply(command, &mut self.create_writer()),
             Err(error) if command.spec.name == "mset" && !self.allows_non_atomic => return Err(error),
             Err(_) => {
                 let mut request = SplitRequest::default();
@@ -210,15 +233,19 @@ impl Session {
     }
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
-    /// reply. A blocked command ends when `is_input_closed` is set.
-    pub async fn execute_exclusive_request(&mut self, frame: &[u8], is_input_closed: &Cell<bool>) -> Vec<u8> {
+    /// reply. A blocked command ends when `input_state` changes.
+    pub async fn execute_exclusive_request(
+        &mut self,
+        frame: &[u8],
+        input_state: &Cell<InputState>,
+    ) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
         let metrics = self.requests.metrics.clone();
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let result = self.execute_exclusive_command(command, frame, is_input_closed).await;
+        let result = self.execute_exclusive_command(command, frame, input_state).await;
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
         match result {
             Ok(()) => std::mem::take(&mut self.reply),
@@ -230,16 +257,18 @@ impl Session {
         &mut self,
         command: Command<'_>,
         frame: &[u8],
-        is_input_closed: &Cell<bool>,
+        input_state: &Cell<InputState>,
     ) -> CommandResult {
         match (command.spec.name, self.client.clone()) {
             ("reset", _) => {
+                let refuses_writes = self.refuses_writes;
                 *self = Self::new(
                     self.id,
                     self.backends.clone(),
                     self.requests.metrics.clone(),
                     self.allows_non_atomic,
                 );
+                self.refuses_writes = refuses_writes;
                 self.create_writer().write_simple("RESET");
             }
             ("auth", _) => self.execute_auth(command.arguments).await?,
@@ -249,25 +278,41 @@ impl Session {
             ("exec", Some(client)) => {
                 self.is_queueing = false;
                 self.reply =
-                    std::mem::take(&mut self.transaction).execute_watched(&client, self.protocol).await;
+                    std::mem::take(&mut self.transaction).execute_exclusive(&client, self.protocol).await;
             }
             (_, Some(client)) if command.get_blocking_condition().is_some() => {
-                let blocked = BlockedCommand { client: &client, protocol: self.protocol, is_input_closed };
-                self.reply = blocked.execute_command(command, frame).await?;
+                let mut blocked = BlockedCommand {
+                    client: &client,
+                    protocol: self.protocol,
+                    input_state,
+                    was_interrupted: false,
+                };
+                let result = blocked.execute_command(command, frame).await;
+                self.refuses_writes |= blocked.was_interrupted;
+                self.is_closing |= blocked.was_interrupted && input_state.get() == InputState::Overflowed;
+                self.reply = result?;
             }
             (_, Some(client)) if is_long_count(command) => {
-                let count = execute_long_count(&client, command).await?;
+                let execution = execute_long_count(&client, command);
+                let count = self.backends.fan_out_limiter.run_command(WINDOW_KEY_COUNT, execution).await?;
                 self.create_writer().write_integer(count);
             }
             (_, Some(client)) if command.spec.is_executable() => {
                 let expanded_frame = expand_script(command);
                 let (commands, is_resp3) =
                     (expanded_frame.as_deref().unwrap_or(frame), self.protocol == Protocol::Resp3);
-                let request = Request { is_resp3, commands, ..Request::default() };
-                self.reply = client.submit_request(request).await.map_err(convert_call_error)?.bytes;
+                let request = Request { is_resp3, is_transaction: true, commands, ..Request::default() };
+                self.reply =
+                    client.submit_request(request).await.map_err(convert_call_error)?.into_command_reply();
             }
             (_, Some(client)) => {
-                Keyspace::open(&client).await?.execute_command(command, &mut self.create_writer()).await?
+                let (keyspace, backends) = (Keyspace::open(&client).await?, self.backends.clone());
+                let mut writer = self.create_writer();
+                let execution = keyspace.execute_command(command, &mut writer);
+                match keyspace.count_parallel_calls(command) {
+                    Some(call_count) => backends.fan_out_limiter.run_command(call_count, execution).await?,
+                    None => execution.await?,
+                }
             }
         }
         Ok(())
@@ -292,8 +337,4 @@ impl Session {
         self.create_writer().write_ok();
         Ok(())
     }
-}
-
-pub(super) fn read_wall_time() -> WallTime {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as WallTime
 }

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::ensure;
 
-use crate::common::{ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
+use crate::common::{ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
+use crate::mock_server::start_mock_cluster;
 use crate::support::Proxy;
 
 fn start_cluster() -> TestCluster {
@@ -50,6 +52,83 @@ fn client_that_leaves_while_blocked_takes_no_item() {
         ("RKV.ONCE {q}jobs id BLPOP {q}jobs 0", "-ERR the proxy cannot block"),
         ("LRANGE {q}jobs 0 -1", "[b]"),
     ]);
+}
+
+#[test]
+fn commands_behind_the_wait_of_a_client_that_leaves_take_no_item() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    client.assert_replies(&[("RPUSH {q}other a", "1")]);
+    // The pings exceed one read, so the end of the input arrives only if the proxy reads ahead.
+    let pipeline =
+        "BLPOP {q}jobs 0\r\nBLPOP {q}other 0\r\nLPOP {q}other\r\n".to_owned() + &"PING\r\n".repeat(50_000);
+    let mut closed = block_client(&cluster, &proxy, &pipeline, 1);
+    closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    let replies: Vec<_> = std::iter::from_fn(|| closed.read_reply()).collect();
+    assert_eq!((replies.len(), &*replies[0], &*replies[3]), (50_003, "nil", "PONG"));
+    assert!(replies[1..3].iter().all(|reply| reply.starts_with("-ERR the client ended its input")));
+    client.assert_replies(&[("LRANGE {q}other 0 -1", "[a]")]);
+}
+
+#[test]
+fn pop_that_waits_for_the_cluster_is_not_sent_after_its_client_has_left() {
+    let mut cluster = start_cluster();
+    Proxy::start(&cluster, &[]).connect().assert_replies(&[("RPUSH jobs a", "1")]);
+    let servers = cluster.list_nodes(Role::Server);
+    cluster.kill_nodes(&servers).unwrap();
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    let mut closed = proxy.connect();
+    closed.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
+    closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert!(closed.read_reply().unwrap().starts_with("-ERR the client ended its input"));
+    cluster.restart_nodes(&servers).unwrap();
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    proxy.connect().assert_replies(&[("RPUSH jobs b", "2")]);
+}
+
+#[test]
+fn excessive_input_behind_a_blocked_command_ends_the_connection() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = block_client(&cluster, &proxy, "BLPOP jobs 0", 1);
+    client.stream.write_all("PING\r\n".repeat((32 << 20) / 6 + 1).as_bytes()).unwrap();
+    assert!(client.read_reply().unwrap().starts_with("-ERR the requests behind a blocked command exceed"));
+    assert_eq!(client.read_reply(), None);
+}
+
+#[test]
+fn first_wait_finds_the_cluster_after_the_configured_server_has_left() {
+    let mut cluster = start_cluster();
+    let primary = find_primary(&cluster);
+    let seed = cluster.list_addresses().into_iter().find(|address| *address != primary).unwrap();
+    let proxy = Proxy::start_at(&seed);
+    let mut producer = proxy.connect();
+    // Each connection belongs to another thread, with its own client.
+    [&mut producer, &mut proxy.connect()]
+        .into_iter()
+        .for_each(|client| client.assert_replies(&[("LLEN jobs", "0")]));
+    let name = cluster.find_node(&seed).unwrap();
+    cluster.kill_nodes(&[name]).unwrap();
+    producer.assert_replies(&[("SET other 1", "OK")]);
+    let mut consumer = block_client(&cluster, &proxy, "BLPOP jobs 0", 1);
+    producer.assert_replies(&[("RPUSH jobs a", "1")]);
+    assert_eq!(consumer.read_reply().unwrap(), "[jobs a]");
+}
+
+#[test]
+fn wait_without_a_reply_ends_at_the_timeout_with_a_test_of_the_keys() {
+    static POP_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let (proxy, _calls) = start_mock_cluster(|call| {
+        let reply: &[u8] = match (call.is_transaction, call.envelope) {
+            (false, _) => return None,
+            (true, None) => b"*1\r\n$4\r\njobs\r\n",
+            (true, Some(_)) if POP_COUNT.fetch_add(1, Ordering::Relaxed) == 0 => b"*1\r\n*-1\r\n",
+            (true, Some(_)) => b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n",
+        };
+        Some(reply.to_vec())
+    });
+    proxy.connect().assert_replies(&[("BLPOP jobs 0.5", "[jobs a]")]);
 }
 
 #[test]

@@ -3,10 +3,10 @@
 use std::io::{Read, Write};
 
 use rushkv_resp::encode_request;
-use rushkv_resp::native::{self, Call, ClientFrame, Envelope, Route, ServerFrame};
-use rushkv_types::{ClusterId, Epoch, PartitionId, Version};
+use rushkv_resp::native::{self, Call, Envelope, ServerFrame};
 
 use crate::common::{ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
+use crate::mock_server::start_mock_cluster;
 use crate::support::Proxy;
 
 fn start_cluster() -> TestCluster {
@@ -72,57 +72,11 @@ fn repeated_attempt_of_a_flush_deletes_no_later_write() {
     wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
 }
 
-/// The server of this test completes the handshake, routes the only partition to itself, and answers every call with OK.
 #[test]
 fn proxy_sends_a_flush_with_an_envelope() {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let proxy = Proxy::start_at(&address);
-    let (sender, receiver) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
-        for stream in listener.incoming() {
-            let (address, sender) = (address.clone(), sender.clone());
-            std::thread::spawn(move || serve_calls(stream?, &address, &sender));
-        }
-    });
+    let (proxy, calls) = start_mock_cluster(|_| Some(b"+OK\r\n".to_vec()));
     proxy.connect().assert_replies(&[("FLUSHALL", "OK")]);
     let flushes: Vec<_> =
-        receiver.try_iter().filter(|(commands, _)| commands.ends_with(b"FLUSHALL\r\n")).collect();
+        calls.try_iter().filter(|(commands, _)| commands.ends_with(b"FLUSHALL\r\n")).collect();
     assert!(!flushes.is_empty() && flushes.iter().all(|(_, envelope)| envelope.is_some()), "{flushes:?}");
-}
-
-/// Passes the commands and the envelope of each call to `sender`.
-fn serve_calls(
-    mut stream: std::net::TcpStream,
-    address: &str,
-    sender: &std::sync::mpsc::Sender<(Vec<u8>, Option<Envelope>)>,
-) -> anyhow::Result<()> {
-    let (mut input, mut is_native) = (Vec::new(), false);
-    loop {
-        let (mut byte, mut output) = ([0], Vec::new());
-        stream.read_exact(&mut byte)?;
-        input.push(byte[0]);
-        if is_native {
-            match native::parse_client_frame(&input)? {
-                None => continue,
-                Some((ClientFrame::Ping, _)) => native::write_pong(&mut output, 1),
-                Some((ClientFrame::Call(call), _)) => {
-                    sender.send((call.commands.to_vec(), call.envelope))?;
-                    native::write_reply(&mut output, call.tag, Version::NONE, b"+OK\r\n");
-                }
-                Some(_) => {
-                    let route = Route { partition: PartitionId::FIRST, epoch: Epoch::FIRST, address };
-                    native::write_routes(&mut output, 1, [route]);
-                }
-            }
-        } else if input.ends_with(b"RKV.CLUSTER\r\n") {
-            write!(output, "+{}\r\n", ClusterId::default())?;
-        } else if input.ends_with(b"RKV.NATIVE\r\n$1\r\n1\r\n") {
-            is_native = native::write_handshake_reply(&mut output, b"1", 1);
-        } else {
-            continue;
-        }
-        input.clear();
-        stream.write_all(&output)?;
-    }
 }

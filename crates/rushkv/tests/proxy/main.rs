@@ -4,6 +4,7 @@ mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
 mod flush;
+mod mock_server;
 mod pipelines;
 mod resources;
 mod support;
@@ -15,6 +16,7 @@ use std::process::Command;
 use rushkv_client::{ClientConfig, Connection};
 
 use self::common::{BINARY, ClusterSettings, PlainClient, TestCluster};
+use self::mock_server::start_mock_cluster;
 use self::support::{Proxy, find_free_port};
 
 #[test]
@@ -56,6 +58,8 @@ fn commands_behave_as_on_a_standalone_server() {
         ("DEL a b a missing", "2"),
         ("CLUSTER SLOTS", "-ERR This instance has cluster support disabled"),
         ("SUBSCRIBE channel", "-ERR"),
+        (r#"EVAL "return redis.error_reply('EXPIRED token')" 0"#, "-EXPIRED token"),
+        (r#"EVAL "return {1}" 0"#, "[1]"),
     ]);
     assert!(client.execute_command("HELLO 3").contains("mode=standalone"));
     client.assert_replies(&[("HGETALL h", "{f=v}"), ("MGET a b", "[nil nil]"), ("QUIT", "OK")]);
@@ -152,6 +156,32 @@ fn body_of_an_http_request_is_not_executed() {
         assert_eq!(last_reply.as_deref(), Some("-ERR Protocol error: HTTP is not supported"));
     }
     proxy.connect().assert_replies(&[("GET a", "nil")]);
+}
+
+#[test]
+fn time_is_that_of_a_server() {
+    let (proxy, _calls) = start_mock_cluster(|call| {
+        let prefix = if call.batch.is_some() { "*1\r\n*2\r\n:1\r\n" } else { "*1\r\n" };
+        Some(format!("{prefix}*2\r\n$1\r\n7\r\n$1\r\n0\r\n").into_bytes())
+    });
+    let mut client = proxy.connect();
+    client.assert_replies(&[("TIME", "[7 0]"), ("MULTI", "OK"), ("TIME", "QUEUED"), ("EXEC", "[[7 0]]")]);
+    client.assert_replies(&[
+        ("MULTI", "OK"),
+        ("TIME", "QUEUED"),
+        ("INCR a", "QUEUED"),
+        ("EXEC", "[[7 0] 1]"),
+    ]);
+
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let commands = ["TIME", "MULTI", "TIME", "EXEC", "MULTI", "TIME", "INCR a", "EXEC"];
+    let replies = proxy.connect().execute_pipeline(&commands);
+    let now_seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for reply in [0, 3, 7].map(|index| &replies[index]) {
+        let seconds: u64 = reply.trim_start_matches('[').split(' ').next().unwrap().parse().unwrap();
+        assert!(seconds.abs_diff(now_seconds) < 60, "{reply}");
+    }
 }
 
 #[test]
@@ -295,4 +325,25 @@ async fn users_keep_their_permissions_over_tls() {
         ("INCR {n}", "-NOPERM"),
         ("INCR inbox:{n}", "2"),
     ]);
+    check_removal_of_user(&cluster, &directory, ["inbox", "admin"].map(load_config)).await;
+}
+
+/// Removes the user of the first configuration from the servers, and checks that only its connection closes.
+async fn check_removal_of_user(cluster: &common::Cluster, directory: &str, configs: [ClientConfig; 2]) {
+    let mut removed = Connection::open_any(&configs[0]).await.unwrap();
+    let mut remaining = Connection::open_any(&configs[1]).await.unwrap();
+    let users_path = format!("{directory}/node/users.toml");
+    let users = std::fs::read_to_string(&users_path).unwrap();
+    std::fs::write(&users_path, users.replace("\"inbox\"", "\"renamed\"")).unwrap();
+    for name in cluster.list_nodes(common::Role::Server) {
+        // SAFETY: the process belongs to this test.
+        assert_eq!(unsafe { libc::kill(cluster.get_node(&name).pid as i32, libc::SIGHUP) }, 0);
+    }
+    let wait_for_close = async {
+        while removed.execute_command(&["PING"]).await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(common::TIMEOUT, wait_for_close).await.expect("the removed user is still connected");
+    assert!(remaining.execute_command(&["GET", "secret"]).await.unwrap().as_error().is_none());
 }

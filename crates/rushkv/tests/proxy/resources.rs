@@ -114,3 +114,23 @@ fn merged_reply_is_limited() {
     let keys: String = (0..32).map(|index| format!(" k{index}")).collect();
     proxy.connect().assert_replies(&[(&format!("MGET{keys}"), "-ERR reply"), (&format!("DEL{keys}"), "32")]);
 }
+
+#[test]
+fn concurrent_commands_with_many_keys_wait_for_their_turn() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    let keys: Vec<_> = (0..4_200).map(|index| index.to_string()).collect();
+    let mut clients: Vec<_> = (0..150).map(|_| proxy.connect()).collect();
+    for (index, client) in clients.iter_mut().enumerate() {
+        // Identical reads would share their calls.
+        let keys = keys.iter().map(|key| format!("{index}:{key}"));
+        let mut request = Vec::new();
+        rushkv_resp::encode_request(
+            &mut request,
+            &["EXISTS".to_owned()].into_iter().chain(keys).collect::<Vec<_>>(),
+        );
+        client.stream.write_all(&request).unwrap();
+    }
+    clients.iter_mut().for_each(|client| assert_eq!(client.read_reply().unwrap(), "0"));
+    proxy.assert_peak_memory_below(128 << 20);
+}

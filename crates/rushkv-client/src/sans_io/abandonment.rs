@@ -1,0 +1,52 @@
+//! Writes whose caller has left. An attempt that is at a server may still succeed, but no further one is sent.
+
+use rushkv_types::Instant;
+
+use super::calls::{CallIndex, Phase};
+use super::{CallResult, ClientCore, Request};
+use crate::{CallError, Cause};
+
+/// Identifies a write for [`ClientCore::abandon_write`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteId {
+    index: CallIndex,
+    submission_index: u64,
+}
+
+impl<Token> ClientCore<Token> {
+    /// Like [`Self::submit_call`], but also returns the id of a write.
+    pub fn submit_abandonable_call(
+        &mut self,
+        now: Instant,
+        request: Request<'_>,
+        token: Token,
+    ) -> Result<Option<WriteId>, (Token, CallError)> {
+        self.submit_call(now, request, token)?;
+        // Only a read can share an older call.
+        let index = self.calls.get_newest_call().filter(|_| request.is_write);
+        Ok(index
+            .map(|index| WriteId { index, submission_index: self.calls.get_call(index).submission_index }))
+    }
+
+    /// Makes the write `id` fail with [`Cause::Abandoned`] instead of starting another attempt. Does nothing if it has
+    /// finished.
+    pub fn abandon_write(&mut self, WriteId { index, submission_index }: WriteId) {
+        let is_unfinished = self.calls.find_call(self.calls.get_tag(index)).is_some();
+        let call = self.calls.get_call_mut(index);
+        if is_unfinished && call.submission_index == submission_index {
+            call.is_abandoned = true;
+            if !matches!(call.phase, Phase::Sent(_)) {
+                self.end_attempt(index, true);
+                self.route_call(index);
+            }
+        }
+    }
+
+    pub(super) fn fail_abandoned_calls(&mut self, complete: &mut impl FnMut(Token, CallResult<'_>)) {
+        while let Some(tag) = self.abandoned_calls.pop() {
+            if let Some(index) = self.calls.find_call(tag) {
+                self.fail_call(index, Cause::Abandoned, complete);
+            }
+        }
+    }
+}
