@@ -43,11 +43,11 @@ pub struct User {
     pub name: String,
     /// The salted hash of the password.
     pub password_hash: PasswordHash,
-    /// The role.
-    pub role: UserRole,
     /// If not empty, the user can access only keys that start with one of these prefixes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub key_prefixes: Vec<String>,
+    /// The role. This required field is written last, so that a truncated entry is invalid rather than unrestricted.
+    pub role: UserRole,
 }
 
 impl User {

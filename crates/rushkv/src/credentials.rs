@@ -6,12 +6,14 @@
 //! DIR/clients/NAME/   for one user's clients: username, password, ca.pem
 //! ```
 
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -52,7 +54,7 @@ pub enum CredentialsCommand {
         #[arg(long, value_parser = parse_role)]
         role: UserRole,
         /// Limits the user to keys with this prefix. May be repeated.
-        #[arg(long = "key-prefix", value_name = "PREFIX")]
+        #[arg(long = "key-prefix", value_name = "PREFIX", value_parser = NonEmptyStringValueParser::new())]
         key_prefixes: Vec<String>,
     },
 }
@@ -92,7 +94,9 @@ pub fn get_admin_directory(directory: &Path) -> PathBuf {
 pub fn run_credentials(command: CredentialsCommand) -> anyhow::Result<()> {
     match command {
         CredentialsCommand::Create { directory, names, plaintext } => {
-            let node_directory = get_node_directory(&directory);
+            create_private_directory(&directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+            let (_lock, node_directory) = (lock_directory(&directory)?, get_node_directory(&directory));
             ensure!(!node_directory.exists(), "{} already exists", node_directory.display());
             if !plaintext {
                 write_certificates(&node_directory, names)?;
@@ -104,9 +108,21 @@ pub fn run_credentials(command: CredentialsCommand) -> anyhow::Result<()> {
             add_user(&directory, &mut users, DEFAULT_USER_NAME, UserRole::ReadWrite, Vec::new())
         }
         CredentialsCommand::AddUser { directory, name, role, key_prefixes } => {
+            let _lock = lock_directory(&directory)?;
             add_user(&directory, &mut read_users(&get_node_directory(&directory))?, &name, role, key_prefixes)
         }
     }
+}
+
+/// Waits until no other command changes the credentials in `directory`. Dropping the file releases the lock.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    File::open(directory)
+        .and_then(|file| file.lock().map(|()| file))
+        .with_context(|| format!("cannot lock {}", directory.display()))
+}
+
+fn create_private_directory(directory: &Path) -> std::io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)
 }
 
 fn generate_secret() -> String {
@@ -117,12 +133,13 @@ fn generate_secret() -> String {
 fn write_private_file(directory: &Path, name: &str, text: &str) -> anyhow::Result<()> {
     let (path, temporary_path) = (directory.join(name), directory.join(format!("{name}.tmp")));
     let write_file = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        create_private_directory(directory)?;
         let mut file =
             OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
         writeln!(file, "{}", text.trim_end())?;
         file.sync_all()?;
-        fs::rename(&temporary_path, &path)
+        fs::rename(&temporary_path, &path)?;
+        File::open(directory)?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -199,6 +216,10 @@ pub fn read_users(node_directory: &Path) -> anyhow::Result<Vec<User>> {
             file.version
         );
         ensure!(!file.users.is_empty(), "it lists no users");
+        let mut names = BTreeSet::new();
+        for User { name, .. } in &file.users {
+            ensure!(names.insert(name), "it lists the user {name} twice");
+        }
         Ok(file.users)
     };
     parse_file().with_context(|| format!("cannot load {}", path.display()))

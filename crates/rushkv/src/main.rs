@@ -1,5 +1,9 @@
 //! The RushKV command line.
 
+// The macros apply to the modules that are declared after this one.
+#[macro_use]
+mod output;
+
 mod admin;
 mod bench;
 mod chaos;
@@ -58,6 +62,12 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
+    if matches!(
+        command,
+        Command::Server(_) | Command::Manager(_) | Command::Proxy(_) | Command::StatusPage(_)
+    ) {
+        reload::catch_reload_signal()?;
+    }
     match command {
         Command::Dev(options) => dev::run_dev(&options),
         Command::Server(options) => node::server::run_server(&options),
@@ -77,7 +87,8 @@ fn main() -> ExitCode {
     rushkv_commands::install_panic_hook();
     let arguments =
         node::config_file::expand_config_file(&Arguments::command(), std::env::args_os().collect());
-    match arguments.and_then(|arguments| run_command(Arguments::parse_from(arguments).command)) {
+    let result = arguments.and_then(|arguments| run_command(Arguments::parse_from(arguments).command));
+    match result.and_then(|()| output::check_output()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -1,5 +1,6 @@
 //! Reloads credentials on SIGHUP. Unlike a watch on the files, a signal never sees a half-written one.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rushkv_metrics::Report;
@@ -7,6 +8,13 @@ use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
 
 static HAS_RELOAD_FAILED: AtomicBool = AtomicBool::new(false);
+static SIGNALS: Mutex<Option<Signals>> = Mutex::new(None);
+
+/// Keeps SIGHUP from ending the process. A signal that arrives before [`start_reloader`] causes a reload then.
+pub fn catch_reload_signal() -> std::io::Result<()> {
+    *SIGNALS.lock().expect("the mutex is not poisoned") = Some(Signals::new([SIGHUP])?);
+    Ok(())
+}
 
 /// Calls `reload_credentials` at each SIGHUP, and passes a description of the result to `log_result`. A reload that
 /// fails must change nothing.
@@ -14,7 +22,8 @@ pub fn start_reloader(
     reload_credentials: impl Fn() -> anyhow::Result<()> + Send + 'static,
     log_result: fn(Result<&str, &str>),
 ) -> std::io::Result<()> {
-    let mut signals = Signals::new([SIGHUP])?;
+    let signals = SIGNALS.lock().expect("the mutex is not poisoned").take();
+    let mut signals = signals.expect("catch_reload_signal precedes the only reloader");
     let handle_signals = move || {
         for _ in signals.forever() {
             let result = reload_credentials();

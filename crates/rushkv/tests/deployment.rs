@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use common::{BINARY, Cluster, ClusterSettings, TIMEOUT, TestCluster, wait_until};
 use rushkv_client::{ClientConfig, ConnectionPool};
@@ -125,6 +125,76 @@ fn credentials_are_private_and_never_overwritten() {
     let server =
         "server --data-dir data --managers 127.0.0.1:3 --listen 127.0.0.1:1 --peer-listen 127.0.0.1:2";
     assert_refused(directory.path(), &format!("{server} --credentials secrets/node"), "it lists no users");
+}
+
+#[test]
+fn concurrent_additions_keep_every_user() {
+    let directory = tempfile::tempdir().unwrap();
+    run_rushkv(directory.path(), "credentials create secrets --plaintext").unwrap();
+    std::thread::scope(|scope| {
+        for index in 0..20 {
+            let (path, arguments) =
+                (directory.path(), format!("credentials add-user secrets user{index} --role read-only"));
+            scope.spawn(move || run_rushkv(path, &arguments).unwrap());
+        }
+    });
+    let text = fs::read_to_string(directory.path().join("secrets/node/users.toml")).unwrap();
+    assert_eq!(text.matches("name = \"user").count(), 20, "{text}");
+}
+
+#[test]
+fn damaged_users_file_grants_no_further_access() {
+    let directory = tempfile::tempdir().unwrap();
+    let add_user = "credentials add-user secrets tenant --role read-write --key-prefix";
+    run_rushkv(directory.path(), "credentials create secrets --plaintext").unwrap();
+    assert_refused(directory.path(), &format!("{add_user}="), "--key-prefix");
+    run_rushkv(directory.path(), &format!("{add_user}=tenant:")).unwrap();
+    let path = directory.path().join("secrets/node/users.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let entry_offset = text.rfind("[[users]]").unwrap();
+    let assert_file_refused = |contents: &str, expected: &str| {
+        fs::write(&path, contents).unwrap();
+        assert_refused(directory.path(), "credentials add-user secrets other --role admin", expected);
+    };
+    for (offset, _) in text[entry_offset..].trim_end().match_indices('\n') {
+        assert_file_refused(&text[..=entry_offset + offset], "missing field");
+    }
+    assert_file_refused(&(text.clone() + &text[entry_offset..]), "lists the user tenant twice");
+}
+
+#[test]
+fn reload_signal_does_not_end_a_starting_server() {
+    let directory = tempfile::tempdir().unwrap();
+    run_rushkv(directory.path(), "credentials create secrets --plaintext").unwrap();
+    // The server blocks on this FIFO at the start, before it has opened anything else.
+    let users_path = directory.path().join("secrets/node/users.toml");
+    fs::remove_file(&users_path).unwrap();
+    assert!(Command::new("mkfifo").arg(&users_path).status().unwrap().success());
+    let arguments = "server --data-dir data --managers 127.0.0.1:3 --listen 127.0.0.1:1 --peer-listen 127.0.0.1:2 \
+                     --credentials secrets/node --plaintext";
+    let mut command = Command::new(BINARY);
+    command.current_dir(directory.path()).args(arguments.split_whitespace()).stderr(Stdio::null());
+    let mut server = command.spawn().unwrap();
+    let fifo = fs::File::options().write(true).open(&users_path).unwrap();
+    // SAFETY: The process is a child that has not been reaped.
+    assert_eq!(unsafe { libc::kill(server.id() as i32, libc::SIGHUP) }, 0);
+    drop(fifo);
+    assert_eq!(server.wait().unwrap().code(), Some(1), "expected the refusal of the empty file");
+}
+
+#[test]
+fn failed_output_aborts_no_command() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_command = |name: &str, create_output: &dyn Fn() -> Stdio| {
+        let mut command = Command::new(BINARY);
+        command.current_dir(directory.path()).args(["credentials", "create", name, "--plaintext"]);
+        command.stdout(create_output()).stderr(create_output()).status().unwrap().code()
+    };
+    let create_closed_pipe = || std::io::pipe().unwrap().1.into();
+    assert_eq!(run_command("first", &create_closed_pipe), Some(0));
+    assert_eq!(run_command("first", &create_closed_pipe), Some(1), "the directory exists");
+    assert_eq!(run_command("second", &|| fs::File::create("/dev/full").unwrap().into()), Some(1));
+    assert!(directory.path().join("second/clients/default/password").exists());
 }
 
 /// Runs a command on its key's primary, as the user whose client directory is `credentials`.

@@ -183,11 +183,8 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
     operations::print_reply(&client.execute_request(&request).await?, is_json)
 }
 
-/// Writes `text` to standard output. A reader that has left, such as `head`, is not an error.
+/// Writes `text` to standard output, and ends it with one line break.
 fn write_output(text: &str) -> anyhow::Result<()> {
-    use std::io::{ErrorKind, Write};
-    match writeln!(std::io::stdout(), "{}", text.trim_end()) {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
+    println!("{}", text.trim_end());
+    crate::output::check_output()
 }
