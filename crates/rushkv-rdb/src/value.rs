@@ -28,6 +28,7 @@ const REDIS_EXPIRING_HASH: u8 = 24;
 const REDIS_EXPIRING_HASH_LISTPACK: u8 = 25;
 const REDIS_STREAM_4: u8 = 26;
 const REDIS_STREAM_5: u8 = 27;
+const REDIS_ARRAY: u8 = 28;
 
 const FIRST_VALKEY_VERSION: u16 = 80;
 const EXPIRING_HASH: Value<'_> = Value::Unsupported("hash with expiring fields");
@@ -59,31 +60,62 @@ impl<'a> Reader<'a> {
             MODULE => self.skip_module_data().map(|()| Value::Unsupported("module value"))?,
             STREAM_1 | STREAM_2 | STREAM_3 => self.skip_stream(type_number)?,
             REDIS_STREAM_4 | REDIS_STREAM_5 if !is_valkey => self.skip_stream(type_number)?,
-            VALKEY_EXPIRING_HASH if is_valkey => {
-                self.read_counted(|reader| reader.read_field().and_then(|_| reader.skip_bytes(8)))?;
-                EXPIRING_HASH
-            }
+            VALKEY_EXPIRING_HASH if is_valkey => build_hash(
+                self.read_counted(|reader| Ok((reader.read_field()?, reader.input.read_signed(8)? >= 0)))?,
+            ),
             REDIS_EXPIRING_HASH if !is_valkey => {
                 self.skip_bytes(8)?;
-                self.read_counted(|reader| reader.input.read_length().and(reader.read_field()).map(drop))?;
-                EXPIRING_HASH
+                build_hash(self.read_counted(|reader| {
+                    let has_deadline = reader.input.read_length()? != 0;
+                    Ok((reader.read_field()?, has_deadline))
+                })?)
             }
-            REDIS_EXPIRING_HASH_LISTPACK if !is_valkey => {
-                self.skip_bytes(8)?;
-                self.read_string()?;
-                EXPIRING_HASH
-            }
+            REDIS_EXPIRING_HASH_LISTPACK if !is_valkey => self.read_expiring_listpack()?,
+            REDIS_ARRAY if !is_valkey => self.skip_array()?,
             _ => return Err(Error::UnknownType(type_number)),
         })
     }
 
-    /// Skips a value. One that consists of a single string is not decoded.
+    /// Skips a value. A large one is not held in memory.
     pub(crate) fn skip_value(&mut self, type_number: u8) -> Result<()> {
-        match type_number {
+        let skip_member: fn(&mut Self) -> Result<()> = match type_number {
             STRING | LIST_ZIPLIST | SET_INTSET | SET_LISTPACK | HASH_ZIPLIST | HASH_LISTPACK
-            | SORTED_SET_ZIPLIST | SORTED_SET_LISTPACK => self.skip_string(),
-            _ => self.read_value(type_number).map(drop),
+            | SORTED_SET_ZIPLIST | SORTED_SET_LISTPACK => return self.skip_string(),
+            LIST | SET | LIST_OF_ZIPLISTS => Self::skip_string,
+            LIST_OF_LISTPACKS => |reader| reader.input.skip_lengths(1).and_then(|()| reader.skip_string()),
+            HASH => |reader| reader.skip_string().and_then(|()| reader.skip_string()),
+            SORTED_SET => |reader| reader.skip_string().and_then(|()| reader.skip_bytes(size_of::<f64>())),
+            _ => return self.read_value(type_number).map(drop),
+        };
+        self.read_counted(skip_member).map(drop)
+    }
+
+    /// Reads the earliest deadline, and triples of a field, its value and its deadline, which is 0 if it has none.
+    fn read_expiring_listpack(&mut self) -> Result<Value<'a>> {
+        self.skip_bytes(8)?;
+        let (mut items, mut fields) = (self.read_packed(Listpack)?.into_iter(), Vec::new());
+        while let Some(name) = items.next() {
+            let rest = items.next().zip(items.next());
+            let (value, deadline) = rest.ok_or(Error::Malformed("a field has no value or deadline"))?;
+            fields.push(((name, value), *deadline != *b"0"));
         }
+        Ok(build_hash(fields))
+    }
+
+    /// Skips the element count, an optional insertion index, and each element's index, tag and value.
+    fn skip_array(&mut self) -> Result<Value<'a>> {
+        let (element_count, has_insertion_index) =
+            (self.input.read_length()?, self.input.read_length()? != 0);
+        self.input.skip_lengths(has_insertion_index.into())?;
+        for _ in 0..element_count {
+            self.input.skip_lengths(1)?;
+            match self.input.read_length()? {
+                0 | 3 => self.skip_string()?,
+                1 | 2 => self.skip_bytes(8)?,
+                _ => return Err(Error::Malformed("an element of an array has an unknown tag")),
+            }
+        }
+        Ok(Value::Unsupported("array"))
     }
 
     fn skip_bytes(&mut self, length: usize) -> Result<()> {
@@ -182,6 +214,14 @@ impl<'a> Reader<'a> {
         }
         Ok(Value::Unsupported("stream"))
     }
+}
+
+/// Builds a hash from fields that each say whether they have a deadline. The encoding outlives the last deadline.
+fn build_hash<'a>(fields: Vec<((Bytes<'a>, Bytes<'a>), bool)>) -> Value<'a> {
+    if fields.iter().any(|(_, has_deadline)| *has_deadline) {
+        return EXPIRING_HASH;
+    }
+    Value::Hash(fields.into_iter().map(|(field, _)| field).collect())
 }
 
 fn parse_score(text: Bytes<'_>) -> Result<f64> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_rdb::{Bytes, Entry, Error, FileReader, Record, Value};
+use rushkv_rdb::{Bytes, Entry, Error, FileReader, Record, Value, decode_payload};
 
 const FILES: [&[u8]; 3] = [
     include_bytes!("files/redis-6.rdb"),
@@ -83,4 +83,39 @@ fn refuses_every_truncation_and_every_changed_byte() {
             }
         }
     }
+}
+
+/// Decodes the hexadecimal reply of Redis 8.8 to `DUMP`.
+fn assert_payload(text: &str, expected: &Value<'_>) {
+    let payload: Vec<_> = text.split_whitespace().map(|byte| u8::from_str_radix(byte, 16).unwrap()).collect();
+    assert_eq!(decode_payload(&payload, usize::MAX).as_ref(), Ok(expected));
+}
+
+#[test]
+fn reads_a_hash_whose_last_deadline_was_removed() {
+    assert_payload(
+        "19 70 23 8d f6 a2 01 00 00 15 15 00 00 00 06 00 81 62 02 02 01 00 01 81 61 02 01 01 00 01 ff 0e 00
+         29 84 76 6f 82 3a 47 8c",
+        &Value::Hash(vec![(to_bytes("b"), to_bytes("2")), (to_bytes("a"), to_bytes("1"))]),
+    );
+}
+
+#[test]
+fn skips_arrays_with_every_kind_of_element() {
+    for text in [
+        "1c 01 00 00 03 03 61 62 63 0e 00 04 3c d1 16 5c 2a 48 7e",
+        "1c 07 01 00 00 03 01 79 05 00 17 68 65 6c 6c 6f 20 77 6f 72 6c 64 20 6c 6f 6e 67 20 73 74 72 69 6e 67 07 02
+         00 00 00 00 00 00 f8 3f 08 01 f9 ff ff ff ff ff ff ff 09 03 00 80 00 01 86 a0 01 0c 00 00 00 00 00 00 00 81
+         00 00 01 00 00 00 00 00 03 01 78 0e 00 3d 4e 85 7f aa 65 d2 b6",
+    ] {
+        assert_payload(text, &Value::Unsupported("array"));
+    }
+}
+
+#[test]
+fn skips_the_nodes_of_a_list_without_decoding_them() {
+    // The list `list` has one node, which is no valid listpack. The checksum is 0.
+    let file = b"REDIS0011\x12\x04list\x01\x02\x03abc\xff\0\0\0\0\0\0\0\0";
+    assert!(read_entries(file).is_err());
+    assert_eq!(FileReader::open(file).unwrap().read_selected_record(|_| false), Ok(None));
 }

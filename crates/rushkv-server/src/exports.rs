@@ -5,6 +5,7 @@
 //! | `VERSION partition` | The commit version, read under the lease |
 //! | `OPEN partition min_version` | `[id, version]` of an engine snapshot, or `TRYAGAIN` until a checkpoint covers `min_version` |
 //! | `READ id chunk_index` | `[commands, CRC32C, key count so far, is_last]` |
+//! | `TOUCH id` | 1 after restarting the export's idle timeout, or 0 if it is not open |
 //!
 //! A tool reads the versions of all partitions first, so one checkpoint per server serves a whole backup.
 //! The engine holds only committed entries, so an open export stays valid if this server is demoted.
@@ -26,7 +27,7 @@ use crate::waiting::Wait;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_EXPORT_COUNT: usize = 256;
-/// A snapshot keeps overwritten data on disk, so an export that is not read for this long is closed.
+/// A snapshot keeps overwritten data on disk, so an export that is neither read nor touched for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 type ExportId = u64;
@@ -117,7 +118,13 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
             server.get_caller(call).barrier = Barrier::EarlierReplies;
             return Ok(());
         }
-        _ => return Err(call.create_subcommand_error(&["open", "read", "version"])),
+        ("touch", [id]) => {
+            let export = server.exports.idle.get_mut(&parse_unsigned(id)?);
+            let is_open = export.map(|(_, deadline)| *deadline = server.now + IDLE_TIMEOUT).is_some();
+            call.writer.write_integer(is_open.into());
+            return Ok(());
+        }
+        _ => return Err(call.create_subcommand_error(&["open", "read", "touch", "version"])),
     };
     let partition = server.parse_partition(partition)?;
     server.submit_operation(call.host, partition, Submission::new(origin, operation, &[], &[]));

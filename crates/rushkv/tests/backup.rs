@@ -254,6 +254,36 @@ fn export_command_refuses_invalid_requests() {
         ("RKV.EXPORT OPEN 0 -1", "-ERR value is negative"),
         ("RKV.EXPORT OPEN 0 1000000", "-ERR partition 0 has not committed version 1000000"),
         ("RKV.EXPORT READ 1 0", "-TRYAGAIN export 1 is not open"),
+        ("RKV.EXPORT TOUCH 1", "0"),
         ("RKV.EXPORT READ 1", "-ERR wrong number of arguments"),
     ]);
+}
+
+#[test]
+fn rate_limit_may_pause_an_export_beyond_its_idle_timeout() {
+    let (source, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+    // The first chunk takes 65 s at the lowest rate, and a server closes an idle export after 60 s.
+    source.execute_command(&[&b"RPUSH"[..], INBOX.as_bytes(), &vec![b'x'; 65 * (64 << 10)]]);
+    source.fill_collection("LPUSH", "{user}:second", 600);
+    (0..8).for_each(|index| _ = source.execute_command(&["SET", &format!("key:{index}"), "value"]));
+    let mut command = source.cluster.create_tool_command("admin");
+    let output = command.args(["backup", "--max-rate=64KiB"]).arg(directory.path()).output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !log.contains("restarting partition"), "{log}");
+}
+
+#[test]
+fn backs_up_and_verifies_through_an_isolated_server() {
+    let (source, directory) = (Database::start(4, 8), tempfile::tempdir().unwrap());
+    source.fill_collection("ZADD", INBOX, 10);
+    let isolated_address = source.cluster.list_addresses().remove(0);
+    source.cluster.set_faults(&source.cluster.find_node(&isolated_address).unwrap(), &["block *"]).unwrap();
+    wait_until(TIMEOUT, || {
+        let partitions = source.cluster.fetch_status()?.partitions;
+        ensure!(partitions.iter().all(|partition| partition.primary != isolated_address), "no failover");
+        Ok(())
+    })
+    .unwrap();
+    assert!(source.run_admin("backup", directory.path()).unwrap().contains("\"key_count\":1,"));
+    source.cluster.run_admin(&["verify"]).unwrap();
 }

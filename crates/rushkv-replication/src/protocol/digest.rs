@@ -20,6 +20,8 @@ use crate::{Notification, Verification};
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// The time that a primary allows for a comparison of digests.
 pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
+/// A comparison whose entry has not committed after this time is abandoned, because the partition does not serve.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Context {
     pub fn submit_digest_job(
@@ -87,7 +89,8 @@ impl Primary {
     pub fn drive_comparison(&mut self, state: &ReplicaState, context: &mut Context) -> bool {
         let Some(comparison) = &mut self.comparison else { return false };
         let (version, now) = (comparison.version, context.get_run_time());
-        if now - comparison.started_at > COMPARISON_TIMEOUT {
+        let timeout = if state.commit_version < version { COMMIT_TIMEOUT } else { COMPARISON_TIMEOUT };
+        if now - comparison.started_at > timeout {
             self.record_digest(state, context, context.member.store, version, None);
         } else if now >= comparison.next_request_at {
             comparison.next_request_at = now + REQUEST_INTERVAL;

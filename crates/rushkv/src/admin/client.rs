@@ -1,6 +1,8 @@
 //! Sends administrative requests to the managers through any server.
 
 use std::io::{Error, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -17,12 +19,22 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct AdminClient {
     config: ClientConfig,
     pool: ConnectionPool,
+    /// The number of calls of [`Self::find_reachable_server`] by all clones.
+    search_count: Arc<AtomicUsize>,
 }
 
 impl AdminClient {
     /// Creates a client. It connects on first use.
     pub fn new(config: ClientConfig) -> Self {
-        Self { pool: ConnectionPool::new(config.clone()), config }
+        Self { pool: ConnectionPool::new(config.clone()), config, search_count: Arc::default() }
+    }
+
+    /// Returns a client that also knows the primaries in `status`, and so outlives the servers that the user named.
+    pub fn add_serving_servers(&self, status: &ClusterStatus) -> Self {
+        let mut config = self.config.clone();
+        let servers = status.servers.iter().filter(|server| server.primary_count > 0);
+        config.settings.addresses.extend(servers.map(|server| server.address.clone()));
+        Self::new(config)
     }
 
     /// Returns the addresses and credentials.
@@ -35,9 +47,14 @@ impl AdminClient {
         &self.pool
     }
 
-    /// Returns the address of a server that accepts connections.
+    /// Returns the address of a server that accepts connections. Each call starts at the next address, because an
+    /// isolated server accepts them too, but refuses or misdirects requests.
     pub async fn find_reachable_server(&self) -> std::io::Result<String> {
-        Ok(Connection::open_any(&self.config).await?.get_address().to_owned())
+        let (mut config, search_count) =
+            (self.config.clone(), self.search_count.fetch_add(1, Ordering::Relaxed));
+        let first_index = search_count.checked_rem(config.settings.addresses.len()).unwrap_or(0);
+        config.settings.addresses.rotate_left(first_index);
+        Ok(Connection::open_any(&config).await?.get_address().to_owned())
     }
 
     /// Returns the managers' reply to `request`, which may be a refusal.

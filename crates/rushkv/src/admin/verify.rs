@@ -1,6 +1,7 @@
 //! `admin verify`: asks each primary for its members' digests at one version, and compares them.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -52,7 +53,7 @@ pub async fn verify_partitions(
     is_json: bool,
 ) -> anyhow::Result<()> {
     let status = client.fetch_status().await?;
-    let partition_count = status.partitions.len();
+    let (client, partition_count) = (client.add_serving_servers(&status), status.partitions.len());
     let selected = if partitions.is_empty() {
         PartitionId::iter_all(partition_count as u32).collect()
     } else {
@@ -136,18 +137,18 @@ async fn fetch_digests(
             Ok(Reply::Error(message)) => String::from_utf8_lossy(&message).into_owned(),
             Ok(reply) => bail!("unexpected reply to RKV.VERIFY: {reply:?}"),
             Err(error) => {
-                // Any other server redirects to the new primary.
-                address = client.find_reachable_server().await.unwrap_or(address);
+                // Waiting for digests does not count. They can outlast several requests, which join one comparison.
+                if error.kind() == ErrorKind::TimedOut && started_at.elapsed() < COMPARISON_TIMEOUT {
+                    deadline += sent_at.elapsed();
+                }
                 error.to_string()
             }
         };
-        // Waiting for digests does not count. They can outlast several requests, which join one comparison.
-        if started_at.elapsed() < COMPARISON_TIMEOUT {
-            deadline += sent_at.elapsed();
-        }
         let is_denied = error.starts_with("NOAUTH") || error.starts_with("NOPERM");
         ensure!(Instant::now() < deadline && !is_denied, error);
         tokio::time::sleep(RETRY_INTERVAL).await;
+        // Any other server redirects to the current primary.
+        address = client.find_reachable_server().await.unwrap_or(address);
     }
 }
 
@@ -171,33 +172,59 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn comparison_may_outlast_the_retry_timeout() {
-        let retry_timeout = Duration::from_secs(1);
+    /// Starts a server that holds each `RKV.VERIFY` until `get_reply_time` has passed, and then sends `reply`.
+    async fn start_server(
+        reply: String,
+        get_reply_time: impl Fn() -> tokio::time::Instant + Copy + Send + 'static,
+    ) -> ClientConfig {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let finish_time = tokio::time::Instant::now() + 2 * retry_timeout;
         tokio::spawn(async move {
             while let Ok((mut stream, _)) = listener.accept().await {
+                let reply = reply.clone();
                 tokio::spawn(async move {
                     stream.read_exact(&mut [0; b"*1\r\n$11\r\nRKV.CLUSTER\r\n".len()]).await?;
                     stream.write_all(b"+1\r\n").await?;
                     stream.read_exact(&mut [0; b"*1\r\n$4\r\nPING\r\n".len()]).await?;
                     stream.write_all(b"+PONG\r\n").await?;
-                    stream.read_u8().await?;
-                    tokio::time::sleep_until(finish_time).await;
-                    let digest = r#"{"store":"1","digest":"2"}"#;
-                    let json = format!(r#"{{"partition":0,"version":7,"digests":[{digest},{digest}]}}"#);
-                    stream.write_all(format!("${}\r\n{json}\r\n", json.len()).as_bytes()).await?;
-                    stream.read_to_end(&mut Vec::new()).await
+                    while stream.read(&mut [0; 1024]).await? > 0 {
+                        tokio::time::sleep_until(get_reply_time()).await;
+                        stream.write_all(reply.as_bytes()).await?;
+                    }
+                    std::io::Result::Ok(())
                 });
             }
         });
-        let mut config = ClientConfig::new(vec![address.clone()]);
+        ClientConfig::new(vec![address])
+    }
+
+    async fn verify_first_partition(
+        config: ClientConfig,
+        retry_timeout: Duration,
+    ) -> anyhow::Result<Verification> {
+        let address = config.settings.addresses[0].clone();
+        fetch_digests(&AdminClient::new(config), &address, PartitionId::FIRST, retry_timeout).await
+    }
+
+    #[tokio::test]
+    async fn comparison_may_outlast_the_retry_timeout() {
+        let retry_timeout = Duration::from_secs(1);
+        let finish_time = tokio::time::Instant::now() + 2 * retry_timeout;
+        let digest = r#"{"store":"1","digest":"2"}"#;
+        let json = format!(r#"{{"partition":0,"version":7,"digests":[{digest},{digest}]}}"#);
+        let mut config = start_server(format!("${}\r\n{json}\r\n", json.len()), move || finish_time).await;
         config.settings.call_timeout = rushkv_types::Duration::from_millis(500);
-        let found = fetch_digests(&AdminClient::new(config), &address, PartitionId::FIRST, retry_timeout)
-            .await
-            .unwrap();
-        assert_eq!(found.version, Version(7));
+        assert_eq!(verify_first_partition(config, retry_timeout).await.unwrap().version, Version(7));
+    }
+
+    #[tokio::test]
+    async fn time_until_a_refusal_counts_toward_the_retry_timeout() {
+        let get_reply_time = || tokio::time::Instant::now() + Duration::from_secs(2);
+        let config =
+            start_server("-TRYAGAIN partition 0 is reconfiguring\r\n".to_owned(), get_reply_time).await;
+        let verification = verify_first_partition(config, Duration::from_secs(3));
+        let result =
+            tokio::time::timeout(Duration::from_secs(30), verification).await.expect("it still retries");
+        assert!(result.unwrap_err().to_string().starts_with("TRYAGAIN"));
     }
 }

@@ -92,6 +92,7 @@ fn find_effect(name: &str, arguments: &[&[u8]]) -> Option<Effect> {
         }
         ("set", [_, options @ ..]) if has_option(options, &["ex", "px", "exat", "pxat"]) => return None,
         ("pexpireat", [time, ..]) => Effect::SetDeadline(Some(parse_integer(time)?)),
+        ("hdel", _) => Effect::DeleteFields,
         ("persist", _) => Effect::SetDeadline(None),
         ("rename" | "renamenx" | "copy", _) => Effect::Transfer,
         ("expire" | "pexpire" | "expireat" | "setex" | "psetex" | "getex" | "restore", _) => return None,

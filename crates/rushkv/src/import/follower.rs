@@ -15,8 +15,9 @@ use super::changes::{Action, classify_command};
 use super::findings::{Findings, quote_key};
 use super::link::Link;
 use super::live::{Control, Status};
+use super::samples::{Sample, Sampler};
 use super::snapshot::{DIFFERENT_KEY, Snapshot, describe_other_database};
-use super::source::{Sample, Shard, Source};
+use super::source::{Shard, Source};
 use super::steps::find_unsupported_cause;
 use super::target::{Expectation, Target};
 use super::tracker::{Effect, KeyHash, Tracker, hash_key, may_have_expired, read_wall_time};
@@ -47,6 +48,8 @@ pub struct Outcome {
     pub key_count: u64,
     pub unsupported: Findings,
     pub differences: Findings,
+    /// A message for each former replica that may have been promoted.
+    pub unverified_replicas: Vec<String>,
     /// Includes every key that the primary had at the end, if the final verification has run.
     pub key_hashes: HashSet<KeyHash>,
 }
@@ -64,8 +67,9 @@ pub struct Follower {
     offset: u64,
     selected_database: usize,
     operations: Vec<Operation>,
-    /// The cursor of the verification's scan, while that is unfinished.
-    scan_cursor: Option<Vec<u8>>,
+    /// The number of primaries of the source.
+    shard_count: usize,
+    initial_eviction_count: u64,
     /// The samples that the next round compares.
     scanned_samples: Vec<Sample>,
     status: Status,
@@ -78,16 +82,23 @@ impl Follower {
     /// Reads the deadlines in `snapshot`, which `link` continues. The caller loads its keys.
     pub fn from_snapshot(
         import: &'static Import,
-        (shard, source, link): (Shard, Source, Arc<Link>),
+        (shard, mut source, link): (Shard, Source, Arc<Link>),
         snapshot: &Arc<Snapshot>,
+        shard_count: usize,
     ) -> anyhow::Result<Self> {
-        let (target, mut tracker) = (Target::connect(import)?, Tracker::default());
+        let (target, mut tracker) =
+            (Target::connect(import).divide_queue_limits(shard_count), Tracker::default());
+        for message in source.check_promotions().with_context(|| format!("source {}", shard.address))? {
+            eprintln!("warning: source {}: {message}", shard.address);
+        }
         snapshot.visit_entries(|entry, unsupported_cause| {
             tracker.record_copy(&entry.key, entry.expires_at, unsupported_cause);
             shard.require_key(&entry.key)
         })?;
         Ok(Self {
             offset: link.get_start_offset(),
+            initial_eviction_count: source.count_evictions()?,
+            shard_count,
             import,
             shard,
             source,
@@ -98,7 +109,6 @@ impl Follower {
             input: Vec::new(),
             selected_database: 0,
             operations: Vec::new(),
-            scan_cursor: Some(b"0".into()),
             scanned_samples: Vec::new(),
             status: Status::new(),
             key_hashes: HashSet::new(),
@@ -113,45 +123,52 @@ impl Follower {
 
     /// Follows the source until `control` says to stop. `index` is that of this follower's status.
     pub fn follow_source(mut self, control: &Control, index: usize) -> anyhow::Result<Outcome> {
-        let (mut copy_at, mut scanner) = (Instant::now(), self.source.duplicate_client());
+        let [mut copier, mut scanner] = [(); 2].map(|()| Sampler::new(&self.source, self.shard_count));
+        let mut copy_at = Instant::now();
+        scanner.start_scan();
         while !control.is_stopped() {
             if control.is_cutting_over() && !self.status.is_cutting_over {
-                self.start_cut_over();
+                self.start_cut_over(&mut scanner);
             }
             let (started_at, end_offset) = (Instant::now(), self.source.fetch_offset()?);
             let comparisons = self.scanned_samples.drain(..);
             let mut samples: VecDeque<_> = comparisons.map(|sample| (sample, Purpose::Comparison)).collect();
             if self.status.is_cutting_over || started_at >= copy_at {
-                let keys = self.tracker.take_stale_keys(self.source.sample_count);
-                let copies = self.source.fetch_samples(keys)?;
+                let copies = copier.fetch_samples(|max_count| self.tracker.take_stale_keys(max_count))?;
                 samples.extend(copies.into_iter().map(|sample| (sample, Purpose::Copy)));
                 copy_at = Instant::now() + started_at.elapsed() * COPY_PAUSE_FACTOR;
             }
             let end_offset = samples.back().map_or(0, |(sample, _)| sample.offset).max(end_offset);
-            let is_idle = samples.is_empty() && self.scan_cursor.is_none();
+            let is_idle = samples.is_empty() && scanner.is_finished();
+            let min_key_count = if self.status.is_cutting_over { CUT_OVER_KEYS_PER_ROUND } else { 0 };
             // The scan starts after `end_offset` was read, so the replay passes none of its samples.
             std::thread::scope(|scope| {
-                let min_key_count = if self.status.is_cutting_over { CUT_OVER_KEYS_PER_ROUND } else { 0 };
-                let scanner = &mut scanner;
-                let scan = self.scan_cursor.take();
                 let scan =
-                    scan.map(|cursor| scope.spawn(move || scanner.scan_samples(cursor, min_key_count)));
+                    (!scanner.is_finished()).then(|| scope.spawn(|| scanner.scan_samples(min_key_count)));
                 self.replay_stream(end_offset, samples)?;
                 if let Some(scan) = scan {
-                    (self.scanned_samples, self.scan_cursor) =
-                        scan.join().expect("a panic aborts the process")?;
+                    self.scanned_samples = scan.join().expect("a panic aborts the process")?;
                 }
                 anyhow::Ok(())
             })?;
             self.status.current_at = started_at;
             self.status.stale_count = self.tracker.get_stale_count();
-            self.status.is_verified = self.scan_cursor.is_none() && self.scanned_samples.is_empty();
+            self.status.is_verified = scanner.is_finished() && self.scanned_samples.is_empty();
             control.publish_status(index, self.status);
             if is_idle {
                 std::thread::sleep(POLL_INTERVAL);
             }
         }
-        self.source.require_no_promotion()?;
+        self.finish_following()
+    }
+
+    fn finish_following(mut self) -> anyhow::Result<Outcome> {
+        let describe_replica = |message| format!("source {}: {message}", self.shard.address);
+        let unverified_replicas = self.source.check_promotions()?.into_iter().map(describe_replica).collect();
+        let eviction_count = self.source.count_evictions()?.saturating_sub(self.initial_eviction_count);
+        if eviction_count > 0 {
+            self.warn_once("eviction", &format!("it has evicted {eviction_count} keys during the import"));
+        }
         let (mut key_counts, mut unsupported) =
             (self.source.count_keys()?, self.tracker.list_unsupported_keys());
         let key_count = key_counts.remove(&self.import.get_database()).unwrap_or(0);
@@ -159,14 +176,16 @@ impl Follower {
         {
             unsupported.add_keys(&describe_other_database(database), key_count, []);
         }
-        Ok(Outcome { key_count, unsupported, differences: self.differences, key_hashes: self.key_hashes })
+        let Self { differences, key_hashes, .. } = self;
+        Ok(Outcome { key_count, unsupported, differences, unverified_replicas, key_hashes })
     }
 
-    fn start_cut_over(&mut self) {
+    fn start_cut_over(&mut self, scanner: &mut Sampler) {
         self.status.is_cutting_over = true;
         self.tracker.start_cut_over();
         if !self.import.options.skip_final_verification {
-            (self.scan_cursor, self.status.compared_count) = (Some(b"0".into()), 0);
+            scanner.start_scan();
+            self.status.compared_count = 0;
             self.scanned_samples.clear();
         }
     }
@@ -303,7 +322,7 @@ impl Follower {
             let has_failed = failed_tags.next_if_eq(&tag).is_some();
             match operation {
                 Operation::Change(keys, effect) => {
-                    if effect != Effect::Delete || !self.tracker.may_have_expired(&keys[0], now) {
+                    if !self.tracker.may_be_expiry(&keys, effect, now) {
                         self.status.written_at = instant;
                     }
                     self.status.change_count += 1;

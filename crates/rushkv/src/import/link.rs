@@ -15,7 +15,7 @@ use rushkv_client::ClientConfig;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::Import;
-use super::source::{Connection, SILENCE_TIMEOUT, retry_connection};
+use super::source::{Connection, SILENCE_TIMEOUT, convert_error_reply, retry_connection};
 
 /// A source starts to send changes only after an acknowledgement that follows the end of its snapshot process.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -158,7 +158,9 @@ fn request_stream(
     connection.send_command(&["REPLCONF", "version", ANNOUNCED_VERSION])?;
     connection.read_replies(1)?;
     connection.send_command(&["PSYNC", id, offset])?;
-    read_line(&mut connection).map(|line| (connection, line))
+    let line = read_line(&mut connection)?;
+    line.as_bytes().strip_prefix(b"-").map_or(Ok(()), convert_error_reply).context("PSYNC failed")?;
+    Ok((connection, line))
 }
 
 /// Returns the next line that is not empty. The source sends empty ones while it prepares a snapshot.

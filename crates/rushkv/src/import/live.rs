@@ -11,7 +11,7 @@ use signal_hook::consts::SIGINT;
 use super::follower::Follower;
 use super::link::Link;
 use super::snapshot::{Snapshot, SnapshotPart};
-use super::source::{Shard, Source};
+use super::source::{Shard, Source, retry_connection};
 use super::{INCOMPLETE, Import, require_no_differences};
 use crate::admin::format_bytes;
 
@@ -139,8 +139,10 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
 
     let links: Vec<_> = inputs.iter().map(|(_, _, link)| link.clone()).collect();
     let parts = SnapshotPart::split_snapshots(&snapshots);
-    let create_follower =
-        move |(input, snapshot): (_, Arc<Snapshot>)| Follower::from_snapshot(import, input, &snapshot);
+    let shard_count = shards.len();
+    let create_follower = move |(input, snapshot): (_, Arc<Snapshot>)| {
+        Follower::from_snapshot(import, input, &snapshot, shard_count)
+    };
     let describe_progress = |_| Ok("reading the expiry times".to_owned());
     let followers = import.run_stage(inputs.into_iter().zip(snapshots), create_follower, describe_progress);
     let followers = followers.context("nothing was imported")?;
@@ -157,8 +159,11 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
             return Ok(());
         }
         checked_at = Instant::now();
+        if is_final {
+            return check_topology(retry_connection(discover_shards)?);
+        }
         // The followers decide whether an unreachable source is fatal.
-        discover_shards().map_or_else(|error| if is_final { Err(error) } else { Ok(()) }, check_topology)
+        discover_shards().map_or(Ok(()), check_topology)
     };
     follow_shards(import, followers, &links, poll_topology)
 }
@@ -204,6 +209,8 @@ fn follow_shards(
         outcomes.and_then(|outcomes| poll_topology(true).map(|()| outcomes)).context(INCOMPLETE)?;
     let Status { change_count, copied_count, repaired_count, .. } = control.merge_statuses();
     let key_count: u64 = outcomes.iter().map(|outcome| outcome.key_count).sum();
+    let unverified_replicas: Vec<_> =
+        outcomes.iter().flat_map(|outcome| outcome.unverified_replicas.clone()).collect();
     let (key_hashes, mut differences, unsupported): (Vec<_>, Vec<_>, Vec<_>) = outcomes
         .into_iter()
         .map(|outcome| (outcome.key_hashes, outcome.differences, outcome.unsupported))
@@ -213,6 +220,12 @@ fn follow_shards(
     }
     require_no_differences(differences)?;
     import.accept_unsupported(&unsupported.into_iter().sum()).context("all other keys were imported")?;
+    unverified_replicas.iter().for_each(|message| eprintln!("warning: {message}"));
+    ensure!(
+        unverified_replicas.is_empty() || import.options.ignore_unreachable_replicas,
+        "the cluster matches the source, but a former replica may have been promoted and hold newer writes; the import \
+         is complete only if none of those named above was. --ignore-unreachable-replicas accepts that risk"
+    );
     println!(
         "imported and verified a source of {key_count} keys, after {change_count} changes, {copied_count} copies \
          and {repaired_count} repairs"

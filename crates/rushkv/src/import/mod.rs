@@ -8,6 +8,8 @@ mod findings;
 mod follower;
 mod link;
 mod live;
+mod replicas;
+mod samples;
 mod snapshot;
 mod source;
 mod steps;
@@ -22,7 +24,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use rushkv_client::ClientOptions;
+use rushkv_client::{ClientConfig, ClientOptions, Connection};
 use tokio::runtime::Runtime;
 
 use self::findings::Findings;
@@ -58,6 +60,9 @@ pub struct ImportOptions {
     /// Shortens the cut-over by relying on the verification that runs while the source is in use.
     #[arg(long, conflicts_with = "files")]
     skip_final_verification: bool,
+    /// Completes the cut-over even if a replica of the source cannot be asked whether it has been promoted.
+    #[arg(long, conflicts_with = "files")]
+    ignore_unreachable_replicas: bool,
     /// Holds the source's snapshot and its unapplied changes.
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     spool_directory: PathBuf,
@@ -69,6 +74,8 @@ pub struct ImportOptions {
 struct Import {
     options: ImportOptions,
     runtime: Runtime,
+    /// The cluster, unless `--check` is set. Its clones share the cluster id and the addresses of the servers.
+    cluster: Option<ClientConfig>,
     /// The keys or bytes that the current stage has processed.
     progress_count: AtomicU64,
 }
@@ -76,7 +83,13 @@ struct Import {
 /// Runs `rushkv import`.
 pub fn run_import(options: ImportOptions) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-    let import: &Import = Box::leak(Box::new(Import { options, runtime, progress_count: AtomicU64::new(0) }));
+    let cluster = (!options.check).then(|| options.client.load_config()).transpose()?;
+    if let Some(config) = &cluster {
+        // A wrong address or password fails here, rather than after the timeout of a call.
+        runtime.block_on(Connection::open_any(config))?;
+    }
+    let import: &Import =
+        Box::leak(Box::new(Import { options, runtime, cluster, progress_count: AtomicU64::new(0) }));
     import.require_empty_cluster()?;
     match &import.options.source {
         Some(address) => live::import_source(import, address),
@@ -121,7 +134,7 @@ impl Import {
     fn require_empty_cluster(&'static self) -> anyhow::Result<()> {
         if !self.options.check {
             let key_count =
-                Target::connect(self)?.count_keys().context("cannot count the keys of the cluster")?;
+                Target::connect(self).count_keys().context("cannot count the keys of the cluster")?;
             ensure!(
                 key_count == 0,
                 "the cluster is not empty: it has {key_count} keys; nothing was imported"
@@ -162,7 +175,7 @@ impl Import {
     /// Returns the keys of the cluster that are not in `key_hashes`.
     fn find_extra_keys(&'static self, key_hashes: impl Iterator<Item = KeyHash>) -> anyhow::Result<Findings> {
         let (key_hashes, mut extra_keys): (HashSet<_>, _) = (key_hashes.collect(), Findings::default());
-        Target::connect(self)?.visit_keys(|_, key| {
+        Target::connect(self).visit_keys(|_, key| {
             if !key_hashes.contains(&hash_key(key)) {
                 extra_keys.add_key("absent from the source", key);
             }

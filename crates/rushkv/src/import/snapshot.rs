@@ -71,7 +71,8 @@ impl Snapshot {
         self: &Arc<Self>,
         visit: impl FnMut(Entry<'_>, Option<String>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        SnapshotPart { snapshot: Arc::clone(self), index: 0, part_count: 1 }.visit_database(visit)
+        SnapshotPart { snapshot: Arc::clone(self), index: 0, part_count: 1, thread_count: 1 }
+            .visit_database(visit)
     }
 }
 
@@ -81,20 +82,28 @@ pub struct SnapshotPart {
     snapshot: Arc<Snapshot>,
     index: usize,
     part_count: usize,
+    /// The parts of all snapshots, which share the memory limits.
+    thread_count: usize,
 }
 
 impl SnapshotPart {
     /// Divides `snapshots` into at least [`MIN_THREAD_COUNT`] parts.
     pub fn split_snapshots(snapshots: &[Arc<Snapshot>]) -> Vec<Self> {
         let part_count = MIN_THREAD_COUNT.div_ceil(snapshots.len());
+        let thread_count = part_count * snapshots.len();
         let split_snapshot = |snapshot| {
-            (0..part_count).map(move |index| Self { snapshot: Arc::clone(snapshot), index, part_count })
+            (0..part_count).map(move |index| Self {
+                snapshot: Arc::clone(snapshot),
+                index,
+                part_count,
+                thread_count,
+            })
         };
         snapshots.iter().flat_map(split_snapshot).collect()
     }
 
-    fn connect_target(&self) -> anyhow::Result<Target> {
-        Ok(Target::connect(self.snapshot.import)?.divide_queue_limits(self.part_count))
+    fn connect_target(&self) -> Target {
+        Target::connect(self.snapshot.import).divide_queue_limits(self.thread_count)
     }
 
     fn visit_records<'a>(
@@ -185,7 +194,7 @@ impl SnapshotPart {
 
     /// Writes the supported keys, and returns their hashes.
     pub fn load_keys(self) -> anyhow::Result<Vec<KeyHash>> {
-        let (mut target, mut key_hashes) = (self.connect_target()?, Vec::new());
+        let (mut target, mut key_hashes) = (self.connect_target(), Vec::new());
         self.visit_entries(|entry| {
             key_hashes.push(hash_key(&entry.key));
             target.write_entry(&entry)
@@ -196,7 +205,7 @@ impl SnapshotPart {
 
     /// Compares the supported keys with the cluster. Returns those that differ.
     pub fn verify_keys(self) -> anyhow::Result<Findings> {
-        let (target, round_size) = (&mut self.connect_target()?, VERIFIED_KEYS_PER_ROUND / self.part_count);
+        let (target, round_size) = (&mut self.connect_target(), VERIFIED_KEYS_PER_ROUND / self.thread_count);
         let (mut differences, mut round) = (Findings::default(), Vec::new());
         let mut finish_round =
             |target: &mut Target, round: &mut Vec<(rushkv_rdb::Bytes<'_>, Option<i64>)>| {

@@ -1,4 +1,4 @@
-//! Ordinary connections to the source: its topology, its replication offset, and the values of its keys.
+//! Ordinary connections to the source: its topology, its replication offset and its statistics.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind, Read, Write};
@@ -11,8 +11,10 @@ use rushkv_client::ClientConfig;
 use rushkv_resp::{Reply, ReplyFramer, encode_request, parse_reply};
 use rushkv_types::{SLOT_COUNT, Slot, compute_slot};
 use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
 
 use super::findings::quote_key;
+use super::replicas::{check_replicas, list_replica_addresses};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A source that is silent for this long has failed. It pings its replicas every 10 s by default.
@@ -20,11 +22,10 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 const READ_BYTES: usize = 256 << 10;
-/// The targets for one request for samples. The source buffers all its replies.
-const MAX_SAMPLE_COUNT: usize = 2000;
-const MAX_SAMPLE_BYTES: usize = 8 << 20;
-/// The source reads about this many pipelined samples at once anyway, so a transaction blocks it no longer.
-const KEYS_PER_TRANSACTION: usize = 64;
+/// The errors of a source that runs a long script, loads its data or has no free memory.
+const TRANSIENT_ERROR_CODES: [&[u8]; 3] = [b"BUSY ", b"LOADING ", b"OOM "];
+/// Keeps a firewall from forgetting a connection that is idle while the snapshot is loaded.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// One primary of the source.
 #[derive(Clone, Debug, PartialEq)]
@@ -84,20 +85,24 @@ fn get_host(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
-fn format_address(host: &str, port: impl std::fmt::Display) -> String {
+pub fn format_address(host: &str, port: impl std::fmt::Display) -> String {
     if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
-/// Repeats `attempt` while it fails with an I/O error, for at most [`RECONNECT_TIMEOUT`].
-pub fn retry_connection<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let deadline = Instant::now() + RECONNECT_TIMEOUT;
+/// Repeats `attempt` while it fails with an I/O error, for at most [`RECONNECT_TIMEOUT`] after the first failure.
+pub fn retry_connection<T>(attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    retry_within(RECONNECT_TIMEOUT, attempt)
+}
+
+fn retry_within<T>(timeout: Duration, mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let mut failed_at = None;
     loop {
         match attempt() {
-            Err(error) if error.is::<io::Error>() && Instant::now() < deadline => {
-                std::thread::sleep(RECONNECT_INTERVAL)
-            }
             Err(error) if error.is::<io::Error>() => {
-                return Err(error.context(format!("it has been unreachable for {RECONNECT_TIMEOUT:?}")));
+                if failed_at.get_or_insert_with(Instant::now).elapsed() >= timeout {
+                    return Err(error.context(format!("it has been unavailable for {timeout:?}")));
+                }
+                std::thread::sleep(RECONNECT_INTERVAL)
             }
             result => return result,
         }
@@ -119,14 +124,25 @@ pub struct Connection {
 
 impl Connection {
     pub fn open(address: &str, config: &ClientConfig) -> anyhow::Result<Self> {
+        Self::open_with_timeout(address, config, SILENCE_TIMEOUT)
+    }
+
+    /// `timeout` limits each read and write.
+    pub fn open_with_timeout(
+        address: &str,
+        config: &ClientConfig,
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
         let mut socket = Err(ErrorKind::NotFound.into());
         for socket_address in address.to_socket_addrs()? {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&socket_address, CONNECT_TIMEOUT));
         }
         let socket = socket?;
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(SILENCE_TIMEOUT))?;
-        socket.set_write_timeout(Some(SILENCE_TIMEOUT))?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_INTERVAL).with_interval(KEEPALIVE_INTERVAL);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
         let stream: Box<dyn Stream> = match config.tls.clone() {
             Some(tls) => {
                 let session =
@@ -181,20 +197,24 @@ impl Connection {
         Ok(replies)
     }
 
-    fn exchange_requests(
+    /// Sends the encoded `requests`, and fails if one of their replies is an error.
+    pub fn exchange_requests(
         &mut self,
         requests: &[u8],
         reply_count: usize,
     ) -> anyhow::Result<Vec<Reply<'static>>> {
         self.stream.write_all(requests).and_then(|()| self.stream.flush())?;
-        self.read_replies(reply_count)
+        let replies = self.read_replies(reply_count)?;
+        replies.iter().filter_map(Reply::as_error).try_for_each(convert_error_reply)?;
+        Ok(replies)
     }
 
     /// Executes one command, and fails on an error reply.
     pub fn execute_command(&mut self, arguments: &[impl AsRef<[u8]>]) -> anyhow::Result<Reply<'static>> {
         self.send_command(arguments)?;
         let reply = self.read_replies(1)?.remove(0);
-        check_reply(&reply).with_context(|| format!("{} failed", arguments[0].as_ref().escape_ascii()))?;
+        let result = reply.as_error().map_or(Ok(()), convert_error_reply);
+        result.with_context(|| format!("{} failed", arguments[0].as_ref().escape_ascii()))?;
         Ok(reply)
     }
 
@@ -202,7 +222,7 @@ impl Connection {
         Ok(self.fetch_info("cluster")?.get("cluster_enabled").is_some_and(|value| value == "1"))
     }
 
-    fn fetch_info(&mut self, section: &str) -> anyhow::Result<BTreeMap<String, String>> {
+    pub fn fetch_info(&mut self, section: &str) -> anyhow::Result<BTreeMap<String, String>> {
         let reply = self.execute_command(&["INFO", section])?;
         let text = String::from_utf8_lossy(reply.as_bytes().unwrap_or_default());
         Ok(text
@@ -213,20 +233,13 @@ impl Connection {
     }
 }
 
-fn check_reply(reply: &Reply<'_>) -> anyhow::Result<()> {
-    match reply.as_error() {
-        Some(message) => bail!("{}", message.escape_ascii()),
-        None => Ok(()),
+/// Fails with `message`. A transient error becomes an I/O error, which [`retry_connection`] repeats.
+pub fn convert_error_reply(message: &[u8]) -> anyhow::Result<()> {
+    let text = message.escape_ascii().to_string();
+    if TRANSIENT_ERROR_CODES.iter().any(|code| message.starts_with(code)) {
+        bail!(io::Error::new(ErrorKind::ResourceBusy, text));
     }
-}
-
-/// The state of a key at one offset of the replication stream.
-pub struct Sample {
-    pub offset: u64,
-    pub key: Vec<u8>,
-    /// The reply of `DUMP`, unless the key is absent.
-    pub payload: Option<Vec<u8>>,
-    pub expires_at: Option<i64>,
+    bail!(text)
 }
 
 /// Queries one primary. It reconnects as long as that remains the same process.
@@ -236,12 +249,10 @@ pub struct Source {
     database: usize,
     run_id: Option<String>,
     /// In a Redis Cluster, a transaction must stay within one slot.
-    is_cluster: bool,
+    pub is_cluster: bool,
     connection: Option<Connection>,
     /// Every replica that the primary has listed.
     replica_addresses: BTreeSet<String>,
-    /// How many keys to sample at once. It follows the size of recent samples.
-    pub sample_count: usize,
     /// The first index, last index and step of the keys of commands, or `None` if they depend on the arguments.
     key_positions: HashMap<Vec<u8>, Option<[i64; 3]>>,
 }
@@ -258,12 +269,16 @@ impl Source {
             is_cluster: false,
             connection: None,
             replica_addresses: BTreeSet::new(),
-            sample_count: 1,
             key_positions,
         };
         source.connection = Some(source.open_connection()?);
         source.is_cluster = source.run_query(Connection::is_cluster_enabled)?;
         source.fetch_offset()?;
+        // A key in another primary's slot is redirected, but only after the check of the permission.
+        match source.run_query(|connection| connection.execute_command(&["MEMORY", "USAGE", "key"])) {
+            Err(error) if !error.root_cause().to_string().starts_with("MOVED ") => return Err(error),
+            _ => {}
+        }
         Ok(source)
     }
 
@@ -297,7 +312,11 @@ impl Source {
         Ok(connection)
     }
 
-    fn run_query<T>(&mut self, query: impl Fn(&mut Connection) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    /// Runs `query`, and repeats it on a new connection after a transient failure.
+    pub fn run_query<T>(
+        &mut self,
+        query: impl Fn(&mut Connection) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         retry_connection(|| {
             let mut connection = self.connection.take().map_or_else(|| self.open_connection(), Ok)?;
             query(&mut connection).inspect(|_| self.connection = Some(connection))
@@ -311,103 +330,31 @@ impl Source {
         parse_offset(&role)
     }
 
-    /// Fails if a replica of this primary has become a primary. This one may not know, and then only appears idle.
-    pub fn require_no_promotion(&mut self) -> anyhow::Result<()> {
-        let role = self.run_query(|connection| connection.execute_command(&["ROLE"]))?;
-        let mut info = self.run_query(|connection| connection.fetch_info("replication"))?;
-        let replication_id = info.remove("master_replid").context("INFO lacks master_replid")?;
-        self.replica_addresses.extend(parse_replica_addresses(&role));
-        for address in &self.replica_addresses {
-            let connection = Connection::open(address, &self.config);
-            match connection.and_then(|mut connection| connection.fetch_info("replication")) {
-                // A promoted replica, and each replica that follows it, keeps the previous id as its second.
-                Ok(info) => ensure!(
-                    info.get("master_replid2") != Some(&replication_id),
-                    "it has failed over: its replica {address} has left it for a new primary, or has become one"
-                ),
-                Err(error) => eprintln!(
-                    "warning: source {}: cannot exclude a failover to its former replica {address}: {error:#}",
-                    self.address
-                ),
-            }
-        }
-        Ok(())
+    /// Fails if a replica of this primary has become a primary. Returns a message for each of which that is unknown.
+    pub fn check_promotions(&mut self) -> anyhow::Result<Vec<String>> {
+        let info = self.run_query(|connection| connection.fetch_info("replication"))?;
+        let replication_id = info.get("master_replid").context("INFO lacks master_replid")?;
+        self.replica_addresses.extend(list_replica_addresses(&info));
+        check_replicas(&mut self.replica_addresses, replication_id, &self.config)
     }
 
-    /// Reads each of `keys` atomically with the offset. The offsets ascend.
-    pub fn fetch_samples(&mut self, mut keys: Vec<Vec<u8>>) -> anyhow::Result<Vec<Sample>> {
-        let (mut requests, mut reply_count) = (Vec::new(), 0);
-        let mut push_request = |arguments: &[&[u8]]| {
-            encode_request(&mut requests, arguments);
-            reply_count += 1;
-        };
-        let find_slot = |key: &Vec<u8>| self.is_cluster.then(|| compute_slot(key));
-        keys.sort_by_cached_key(find_slot);
-        let slot_groups = keys.chunk_by(|first, second| find_slot(first) == find_slot(second));
-        for group in slot_groups.flat_map(|keys| keys.chunks(KEYS_PER_TRANSACTION)) {
-            push_request(&[b"MULTI"]);
-            push_request(&[b"ROLE"]);
-            for key in group {
-                push_request(&[b"DUMP", key]);
-                push_request(&[b"PEXPIRETIME", key]);
+    /// Returns the bytes that remain below `maxmemory`, or `usize::MAX` without a limit.
+    pub fn fetch_free_memory(&mut self) -> anyhow::Result<usize> {
+        let info = self.run_query(|connection| connection.fetch_info("memory"))?;
+        let get_bytes =
+            |name: &str| info.get(name).and_then(|value| value.parse::<usize>().ok()).unwrap_or(0);
+        Ok(match get_bytes("maxmemory") {
+            0 => usize::MAX,
+            limit => {
+                (limit + get_bytes("mem_not_counted_for_evict")).saturating_sub(get_bytes("used_memory"))
             }
-            push_request(&[b"EXEC"]);
-        }
-        let replies = self.run_query(|connection| connection.exchange_requests(&requests, reply_count))?;
-        replies.iter().try_for_each(check_reply).context("cannot read a key")?;
-        let (key_count, mut keys) = (keys.len(), keys.into_iter());
-        let mut samples = Vec::with_capacity(key_count);
-        for (role, results) in replies.iter().filter_map(|reply| reply.as_array()?.split_first()) {
-            let offset = parse_offset(role)?;
-            for (result, key) in results.chunks(2).zip(&mut keys) {
-                let [payload @ (Reply::Bulk(_) | Reply::Null), Reply::Integer(deadline)] = result else {
-                    bail!("the reply of DUMP for {} is malformed", quote_key(&key))
-                };
-                let (payload, expires_at) =
-                    (payload.as_bytes().map(<[u8]>::to_vec), (*deadline >= 0).then_some(*deadline));
-                samples.push(Sample { offset, key, payload, expires_at });
-            }
-        }
-        ensure!(samples.len() == key_count, "it has returned {} of {key_count} keys", samples.len());
-        let payload_bytes = samples.iter().flat_map(|sample| &sample.payload).map(Vec::len).sum();
-        if let Some(fitting_count) = (MAX_SAMPLE_BYTES * samples.len()).checked_div(payload_bytes) {
-            self.sample_count = fitting_count.clamp(1, MAX_SAMPLE_COUNT.min(2 * self.sample_count));
-        } else {
-            self.sample_count = self.sample_count.max(MAX_SAMPLE_COUNT.min(2 * samples.len()));
-        }
-        Ok(samples)
+        })
     }
 
-    /// Samples the keys from `cursor` on: one page, and more until there are `min_key_count` or they are large.
-    /// Returns them with the next cursor, which is `None` at the end.
-    pub fn scan_samples(
-        &mut self,
-        mut cursor: Vec<u8>,
-        min_key_count: usize,
-    ) -> anyhow::Result<(Vec<Sample>, Option<Vec<u8>>)> {
-        let (mut samples, mut payload_bytes) = (Vec::new(), 0);
-        loop {
-            let keys;
-            (cursor, keys) = self.scan_keys(&cursor)?;
-            let page = self.fetch_samples(keys)?;
-            payload_bytes += page.iter().flat_map(|sample| &sample.payload).map(Vec::len).sum::<usize>();
-            samples.extend(page);
-            if cursor == b"0" || samples.len() >= min_key_count || payload_bytes >= MAX_SAMPLE_BYTES {
-                return Ok((samples, (cursor != b"0").then_some(cursor)));
-            }
-        }
-    }
-
-    /// Returns the next cursor, which is `0` at the end, and about `sample_count` keys.
-    fn scan_keys(&mut self, cursor: &[u8]) -> anyhow::Result<(Vec<u8>, Vec<Vec<u8>>)> {
-        let count = self.sample_count.to_string();
-        let reply = self.run_query(|connection| {
-            connection.execute_command(&[b"SCAN", cursor, b"COUNT", count.as_bytes()])
-        })?;
-        let Some([Reply::Bulk(cursor), keys]) = reply.as_array() else {
-            bail!("the reply of SCAN is malformed")
-        };
-        Ok((cursor.to_vec(), collect_strings(keys)))
+    /// Returns the number of keys that the primary has evicted since its start.
+    pub fn count_evictions(&mut self) -> anyhow::Result<u64> {
+        let info = self.run_query(|connection| connection.fetch_info("stats"))?;
+        Ok(info.get("evicted_keys").and_then(|count| count.parse().ok()).unwrap_or(0))
     }
 
     /// Returns the number of keys in each database that has any.
@@ -441,7 +388,7 @@ impl Source {
     }
 }
 
-fn collect_strings(reply: &Reply<'_>) -> Vec<Vec<u8>> {
+pub fn collect_strings(reply: &Reply<'_>) -> Vec<Vec<u8>> {
     reply.as_array().unwrap_or_default().iter().filter_map(Reply::as_bytes).map(<[u8]>::to_vec).collect()
 }
 
@@ -453,7 +400,7 @@ fn parse_key_positions(reply: &Reply<'_>) -> Option<[i64; 3]> {
     collect_strings(flags).iter().all(|flag| flag != b"movablekeys").then_some(positions)
 }
 
-fn parse_offset(role: &Reply<'_>) -> anyhow::Result<u64> {
+pub fn parse_offset(role: &Reply<'_>) -> anyhow::Result<u64> {
     match role.as_array() {
         Some([name, Reply::Integer(offset), ..]) if name.as_bytes() == Some(b"master") => Ok(*offset as u64),
         _ => bail!("it is not a primary: it is a replica, or has failed over"),
@@ -469,4 +416,23 @@ fn parse_replica_addresses(role: &Reply<'_>) -> Vec<String> {
         (port != "0").then(|| format_address(&host, port))
     };
     replicas.as_array().unwrap_or_default().iter().filter_map(parse_address).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retries_after_a_silence_that_exceeds_the_retry_timeout() {
+        let (timeout, mut attempt_count) = (Duration::from_secs(1), 0);
+        let result = retry_within(timeout, || {
+            attempt_count += 1;
+            if attempt_count == 1 {
+                std::thread::sleep(2 * timeout);
+                bail!(io::Error::from(ErrorKind::TimedOut));
+            }
+            Ok(attempt_count)
+        });
+        assert_eq!(result.unwrap(), 2);
+    }
 }

@@ -7,9 +7,15 @@ use rushkv_resp::{DoubleText, Protocol, ReplyWriter, format_double};
 
 use super::target::{Expectation, Tag, Target};
 
-const MAX_CHUNK_MEMBERS: usize = 512;
-/// A chunk ends with the member that reaches this size.
-const MAX_CHUNK_BYTES: usize = 64 << 10;
+/// A chunk ends with the member that reaches either limit.
+struct ChunkLimits {
+    member_count: usize,
+    size_bytes: usize,
+}
+
+const SHORT_CHUNK: ChunkLimits = ChunkLimits { member_count: 512, size_bytes: 64 << 10 };
+/// After a change of an inner item, each `LRANGE` walks the list from its nearer end, so a list is read in few chunks.
+const LIST_READ_CHUNK: ChunkLimits = ChunkLimits { member_count: 1 << 18, size_bytes: 8 << 20 };
 
 /// Returns why `entry` cannot be stored, if so.
 pub fn find_unsupported_cause(entry: &Entry<'_>) -> Option<String> {
@@ -38,7 +44,10 @@ fn get_member_count(value: &Value<'_>) -> usize {
 }
 
 /// Yields the members of `value` in chunks, each with the index of its first member.
-fn split_members<'a>(value: &'a Value<'_>) -> impl Iterator<Item = (usize, Vec<Member<'a>>)> {
+fn split_members<'a>(
+    value: &'a Value<'_>,
+    limits: ChunkLimits,
+) -> impl Iterator<Item = (usize, Vec<Member<'a>>)> {
     let get_member = move |index: usize| match value {
         Value::List(members) | Value::Set(members) => {
             Member { name: &members[index], value: &[], score: DoubleText::new() }
@@ -55,8 +64,8 @@ fn split_members<'a>(value: &'a Value<'_>) -> impl Iterator<Item = (usize, Vec<M
     let mut indexes = 0..get_member_count(value);
     std::iter::from_fn(move || {
         let (first_index, mut chunk, mut chunk_bytes) = (indexes.start, Vec::new(), 0);
-        while chunk.len() < MAX_CHUNK_MEMBERS
-            && chunk_bytes < MAX_CHUNK_BYTES
+        while chunk.len() < limits.member_count
+            && chunk_bytes < limits.size_bytes
             && let Some(member) = indexes.next().map(get_member)
         {
             chunk_bytes += member.name.len() + member.value.len();
@@ -90,7 +99,7 @@ impl Target {
             (Value::SortedSet(_), _) => b"ZADD",
             (Value::Unsupported(name), _) => unreachable!("the type {name} cannot be written"),
         };
-        for (_, chunk) in split_members(value) {
+        for (_, chunk) in split_members(value, SHORT_CHUNK) {
             let mut arguments = vec![name, key];
             for member in &chunk {
                 match value {
@@ -130,7 +139,8 @@ impl Target {
             return self.check_reply(tag, &[read_name, key], |reply| reply.write_bulk(string));
         }
         self.check_reply(tag, &[count_name, key], |reply| reply.write_unsigned(member_count as u64))?;
-        for (first_index, chunk) in split_members(value) {
+        let limits = if matches!(value, Value::List(_)) { LIST_READ_CHUNK } else { SHORT_CHUNK };
+        for (first_index, chunk) in split_members(value, limits) {
             let bounds = [first_index, first_index + chunk.len() - 1].map(|index| index.to_string());
             let mut arguments = vec![read_name, key];
             match value {
@@ -159,5 +169,17 @@ impl Target {
         let mut expected = Vec::new();
         write_expected(&mut ReplyWriter::new(&mut expected, Protocol::Resp2));
         self.push_command(arguments[1], arguments, Expectation::Reply(tag, expected.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_list_is_read_in_few_chunks() {
+        let list = Value::List(vec![[b'x'; 100][..].into(); 1_000_000]);
+        let sizes: Vec<_> = split_members(&list, LIST_READ_CHUNK).map(|(_, chunk)| chunk.len()).collect();
+        assert_eq!((sizes.len(), sizes.iter().sum()), (12, 1_000_000));
     }
 }

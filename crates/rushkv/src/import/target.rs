@@ -43,14 +43,12 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn connect(import: &'static Import) -> anyhow::Result<Self> {
-        let mut config = import.options.client.load_config()?;
-        // A wrong address or password fails here, rather than after `CALL_TIMEOUT`.
-        import.runtime.block_on(rushkv_client::Connection::open_any(&config))?;
+    pub fn connect(import: &'static Import) -> Self {
+        let mut config = import.cluster.clone().expect("--check uses no cluster");
         (config.settings.call_timeout, config.settings.max_queue_delay) = (CALL_TIMEOUT, Duration::MAX);
         let client = import.runtime.block_on(async { Client::new(config) });
         let (pipeline, queued_bytes, failed_tags, buffer) = Default::default();
-        Ok(Self { import, client, pipeline, queued_bytes, limit_divisor: 1, failed_tags, buffer })
+        Self { import, client, pipeline, queued_bytes, limit_divisor: 1, failed_tags, buffer }
     }
 
     /// Adapts the queue to a caller that uses one slot in `limit_divisor`.

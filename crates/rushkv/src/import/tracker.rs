@@ -39,6 +39,8 @@ pub enum Effect {
     SetDeadline(Option<i64>),
     /// Gives its second key the value and the deadline of the first.
     Transfer,
+    /// Deletes fields of its key. The expiry of a field also arrives in this form.
+    DeleteFields,
     /// Depends on the values of its keys, and sets no deadline.
     Modify,
     /// Was not executed by the cluster.
@@ -72,6 +74,16 @@ impl Tracker {
         may_have_expired(self.deadlines.get(&hash_key(key)).copied(), now)
     }
 
+    /// Returns whether a command with `effect` on `keys` may stem from an expiry rather than from a client.
+    pub fn may_be_expiry(&self, keys: &[Vec<u8>], effect: Effect, now: i64) -> bool {
+        match effect {
+            Effect::Delete if self.may_have_expired(&keys[0], now) => true,
+            // Only unsupported hashes have fields that expire.
+            Effect::Delete | Effect::DeleteFields => self.unsupported_keys.contains_key(&keys[0]),
+            _ => false,
+        }
+    }
+
     /// Records a command that the cluster had finished by the time `now`.
     pub fn record_change(&mut self, keys: &[Vec<u8>], effect: Effect, now: i64) {
         match effect {
@@ -84,7 +96,7 @@ impl Tracker {
             }
             Effect::SetDeadline(deadline) => self.set_deadline(&keys[0], deadline),
             Effect::Transfer => self.set_deadline(&keys[1], self.deadlines.get(&hash_key(&keys[0])).copied()),
-            Effect::Modify | Effect::NotReplayed => {}
+            Effect::DeleteFields | Effect::Modify | Effect::NotReplayed => {}
         }
     }
 
@@ -127,12 +139,30 @@ impl Tracker {
     /// Requests one more copy of each unsupported key, whose type may have changed.
     pub fn start_cut_over(&mut self) {
         self.is_cutting_over = true;
-        std::mem::take(&mut self.unsupported_keys).keys().for_each(|key| self.mark_stale(key));
+        let keys: Vec<_> = self.unsupported_keys.keys().cloned().collect();
+        keys.iter().for_each(|key| self.mark_stale(key));
     }
 
     pub fn list_unsupported_keys(&self) -> Findings {
         let mut findings = Findings::default();
         self.unsupported_keys.iter().for_each(|(key, cause)| findings.add_key(cause, key));
         findings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_deletions_from_unsupported_keys_may_be_field_expiries() {
+        let (mut tracker, expiring, plain) =
+            (Tracker::default(), [b"expiring".to_vec()], [b"plain".to_vec()]);
+        tracker.record_copy(&expiring[0], None, Some("hash with expiring fields".to_owned()));
+        tracker.record_copy(&plain[0], None, None);
+        tracker.start_cut_over();
+        assert!(tracker.may_be_expiry(&expiring, Effect::DeleteFields, 0));
+        assert!(!tracker.may_be_expiry(&expiring, Effect::Modify, 0));
+        assert!(!tracker.may_be_expiry(&plain, Effect::DeleteFields, 0));
     }
 }

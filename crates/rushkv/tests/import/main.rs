@@ -7,6 +7,7 @@ mod common;
 mod proxy;
 mod source_faults;
 mod support;
+mod target_faults;
 
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -119,6 +120,24 @@ fn imports_a_file_only_if_it_is_intact_and_supported() {
     Proxy::start(&cluster, &[]).connect().assert_replies(&[("FLUSHALL", "OK")]);
     Importer::start(&cluster, &[path, path, "--skip-unsupported"])
         .assert_exit(1, &["another value or expiry time: 2000 (\"list:"]);
+}
+
+#[test]
+fn memory_does_not_grow_with_the_number_of_files() {
+    let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
+    let save_keys = |index| {
+        source.run_script(&format!(
+            "FLUSHALL\nEVAL \"for i = 1, 2000 do redis.call('SETRANGE', '{index}:' .. i, 10000, 'x') end\" 0"
+        ));
+        let path = source.directory.path().join(format!("{index}.rdb"));
+        std::fs::rename(source.save_file(), &path).unwrap();
+        path.to_str().unwrap().to_owned()
+    };
+    let paths: Vec<_> = (0..16).map(save_keys).collect();
+    let importer = Importer::start(&cluster, &paths.iter().map(String::as_str).collect::<Vec<_>>());
+    let peak_bytes = importer.measure_peak_memory();
+    importer.assert_exit(0, &["imported and verified 32000 keys"]);
+    assert!(peak_bytes < 500 << 20, "the import used {peak_bytes} bytes");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A restart or a failover of the source ends a live import with an error, and the import does not disturb either.
+//! Faults and limits of the source. A restart or a failover ends a live import, and the import disturbs no source.
 
 use std::time::Duration;
 
@@ -64,14 +64,80 @@ fn fails_if_a_replica_is_promoted_while_the_source_remains_a_primary() {
 }
 
 #[test]
-fn only_warns_of_an_unreachable_replica() {
+fn fails_if_a_promoted_replica_has_forgotten_its_former_primary() {
     let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
     let replica = start_replica(&source);
+    let chained_replica = start_replica(&replica);
     let importer = start_import(&cluster, &source);
-    let expected_warning =
-        format!("cannot exclude a failover to its former replica {}", replica.get_address());
-    drop(replica);
+    chained_replica.run_script("REPLICAOF NO ONE\nINCR counter");
+    let chained_replica = chained_replica.restart_process();
     importer.send_signal(SIGINT);
-    importer.assert_exit(0, &[&expected_warning]);
+    let expected_error = format!("its replica {} has become a primary", chained_replica.get_address());
+    importer.assert_exit(1, &[INCOMPLETE, &expected_error]);
+}
+
+#[test]
+fn unreachable_replica_fails_the_cut_over_unless_it_is_ignored() {
+    for (options, expected_code) in [(&[][..], 1), (&["--ignore-unreachable-replicas"], 0)] {
+        let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
+        let replica = start_replica(&source);
+        source.run_script("SET counter 1");
+        let importer = Importer::start(&cluster, &[&["--source", &source.get_address()], options].concat());
+        importer.wait_for_output(READY);
+        let expected_warning =
+            format!("cannot exclude a failover to its former replica {}", replica.get_address());
+        drop(replica);
+        importer.send_signal(SIGINT);
+        importer.assert_exit(expected_code, &[&expected_warning]);
+        assert_identical(&cluster, &[source], 1);
+    }
+}
+
+#[test]
+fn continues_after_the_source_was_busy() {
+    let (cluster, source) = (TestCluster::start(3), Valkey::start("--busy-reply-threshold 10"));
+    let importer = start_import(&cluster, &source);
+    source.run_script(
+        "EVAL_RO \"local start = os.clock() while os.clock() - start < 1 do end\" 0\nINCR counter",
+    );
+    importer.send_signal(SIGINT);
+    importer.assert_exit(0, &["imported and verified"]);
     assert_identical(&cluster, &[source], 1);
+}
+
+fn read_statistic(server: &Valkey, name: &str) -> u64 {
+    let info = server.connect().execute_command("INFO");
+    info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')?.parse().ok()).unwrap()
+}
+
+/// Starts a source that evicts keys when it needs `free_bytes` more than it does after `script`.
+fn start_limited_source(script: &str, free_bytes: u64) -> Valkey {
+    let source = Valkey::start("--rdbcompression no --maxmemory-policy allkeys-lru");
+    source.run_script(script);
+    source
+        .run_script(&format!("CONFIG SET maxmemory {}", read_statistic(&source, "used_memory") + free_bytes));
+    source
+}
+
+#[test]
+fn copies_large_keys_after_small_ones_without_an_eviction() {
+    let script = "EVAL \"for i = 1, 100 do redis.call('SETRANGE', 'large:' .. i, 500000, 'x') end\" 0";
+    let (cluster, source) = (TestCluster::start(3), start_limited_source(script, 12 << 20));
+    let importer = start_import(&cluster, &source);
+    // Copies of small keys raise the number of keys that the import takes at once.
+    source.run_script("EVAL \"for i = 1, 2000 do redis.call('SETBIT', 'small:' .. i, 7, 1) end\" 0");
+    importer.wait_for_output("2000 keys copied");
+    source.run_script("EVAL \"for i = 1, 100 do redis.call('SETBIT', 'large:' .. i, 7, 1) end\" 0");
+    importer.send_signal(SIGINT);
+    importer.assert_exit(0, &["a source of 2101 keys"]);
+    assert_eq!(read_statistic(&source, "evicted_keys"), 0);
+}
+
+#[test]
+fn does_not_read_a_key_that_exceeds_the_free_memory() {
+    let source = start_limited_source("SET small 1\nSETRANGE large 8000000 x", 4 << 20);
+    let cluster = TestCluster::start(3);
+    let importer = Importer::start(&cluster, &["--source", &source.get_address()]);
+    importer.assert_exit(1, &["reading the key \"large\"", "raise maxmemory"]);
+    assert_eq!(read_statistic(&source, "evicted_keys"), 0);
 }

@@ -86,10 +86,15 @@ pub struct Importer {
 
 impl Importer {
     pub fn start(cluster: &Cluster, arguments: &[&str]) -> Self {
+        let mut command = cluster.create_tool_command("import");
+        command.args(arguments);
+        Self::spawn_command(cluster, command)
+    }
+
+    pub fn spawn_command(cluster: &Cluster, mut command: Command) -> Self {
         let log = NamedTempFile::new().unwrap();
         let output = File::options().append(true).open(log.path()).unwrap();
-        let mut command = cluster.create_tool_command("import");
-        command.args(arguments).arg("--spool-directory").arg(cluster.get_directory());
+        command.arg("--spool-directory").arg(cluster.get_directory());
         Self {
             process: Process(command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap()),
             log,
@@ -112,6 +117,16 @@ impl Importer {
     pub fn send_signal(&self, signal: i32) {
         // SAFETY: The process is a child that has not been reaped.
         assert_eq!(unsafe { libc::kill(self.process.0.id() as i32, signal) }, 0);
+    }
+
+    /// Samples the process's anonymous memory until it has exited. Mapped files do not count.
+    pub fn measure_peak_memory(&self) -> u64 {
+        let read_size = || {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.0.id())).ok()?;
+            std::thread::sleep(std::time::Duration::from_millis(5));
+            status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        std::iter::from_fn(read_size).max().expect("the import has run") << 10
     }
 
     /// Waits for the exit, and requires `expected_code` and each of `expected_texts` in the output.

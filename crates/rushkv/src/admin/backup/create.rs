@@ -20,6 +20,8 @@ use crate::admin::AdminClient;
 /// How long a partition may be unavailable.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A server closes an export after 60 s without a request, which a low `--max-rate` can exceed.
+const TOUCH_INTERVAL: Duration = Duration::from_secs(5);
 /// How often the transfer of one partition may be interrupted.
 const MAX_ATTEMPT_COUNT: usize = 10;
 
@@ -29,7 +31,7 @@ pub async fn create_backup(
     options: &BackupOptions,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    let (directory, config) = (&options.directory, client.get_config());
+    let directory = &options.directory;
     let started_at_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let status = client.fetch_status().await?;
     let partition_count = status.partitions.len() as u32;
@@ -41,11 +43,8 @@ pub async fn create_backup(
         .with_context(|| format!("cannot create {}", directory.display()))?;
     ensure!(directory.read_dir()?.next().is_none(), "{} is not empty", directory.display());
 
-    // Any server can redirect, so the backup outlives the servers that the user named.
-    let mut config = config.clone();
-    let running_servers = status.servers.iter().filter(|server| server.primary_count > 0);
-    config.settings.addresses.extend(running_servers.map(|server| server.address.clone()));
-    let create_source = || Source::new(config.clone());
+    let client = client.add_serving_servers(&status);
+    let create_source = || Source::new(client.get_config().clone());
     let min_versions = Workers::new("reading versions", partition_count, options).map_partitions(
         create_source,
         async |source, partition| {
@@ -149,11 +148,22 @@ impl Source {
             hasher.update(&chunk.commands);
             size_bytes += chunk.commands.len() as u64;
             chunk_index += 1;
-            workers.record_bytes(chunk.commands.len()).await?;
+            self.keep_export_open(&id, workers.record_bytes(chunk.commands.len())).await?;
             if chunk.is_last {
                 file.sync_all().with_context(describe_error)?;
                 let (key_count, sha256) = (chunk.key_count, hex::encode(hasher.finish()));
                 return Ok(Ok(PartitionRecord { id: partition, version, key_count, size_bytes, sha256 }));
+            }
+        }
+    }
+
+    /// Waits for `future`. If the export is lost meanwhile, the next read reports that.
+    async fn keep_export_open<T>(&mut self, id: &str, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        loop {
+            match tokio::time::timeout(TOUCH_INTERVAL, &mut future).await {
+                Ok(output) => return output,
+                Err(_) => _ = self.execute_command(&["RKV.EXPORT", "TOUCH", id]).await,
             }
         }
     }

@@ -41,6 +41,7 @@ pub async fn restore_backup(
     let manifest = Manifest::read_from(&options.directory)?;
     let status = client.fetch_status().await?;
     ensure!(!status.partitions.is_empty(), "the cluster has no partitions yet; run `rushkv admin init`");
+    let client = &client.add_serving_servers(&status);
     // The first check fails early, and the second covers the time that reading the files takes.
     require_empty_cluster(client).await?;
     check_files(options, &manifest).context("nothing was restored")?;
