@@ -1,5 +1,6 @@
 //! What `CLUSTER` and `INFO` report.
 
+use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_script};
@@ -70,4 +71,17 @@ fn information_counts_expiring_keys_and_blocked_clients() {
         session,
         &[("INFO", "keys=2,expires=1,", 1), ("INFO", "blocked_clients:1", 1)],
     );
+}
+
+#[test]
+fn comparison_ends_if_its_entry_cannot_commit() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        script.inject_fault(&[first, second], FaultKind::Freeze, 15_000);
+        script.run_for(1);
+        script.send_lines(session, "RKV.VERIFY 0");
+        script.run_for(12_000);
+        assert!(script.simulation.operator.sessions[&session].0.starts_with(b"-TRYAGAIN"));
+    });
 }

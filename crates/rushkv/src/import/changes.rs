@@ -97,6 +97,8 @@ fn find_effect(name: &str, arguments: &[&[u8]]) -> Option<Effect> {
         ("rename" | "renamenx" | "copy", _) => Effect::Transfer,
         ("expire" | "pexpire" | "expireat" | "setex" | "psetex" | "getex" | "restore", _) => return None,
         ("spop" | "eval" | "evalsha", _) => return None,
+        // Lexicographic ranges over different scores, and negative offsets, select other members than in the source.
+        ("zremrangebylex" | "zrangestore", _) => return None,
         _ => Effect::Modify,
     })
 }

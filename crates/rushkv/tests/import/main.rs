@@ -196,13 +196,14 @@ fn follows_a_flush_and_deadlines_that_pass_during_its_lag() {
         "FLUSHALL\nINCR counter
          MULTI\nHSET session a 1\nPEXPIRE session 1\nHSET session b 2\nEXPIRE session 100000\nEXEC
          MULTI\nRPUSH {q}:old a b\nPEXPIRE {q}:old 1\nRENAME {q}:old {q}:new\nRPOPLPUSH {q}:new {q}:kept\nEXEC
+         ZADD {z}:mixed 1 a 2 b 3 c\nZRANGESTORE {z}:range {z}:mixed - + BYLEX\nZREMRANGEBYLEX {z}:mixed - [b
          XADD replaced * a 1\nSETBIT bits 7 1\nDEL replaced\nSADD replaced a",
     );
     wait_for_condition(|| client.execute_command("EXISTS {q}:new") == "0");
     importer.send_signal(SIGINT);
     importer.send_signal(SIGCONT);
     importer.assert_exit(0, &["and 0 repairs"]);
-    assert_identical(&cluster, &[source], 5);
+    assert_identical(&cluster, &[source], 7);
 }
 
 #[test]

@@ -104,7 +104,7 @@ impl Source {
                 Ok(Reply::Error(message)) => {
                     let error = anyhow!(String::from_utf8_lossy(&message).into_owned());
                     self.address = parse_moved_error(&message).map(|(_, address)| address.to_owned());
-                    ensure!(rushkv_client::is_retryable_error(&[b"-", &*message].concat()), error);
+                    ensure!(is_retryable_message(&message), error);
                     error
                 }
                 Ok(reply) => return Ok(reply),
@@ -140,7 +140,7 @@ impl Source {
         let mut file = File::create(path).with_context(describe_error)?;
         let (mut hasher, mut size_bytes, mut chunk_index) = (digest::Context::new(&digest::SHA256), 0, 0);
         loop {
-            let chunk = match self.read_chunk(&id, chunk_index).await {
+            let chunk = match self.read_chunk(&id, chunk_index).await? {
                 Ok(chunk) => chunk,
                 Err(error) => return Ok(Err(error)),
             };
@@ -168,16 +168,28 @@ impl Source {
         }
     }
 
-    async fn read_chunk(&mut self, id: &str, chunk_index: u64) -> anyhow::Result<Chunk> {
-        let reply = self.execute_command(&["RKV.EXPORT", "READ", id, &chunk_index.to_string()]).await?;
-        let Some([Reply::Bulk(commands), checksum, key_count, is_last]) = reply.as_array() else {
-            bail!("{}", String::from_utf8_lossy(reply.as_error().unwrap_or(b"the chunk is malformed")))
-        };
-        let is_intact = decode_unsigned(checksum)? == u64::from(crc32c::crc32c(commands));
-        ensure!(is_intact, "chunk {chunk_index} has a wrong checksum");
-        let (key_count, is_last) = (decode_unsigned(key_count)?, decode_unsigned(is_last)? == 1);
-        Ok(Chunk { commands: commands.to_vec(), key_count, is_last })
+    /// The inner error is an interruption of the transfer.
+    async fn read_chunk(&mut self, id: &str, chunk_index: u64) -> anyhow::Result<anyhow::Result<Chunk>> {
+        let reply = self.execute_command(&["RKV.EXPORT", "READ", id, &chunk_index.to_string()]).await;
+        if let Ok(Reply::Error(message)) = &reply {
+            ensure!(is_retryable_message(message), "{}", String::from_utf8_lossy(message));
+        }
+        Ok(reply.map_err(Into::into).and_then(|reply| decode_chunk(&reply, chunk_index)))
     }
+}
+
+fn is_retryable_message(message: &[u8]) -> bool {
+    rushkv_client::is_retryable_error(&[b"-", message].concat())
+}
+
+fn decode_chunk(reply: &Reply<'_>, chunk_index: u64) -> anyhow::Result<Chunk> {
+    let Some([Reply::Bulk(commands), checksum, key_count, is_last]) = reply.as_array() else {
+        bail!("{}", String::from_utf8_lossy(reply.as_error().unwrap_or(b"the chunk is malformed")))
+    };
+    let is_intact = decode_unsigned(checksum)? == u64::from(crc32c::crc32c(commands));
+    ensure!(is_intact, "chunk {chunk_index} has a wrong checksum");
+    let (key_count, is_last) = (decode_unsigned(key_count)?, decode_unsigned(is_last)? == 1);
+    Ok(Chunk { commands: commands.to_vec(), key_count, is_last })
 }
 
 struct Chunk {
