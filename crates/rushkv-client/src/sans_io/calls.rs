@@ -17,7 +17,7 @@ const NO_CALL: CallIndex = CallIndex::MAX;
 const RETAINED_BUFFER_BYTES: usize = 1024;
 /// In a server's queue, a call lets this many later ones pass it for each full [`LARGE_CALL_BYTES`] of its size.
 const PASSING_CALL_COUNT: u64 = 16 << 10;
-const LARGE_CALL_BYTES: usize = 256 << 10;
+pub(super) const LARGE_CALL_BYTES: usize = 256 << 10;
 
 /// What an unfinished call is waiting for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

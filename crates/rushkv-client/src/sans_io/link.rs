@@ -23,6 +23,8 @@ const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A server that leaves a handshake or a ping unanswered for this long loses its subscription.
 const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(200);
+/// Consecutive timeouts double the next one at most this often.
+const MAX_TIMEOUT_EXPONENT: u32 = 2;
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,6 +76,8 @@ pub(super) struct Link {
     pub reconnect_at: Instant,
     pub failure_count: u32,
     timeout_count: u32,
+    /// The last large call, until it is answered. A ping may wait behind it in a socket buffer, which shows no progress.
+    pub large_call_tag: Option<Tag>,
     pub last_progress_at: Instant,
     last_ping_at: Instant,
     /// The start of a handshake or ping since which the server has shown no progress.
@@ -188,12 +192,19 @@ impl Link {
         self.timeout_count = 0;
     }
 
+    /// Records that the server answered the call `tag`, in any way.
+    #[inline]
+    pub fn record_call_answer(&mut self, tag: Tag, now: Instant) {
+        self.pacer.record_answer(tag, now);
+        self.large_call_tag.take_if(|large_tag| *large_tag == tag);
+    }
+
     /// Discards the connection's state and schedules the next attempt to connect.
     pub fn reset_connection(&mut self, now: Instant, random: &mut Random) {
         self.state = LinkState::Disconnected;
         self.generation = self.generation.wrapping_add(1);
         self.flush_count += 1;
-        (self.pacer, self.window) = Default::default();
+        (self.pacer, self.window, self.large_call_tag) = Default::default();
         (self.input, self.output, self.output_offset) = (Vec::new(), Vec::new(), 0);
         (self.is_blocked, self.sent_count, self.probe_started_at) = (false, 0, None);
         self.failure_count = self.failure_count.saturating_add(1);
@@ -245,10 +256,11 @@ impl Link {
 
     /// Returns whether the connection must be replaced, and if so lengthens the next timeout.
     pub fn check_timeout(&mut self, now: Instant, base_timeout: Duration) -> bool {
-        let timeout = base_timeout * (1 << self.timeout_count);
+        let exponent = if self.large_call_tag.is_some() { MAX_TIMEOUT_EXPONENT } else { self.timeout_count };
+        let timeout = base_timeout * (1 << exponent);
         let has_timed_out = self.probe_started_at.is_some_and(|start| now - start >= timeout);
         if has_timed_out {
-            self.timeout_count = (self.timeout_count + 1).min(2);
+            self.timeout_count = (self.timeout_count + 1).min(MAX_TIMEOUT_EXPONENT);
         }
         has_timed_out
     }

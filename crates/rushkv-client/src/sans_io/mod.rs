@@ -54,7 +54,7 @@ use rushkv_types::{Address, Duration, Epoch, Instant, Random, Slot, WallTime, ge
 
 pub use self::abandonment::WriteId;
 use self::admission::{Backlog, PeakCapacity};
-use self::calls::{CallIndex, CallState, CallTable, Phase};
+use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Phase};
 use self::hedge_policy::HedgePolicy;
 use self::hedging::HedgeSchedule;
 use self::hot_slots::HotSlots;
@@ -429,6 +429,9 @@ impl<Token> ClientCore<Token> {
         let link = &mut self.links[server as usize];
         link.sent_count += 1;
         link.window.record_call();
+        if call.request.len() >= LARGE_CALL_BYTES {
+            link.large_call_tag = Some(tag);
+        }
         link.pacer.record_call(tag, !call.is_write && read_mode == ReadMode::Primary);
         let (watches, commands) = call.request.split_at(call.watch_bytes as usize);
         let frame = Call {

@@ -115,11 +115,11 @@ impl<Token> ClientCore<Token> {
             self.links[server as usize].record_answer();
             match frame {
                 ServerFrame::Reply { tag, version, reply } => {
-                    self.links[server as usize].pacer.record_answer(tag, now);
+                    self.links[server as usize].record_call_answer(tag, now);
                     self.handle_reply(now, server, tag, version, reply, complete);
                 }
                 ServerFrame::Redirect { tag, route } => {
-                    self.links[server as usize].pacer.record_answer(tag, now);
+                    self.links[server as usize].record_call_answer(tag, now);
                     self.handle_redirect(now, server, tag, route);
                 }
                 ServerFrame::Routes { partition_count, routes } => {
@@ -127,7 +127,7 @@ impl<Token> ClientCore<Token> {
                 }
                 ServerFrame::Members(partitions) => self.handle_members(&partitions),
                 ServerFrame::Decline { tag, reason } => {
-                    self.links[server as usize].pacer.record_answer(tag, now);
+                    self.links[server as usize].record_call_answer(tag, now);
                     let attempt = self.find_attempt(server, tag).filter(|&(_, is_optional)| is_optional);
                     if let Some((index, _)) = attempt {
                         self.handle_decline(now, server, index, reason);

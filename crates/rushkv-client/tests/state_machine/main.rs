@@ -194,6 +194,20 @@ fn credentials_count_as_refused_only_if_no_subscribed_server_accepts_them() {
 }
 
 #[test]
+fn large_call_that_takes_seconds_to_arrive_is_sent_once() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].is_frozen = true;
+    let (slot, commands) = (get_slot_range(PartitionId(3), PARTITION_COUNT).start, vec![b'3'; 1 << 20]);
+    let call =
+        cluster.submit_request(Request { slot, is_write: true, commands: &commands, ..Request::default() });
+    cluster.advance_time(3_000);
+    cluster.servers[3].is_frozen = false;
+    cluster.advance_time(5);
+    assert_reply(&cluster, call, ":1");
+    assert_eq!(cluster.client.get_counters().retry_count, 0);
+}
+
+#[test]
 fn refusal_after_an_unanswered_attempt_is_uncertain() {
     let mut cluster = Cluster::start_connected();
     cluster.servers[3].loses_output = true;

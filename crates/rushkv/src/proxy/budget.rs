@@ -119,7 +119,7 @@ impl MemoryBudget {
         let connections = self.connections.borrow();
         let largest = connections.iter().max_by_key(|(_, (charge, _))| charge.get().map(get_size));
         let (id, (charge, task)) = largest.expect("memory is charged to a connection");
-        eprintln!(
+        tracing::warn!(
             "client buffers hold {} of {} bytes; closing connection {id}, which holds {}",
             self.used_bytes.get(),
             self.limit_bytes,

@@ -9,6 +9,7 @@ mod blocking;
 mod budget;
 mod connection;
 mod fan_out;
+mod handshake;
 mod key_counts;
 mod keyspace;
 mod local;
@@ -30,7 +31,7 @@ use rushkv_client::{CallError, Client, ReadOptions, Request};
 use rushkv_commands::{Command, CommandError, execute_keyless_command};
 use rushkv_resp::{Reply, ReplyWriter};
 use rushkv_runtime::{
-    ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, bind_listener, compute_max_clients,
+    ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, LogWriter, bind_listener, compute_max_clients,
     raise_file_limit, serve_monitoring,
 };
 use socket2::{SockRef, TcpKeepalive};
@@ -55,7 +56,6 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// A request and a reply of the maximum sizes must fit, with their copies.
 const MIN_THREAD_MEMORY_BYTES: u64 = 192 << 20;
-const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const UNEXPECTED_REPLY: &str = "ERR a server sent a reply of an unexpected type";
 
 type CommandResult<T = ()> = Result<T, CommandError>;
@@ -112,6 +112,8 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
         options.thread_memory,
         MIN_THREAD_MEMORY_BYTES >> 20
     );
+    // A thread must not block on a full standard error.
+    LogWriter::install("warn", false)?;
     let mut frontend = options.frontend.load_frontend()?;
     options.reads.apply_options(&mut frontend.cluster.settings);
     let settings = ProxySettings {
@@ -215,7 +217,7 @@ async fn serve_connections(
             let Some(tls) = tls else { return serve_connection(stream, session, account).await };
             // Boxing keeps the future of a plaintext connection small.
             Box::pin(async {
-                let stream = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
+                let stream = handshake::accept_tls(&tls, stream).await?;
                 serve_connection(stream, session, account).await
             })
             .await
