@@ -1,6 +1,6 @@
 """Records clients while nodes fail, and checks the record against the promises. Exits 1 on a violation.
 
-The episode stop-both-clocks is safe only with --dev-option server-option=lease-period=0.
+With --dev-option server-option=lease-period=40, the servers use leases, and the episode stop-both-clocks is unsafe.
 The episodes upgrade-one, upgrade-rolling and upgrade-killed move nodes from $RUSHKV to $RUSHKV_UPGRADE.
 """
 

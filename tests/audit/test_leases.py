@@ -1,4 +1,4 @@
-"""Reads from a former primary whose clocks are faulty. Each documented limit is a control that must fail."""
+"""Reads from a former primary whose clocks are faulty. Each assumption of the optional lease has a failing control."""
 
 import unittest
 from collections.abc import Callable
@@ -10,7 +10,7 @@ from lease_faults import drift_clocks, stop_clocks
 from recorder import Recorder
 
 # The longest lease, so that it is still valid when the fault starts, also on a busy machine.
-LONG_LEASE_MILLISECONDS = 600
+LONG_LEASE_OPTION = "--server-option=lease-period=600"
 MAX_CONTROL_TRIAL_COUNT = 10
 BOTH_CLOCKS = ("monotonic", "wall")
 
@@ -18,9 +18,8 @@ Episode = Callable[[FaultInjector], None]
 
 
 class LeaseTest(unittest.TestCase):
-    def start_cluster(self, lease_milliseconds: int) -> None:
-        options = [f"--server-option=lease-period={lease_milliseconds}"]
-        self.cluster = self.enterContext(Cluster(3, 4, options))
+    def start_cluster(self, *options: str) -> None:
+        self.cluster = self.enterContext(Cluster(3, 4, list(options)))
         self.recorder = Recorder(4, 0)
         self.injector = FaultInjector(self.cluster, self.recorder, 0)
 
@@ -35,17 +34,20 @@ class LeaseTest(unittest.TestCase):
         self.assertEqual(next(filter(None, trials), None), {"linearizability"})
 
     def test_lease_survives_a_stop_of_one_clock_but_not_of_both(self) -> None:
-        self.start_cluster(LONG_LEASE_MILLISECONDS)
+        self.start_cluster(LONG_LEASE_OPTION)
         self.assertEqual(self.list_violated_promises(lambda each: stop_clocks(each, ("monotonic",))), set())
         self.assert_stale_read(lambda each: stop_clocks(each, BOTH_CLOCKS))
 
     def test_fence_covers_a_drift_of_10_percent_but_not_of_50(self) -> None:
-        self.start_cluster(LONG_LEASE_MILLISECONDS)
+        self.start_cluster(LONG_LEASE_OPTION)
         self.assertEqual(
             self.list_violated_promises(lambda each: drift_clocks(each, BOTH_CLOCKS, -10)), set()
         )
         self.assert_stale_read(lambda each: drift_clocks(each, BOTH_CLOCKS, -50))
 
-    def test_lease_of_length_zero_survives_a_stop_of_both_clocks(self) -> None:
-        self.start_cluster(0)
+    def test_default_settings_survive_a_stop_and_a_drift_of_both_clocks(self) -> None:
+        self.start_cluster()
         self.assertEqual(self.list_violated_promises(lambda each: stop_clocks(each, BOTH_CLOCKS)), set())
+        self.assertEqual(
+            self.list_violated_promises(lambda each: drift_clocks(each, BOTH_CLOCKS, -50)), set()
+        )

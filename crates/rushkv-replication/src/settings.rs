@@ -62,8 +62,9 @@ pub struct ReplicationSettings {
     pub managers: Vec<Address>,
     /// The shared log.
     pub log: LogSettings,
-    /// The length of a lease on a fast network, at most [`crate::MAX_LEASE`]. Zero confirms every batch of reads with all
-    /// backups, which needs no clock but adds a round trip; see `journal/leases.md`.
+    /// The length of a lease on a fast network, at most [`crate::MAX_LEASE`]. Zero, the default, confirms every batch
+    /// of reads with all backups, and needs no clock. A lease saves that round trip. It is off by default because a primary
+    /// whose monotonic and wall clocks both stop can then answer a stale read. Use it only where no hypervisor pauses a server.
     pub lease_period: Duration,
     /// The timeouts of failure detection.
     pub timeouts: Timeouts,
@@ -94,7 +95,7 @@ impl ReplicationSettings {
             info,
             managers,
             log: LogSettings::default(),
-            lease_period: Duration::from_millis(40),
+            lease_period: Duration::ZERO,
             timeouts: Timeouts::default(),
             heartbeat_interval: Duration::from_millis(200),
             checkpoint_bytes: 128 << 20,

@@ -22,7 +22,11 @@ pub(crate) const NATIVE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 fn is_plain_read(operation: Operation, has_condition: bool, commands: &[Command<'_>]) -> bool {
     matches!(operation, Operation::Command | Operation::Transaction(_) | Operation::Batch(_))
         && !has_condition
-        && commands.iter().all(|command| !command.is_write() && command.get_script_command().is_none())
+        && commands.iter().all(|command| {
+            !command.is_write()
+                && command.get_script_command().is_none()
+                && command.get_blocking_condition().is_none()
+        })
 }
 
 impl Server {

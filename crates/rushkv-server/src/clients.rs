@@ -15,6 +15,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
 use crate::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
+use crate::late_writes::MIN_FREEZE_DURATION;
 use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request, or the reply of a read, needs spare memory.
@@ -25,6 +26,8 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE_INPUT_BYTES: usize = 16 << 10;
 /// The same size for a client that is not reading, while less than half of the total memory is in use.
 /// Many clients send a whole pipeline before they read, and would deadlock if the server stopped reading too.
+/// Below a quarter of the total memory, it also applies to a stalled connection and behind a blocking command, because the
+/// end of the input arrives only after all its bytes.
 const PIPELINE_INPUT_BYTES: usize = 32 << 20;
 /// The limit of unsent replies per connection while more than three quarters of the total memory are in use.
 const LOW_MEMORY_OUTPUT_BYTES: usize = 16 << 10;
@@ -53,8 +56,10 @@ pub(crate) struct Clients {
     short_scheduled: VecDeque<ConnectionId>,
     /// The native connections that receive route changes.
     pub subscribers: BTreeSet<ConnectionId>,
-    /// The unauthenticated connections, ordered by the time at which they connected.
+    /// The unauthenticated connections, ordered by [`Connection::unauthenticated_since`].
     unauthenticated: BTreeSet<(Instant, ConnectionId)>,
+    /// The paused RESP connections that are not stalled yet.
+    paused: BTreeSet<ConnectionId>,
     /// The connections in [`Admission::Waiting`], oldest first.
     admission_queue: VecDeque<ConnectionId>,
     /// When to close the largest connection, if large transfers are waiting for memory.
@@ -87,6 +92,7 @@ impl Clients {
             short_scheduled: VecDeque::new(),
             subscribers: BTreeSet::new(),
             unauthenticated: BTreeSet::new(),
+            paused: BTreeSet::new(),
             admission_queue: VecDeque::new(),
             admission_deadline: Instant::NEVER,
             max_memory_bytes: settings.client_buffer_bytes,
@@ -154,18 +160,18 @@ impl Clients {
         connection.description.address = address.to_owned();
         (connection.description.connected_at, connection.description.last_input_at) = (now, now);
         self.connections.insert(id, connection);
-        self.set_identity(id, identity);
+        self.set_identity(id, identity, now);
     }
 
     /// Changes the identity of a connection between two requests.
-    pub(crate) fn set_identity(&mut self, id: ConnectionId, identity: Identity) {
+    pub(crate) fn set_identity(&mut self, id: ConnectionId, identity: Identity, now: Instant) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.set_identity(identity);
-        let entry = (connection.description.connected_at, id);
-        match identity {
-            Identity::Unauthenticated => self.unauthenticated.insert(entry),
-            Identity::Unrestricted | Identity::User(_) => self.unauthenticated.remove(&entry),
-        };
+        if identity == Identity::Unauthenticated {
+            self.unauthenticated.insert((*connection.unauthenticated_since.get_or_insert(now), id));
+        } else if let Some(time) = connection.unauthenticated_since.take() {
+            self.unauthenticated.remove(&(time, id));
+        }
     }
 
     /// Forgets a connection that the client closed. Replies to it are dropped from now on.
@@ -174,7 +180,10 @@ impl Clients {
         self.memory_bytes -= connection.charged_bytes;
         self.has_abandoned_requests |= connection.parked_count > 0;
         self.subscribers.remove(&id);
-        self.unauthenticated.remove(&(connection.description.connected_at, id));
+        self.paused.remove(&id);
+        if let Some(time) = connection.unauthenticated_since {
+            self.unauthenticated.remove(&(time, id));
+        }
     }
 
     /// Closes a connection without sending its remaining replies.
@@ -185,9 +194,26 @@ impl Clients {
         }
     }
 
-    /// Returns the unauthenticated connection that connected first, with its connection time.
+    /// Returns the connection that has been unauthenticated for the longest time, with the start of that time.
     pub(crate) fn get_oldest_unauthenticated(&self) -> Option<(Instant, ConnectionId)> {
         self.unauthenticated.first().copied()
+    }
+
+    pub(crate) fn has_paused_connection(&self) -> bool {
+        !self.paused.is_empty()
+    }
+
+    /// Starts to read ahead on the paused connections that are stalled at the adjusted time `now`.
+    pub(crate) fn detect_stalls(&mut self, now: Instant) {
+        let is_stalled = |id: &ConnectionId| {
+            self.connections[id]
+                .input_ages
+                .stalled_since
+                .is_some_and(|time| now - time >= MIN_FREEZE_DURATION)
+        };
+        for id in self.paused.extract_if(.., is_stalled).collect::<Vec<_>>() {
+            self.modify_connection(id).expect("a paused connection is open").is_stalled = true;
+        }
     }
 
     /// Lets the connections that wait for the first map continue.
@@ -309,7 +335,8 @@ impl Clients {
 
     /// Pauses or resumes the open connection `id` according to its input, and updates its charge.
     fn apply_input_limits(&mut self, host: &mut dyn Host, id: ConnectionId) {
-        let has_spare_memory = self.has_spare_memory();
+        let (has_spare_memory, can_read_ahead) =
+            (self.has_spare_memory(), self.memory_bytes < self.max_memory_bytes / 4);
         let connection = self.connections.get_mut(&id).expect("the connection is open");
         let input_bytes = connection.input.len() - connection.input_offset;
         connection.admission = match connection.admission {
@@ -320,13 +347,22 @@ impl Clients {
             }
             admission => admission,
         };
-        let max_backlog_bytes = if connection.is_write_blocked && has_spare_memory {
+        let is_behind_blocking_command = connection.barrier == Barrier::BlockingCommand;
+        let max_backlog_bytes = if connection.is_write_blocked && has_spare_memory
+            || (connection.is_stalled || is_behind_blocking_command) && can_read_ahead
+        {
             PIPELINE_INPUT_BYTES
         } else {
             PAUSE_INPUT_BYTES
         };
         let should_pause = connection.admission == Admission::Waiting
             || (connection.has_backlog && input_bytes >= max_backlog_bytes);
+        connection.is_input_end_hidden = should_pause && is_behind_blocking_command;
+        if should_pause && !connection.is_stalled && !connection.is_native {
+            self.paused.insert(id);
+        } else if connection.is_paused {
+            self.paused.remove(&id);
+        }
         if should_pause != connection.is_paused {
             connection.is_paused = should_pause;
             host.set_client_paused(id, should_pause);

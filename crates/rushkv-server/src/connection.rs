@@ -5,6 +5,7 @@ use rushkv_resp::{Protocol, RequestParser};
 use rushkv_types::Instant;
 
 use crate::clients::LARGE_TRANSFER_BYTES;
+use crate::input_ages::InputAges;
 use crate::reply_queue::ReplyQueue;
 use crate::scan_coverage::ClientRevisions;
 use crate::tasks::Task;
@@ -43,6 +44,8 @@ pub(crate) enum Barrier {
     None,
     /// Execution resumes when every earlier request has its reply.
     EarlierReplies,
+    /// The same, behind a command that may block.
+    BlockingCommand,
     /// Execution resumes when the server has its first map, or has stopped waiting for it.
     FirstMap,
     /// The connection closes when its replies have been sent.
@@ -111,8 +114,14 @@ pub(crate) struct Connection {
     pub is_paused: bool,
     /// Whether the client will send nothing more. The connection closes after its last reply.
     pub has_input_ended: bool,
-    /// The arrival of the input that has waited for [`Barrier::FirstMap`], until it has been executed.
-    pub held_input_arrived_at: Option<Instant>,
+    /// The ages of the bytes of `input` from `input_offset` on.
+    pub input_ages: InputAges,
+    /// Whether the connection has executed nothing for so long that the server reads ahead.
+    pub is_stalled: bool,
+    /// Whether the connection is paused behind a blocking command, so that the end of its input would go unnoticed.
+    pub is_input_end_hidden: bool,
+    /// The time since which the connection has not been authenticated, if it is not.
+    pub unauthenticated_since: Option<Instant>,
     /// Whether the connection is in the list of connections to flush.
     pub is_dirty: bool,
     /// Whether the connection is in the queue of connections with executable input.
@@ -130,7 +139,7 @@ impl Connection {
         let reservation_count = self.output.get_reservation_count();
         let is_barrier_open = match self.barrier {
             Barrier::None => true,
-            Barrier::EarlierReplies => reservation_count == 0,
+            Barrier::EarlierReplies | Barrier::BlockingCommand => reservation_count == 0,
             Barrier::FirstMap | Barrier::Closing => false,
         };
         // A native connection refuses calls for stalled partitions before it pauses at twice the limit.

@@ -98,7 +98,7 @@ impl Server {
         let slot = slot.or_else(|| self.choose_script_slot(submission.commands));
         let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
         let Ok(partition_count) = self.get_partition_count() else {
-            let origin = Origin { late_at: self.compute_late_time(&submission), ..submission.origin };
+            let origin = Origin { late_at: self.compute_late_times(&submission).1, ..submission.origin };
             return Err(
                 format!("{} {NO_MAP_REASON}", self.choose_error_code(host, origin, "CLUSTERDOWN")).into()
             );
@@ -133,8 +133,8 @@ impl Server {
         slot: Slot,
         submission: Submission<'_>,
     ) {
-        let (late_at, read_mode) =
-            (self.compute_late_time(&submission), self.choose_read_mode(&submission, partition));
+        let ((start_deadline, late_at), read_mode) =
+            (self.compute_late_times(&submission), self.choose_read_mode(&submission, partition));
         let origin = Origin { late_at, read_mode, ..submission.origin };
         let Submission { operation, protocol, envelope, watches, frames, commands, .. } = submission;
         let header = RequestHeader {
@@ -145,9 +145,11 @@ impl Server {
             protocol,
             envelope,
             received_at: self.now,
-            ready_at: self.replicator.get_arrival(self.now),
+            start_deadline,
+            ready_at: self.find_scan_arrival(origin).unwrap_or_else(|| self.replicator.get_arrival(self.now)),
             ticket: None,
             has_passed_long_queue: false,
+            has_precedence: false,
         };
         // A request that fills most of a large input buffer takes it over.
         let buffer = (self.shared_input.as_ref())
@@ -200,7 +202,7 @@ impl Server {
         sees_pending: bool,
     ) -> Option<Wait> {
         let header @ RequestHeader { partition, .. } = &request.header;
-        if self.now >= header.origin.late_at
+        if self.arrival_clock.adjust_time(self.now) >= header.start_deadline
             && let Break(wait) = self.check_late_write(host, header)
         {
             return wait;
@@ -221,6 +223,14 @@ impl Server {
                 self.redirect_request(host, header.origin, *partition, header.slot);
                 return None;
             }
+        }
+        // A long request may already occupy the partition, and the request with precedence would wait for it.
+        if is_write
+            && !header.has_precedence
+            && !header.has_passed_long_queue
+            && self.waiting.blocked.has_running_request(header.slot)
+        {
+            return Some(Wait::Precedence(header.slot));
         }
         // Under backpressure, a write with many bytes uses the write capacity for which others wait.
         let is_large = request.frames.len() >= LARGE_TRANSFER_BYTES
@@ -322,12 +332,7 @@ impl Server {
                     let entry = self.replicator.append_entry(partition, payload);
                     self.now = host.read_clock();
                     self.counters.writes += 1;
-                    self.waiting.wake_blocked_requests(
-                        &self.clients,
-                        header.slot,
-                        body,
-                        self.replicator.get_arrival(self.now),
-                    );
+                    self.waiting.wake_blocked_requests(header.slot, body, self.now);
                     self.await_commit(original, Dependency::OwnEntry(entry), entry.version, reply);
                     return None;
                 }
@@ -338,11 +343,12 @@ impl Server {
                 }
             }
         };
-        if !self.confirm_read(host, header) {
-            return Some(Wait::Confirmation(partition));
-        }
+        let is_confirmed = self.confirm_read(host, header);
         if reply.is_empty() {
             return Some(Wait::Keys);
+        }
+        if !is_confirmed {
+            return Some(Wait::Confirmation(partition));
         }
         self.deliver_read(host, original, commit_dependency, reply)
     }

@@ -60,7 +60,8 @@ impl Server {
 
     pub(crate) fn handle_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {
         self.counters.input_bytes += bytes.len() as u64;
-        self.arrival_clock.record_input(self.now);
+        let (arrived_at, now) =
+            (self.arrival_clock.record_input(self.now), self.arrival_clock.adjust_time(self.now));
         let is_first_in_line = !self.clients.has_scheduled();
         let Some(connection) = self.clients.modify_connection(id) else { return };
         connection.description.last_input_at =
@@ -74,8 +75,12 @@ impl Server {
             connection.input.extend_from_slice(&bytes[consumed_bytes..]);
             connection.has_backlog = stop == Stop::Blocked;
             connection.has_short_input = false;
+            connection.input_ages.add_bytes(bytes.len() - consumed_bytes, arrived_at, now);
+            connection.input_ages.stalled_since = connection.has_backlog.then_some(now);
         } else {
             connection.append_input(bytes);
+            connection.input_ages.add_bytes(bytes.len(), arrived_at, now);
+            connection.input_ages.stalled_since.get_or_insert(now);
             connection.has_short_input =
                 !connection.has_backlog && connection.input.len() <= SHORT_INPUT_BYTES;
             connection.has_backlog = true;
@@ -112,12 +117,21 @@ impl Server {
         let Some(connection) = self.clients.modify_connection(id) else { return };
         let (input, start) = (Arc::new(std::mem::take(&mut connection.input)), connection.input_offset);
         connection.has_short_input = false;
+        // A client that does not read its replies causes the stall itself.
+        let now = self.arrival_clock.adjust_time(self.now);
+        if !connection.is_write_blocked && connection.unblocked_at <= connection.input_ages.stalled_since {
+            connection.input_ages.record_stall(now);
+        }
         self.shared_input = (input.len() >= MIN_SHARED_INPUT_BYTES).then(|| SharedBuffer(input.clone()));
         let (consumed_bytes, stop) = self.execute_input(host, id, &input[start..]);
         self.shared_input = None;
         let Some(connection) = self.clients.modify_connection(id) else { return };
         connection.has_backlog = stop == Stop::Blocked;
-        connection.held_input_arrived_at.take_if(|_| stop == Stop::NeedsInput);
+        connection.input_ages.remove_bytes(consumed_bytes);
+        if consumed_bytes > 0 || !connection.has_backlog {
+            connection.is_stalled = false;
+            connection.input_ages.stalled_since = connection.has_backlog.then_some(now);
+        }
         connection.input_offset += consumed_bytes;
         // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.
         connection.input = match connection.input_offset * 2 >= input.len() {
@@ -151,7 +165,8 @@ impl Server {
             connection.barrier = Barrier::None;
             self.monitor.input_arrived_at = connection.description.last_input_at;
             let arrived_at = self.arrival_clock.record_input(self.now);
-            self.input_arrived_at = connection.held_input_arrived_at.unwrap_or(arrived_at).min(arrived_at);
+            let now = self.arrival_clock.adjust_time(self.now);
+            self.input_age = connection.input_ages.get_age(offset).max(now - arrived_at);
             let caller = Caller::new(id, connection);
             let step = match connection.is_native {
                 true => self.execute_frame(host, caller, &input[offset..]),
@@ -214,11 +229,7 @@ impl Server {
         } else {
             return false;
         };
-        let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
-        connection.barrier = barrier;
-        if barrier == Barrier::FirstMap {
-            connection.held_input_arrived_at = Some(self.input_arrived_at);
-        }
+        self.clients.modify_connection(caller.id).expect("the caller is connected").barrier = barrier;
         true
     }
 

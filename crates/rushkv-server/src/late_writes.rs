@@ -7,12 +7,14 @@
 //! - It is refused with `TIMEDOUT` instead of an error that clients retry by themselves.
 //! - It does not start if its client has ended its input. TCP does not show whether that client still reads.
 //!
+//! A blocking write follows only the second rule, because its client expects a long wait.
+//!
 //! Native calls carry their own deadline, and are never late. See `journal/late-writes.md`.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant};
+use rushkv_types::{Duration, Instant, WallTime};
 
 use crate::Server;
 use crate::execution::Submission;
@@ -20,7 +22,9 @@ use crate::request::{Destination, Operation, Origin, RequestHeader};
 use crate::waiting::Wait;
 
 /// A shorter gap between two clock readings is not counted as a freeze.
-const MIN_FREEZE_DURATION: Duration = Duration::from_millis(200);
+pub(crate) const MIN_FREEZE_DURATION: Duration = Duration::from_millis(200);
+/// A longer step of the wall clock counts as this, so that repeated steps by years overflow no time.
+const MAX_STOP_DURATION: Duration = Duration::from_secs(3_600);
 /// A server that has input in every turn has read the backlog of a freeze after this time and this many turns.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(250);
 const MAX_BACKLOG_TURN_COUNT: u32 = 8;
@@ -35,7 +39,12 @@ struct Freeze {
 }
 
 /// Estimates when input arrived. Input that is read after a freeze of the process counts from the start of that freeze.
+///
+/// Its times are *adjusted*: they include the forward steps of the wall clock, which may be stops of the monotonic one.
 pub(crate) struct ArrivalClock {
+    stopped_duration: Duration,
+    /// The latest reading of the monotonic clock that came with one of the wall clock.
+    readings: Option<(Instant, WallTime)>,
     /// The latest clock reading, or between two turns the time at which the next one is due.
     due_at: Instant,
     freeze: Option<Freeze>,
@@ -44,13 +53,39 @@ pub(crate) struct ArrivalClock {
 
 impl Default for ArrivalClock {
     fn default() -> Self {
-        Self { due_at: Instant::NEVER, freeze: None, has_input_in_turn: false }
+        Self {
+            stopped_duration: Duration::ZERO,
+            readings: None,
+            due_at: Instant::NEVER,
+            freeze: None,
+            has_input_in_turn: false,
+        }
     }
 }
 
 impl ArrivalClock {
+    /// Returns the adjusted time of `now`, a current reading of the monotonic clock.
     #[inline]
-    pub(crate) fn record_reading(&mut self, now: Instant) {
+    pub(crate) fn adjust_time(&self, now: Instant) -> Instant {
+        now + self.stopped_duration
+    }
+
+    /// Records a reading of both clocks.
+    #[inline]
+    pub(crate) fn record_readings(&mut self, now: Instant, wall_time: WallTime) {
+        if let Some((previous, previous_wall_time)) = self.readings.replace((now, wall_time)) {
+            let wall_duration = Duration::from_millis(wall_time.saturating_sub(previous_wall_time));
+            let step = wall_duration.saturating_sub(now - previous);
+            if step >= MIN_FREEZE_DURATION {
+                self.stopped_duration += step.min(MAX_STOP_DURATION);
+            }
+        }
+        self.record_reading(now);
+    }
+
+    #[inline]
+    fn record_reading(&mut self, now: Instant) {
+        let now = self.adjust_time(now);
         let started_at = std::mem::replace(&mut self.due_at, now);
         if now - started_at >= MIN_FREEZE_DURATION
             && self.freeze.is_none_or(|freeze| now - started_at > freeze.ended_at - freeze.started_at)
@@ -59,47 +94,51 @@ impl ArrivalClock {
         }
     }
 
-    /// Records that a connection or its input is being processed, and returns the estimated time of its arrival.
+    /// Records that a connection or its input is being processed, and returns the adjusted time of its estimated arrival.
     #[inline]
     pub(crate) fn record_input(&mut self, now: Instant) -> Instant {
         self.record_reading(now);
         self.has_input_in_turn = true;
-        self.freeze.map_or(now, |freeze| freeze.started_at)
+        self.freeze.map_or(self.adjust_time(now), |freeze| freeze.started_at)
     }
 
     /// Ends a turn at `now`, and returns the deadline of the next one, which is at most `deadline`.
     pub(crate) fn finish_turn(&mut self, now: Instant, deadline: Instant) -> Instant {
         self.record_reading(now);
+        let adjusted_now = self.adjust_time(now);
         let has_input = std::mem::take(&mut self.has_input_in_turn);
         self.freeze.take_if(|freeze| {
             freeze.turn_count += 1;
             // The first turn may have polled its sockets before the freeze.
             let is_drained = freeze.turn_count > 1 && !has_input;
             is_drained
-                || freeze.turn_count > MAX_BACKLOG_TURN_COUNT && now - freeze.ended_at >= MAX_BACKLOG_DURATION
+                || freeze.turn_count > MAX_BACKLOG_TURN_COUNT
+                    && adjusted_now - freeze.ended_at >= MAX_BACKLOG_DURATION
         });
         let deadline = if self.freeze.is_some() { now } else { deadline };
-        self.due_at = deadline.max(now);
+        self.due_at = self.adjust_time(deadline.max(now));
         deadline
     }
 }
 
 impl Server {
-    /// Returns the value of [`Origin::late_at`] for the request that is being parsed.
+    /// Returns the values of [`RequestHeader::start_deadline`] and [`Origin::late_at`] for the request that is being parsed.
     #[inline]
-    pub(crate) fn compute_late_time(&self, submission: &Submission<'_>) -> Instant {
-        let is_write = match (submission.operation, submission.commands) {
-            (Operation::Clear, _) => true,
-            // The client of a blocking command expects a long wait.
-            (Operation::Command, [command]) => {
-                command.is_write() && command.get_blocking_condition().is_none()
-            }
-            (_, commands) => commands.iter().any(|command| command.is_write()),
-        };
-        match is_write && !matches!(submission.origin.destination, Destination::Tag(_)) {
-            true => self.input_arrived_at + self.settings.late_write_timeout,
-            false => Instant::NEVER,
+    pub(crate) fn compute_late_times(&self, submission: &Submission<'_>) -> (Instant, Instant) {
+        let Submission { origin, operation, commands, .. } = *submission;
+        let is_write = operation == Operation::Clear || commands.iter().any(|command| command.is_write());
+        if !is_write || matches!(origin.destination, Destination::Tag(_)) {
+            return (Instant::NEVER, Instant::NEVER);
         }
+        let remaining_duration = self.settings.late_write_timeout.saturating_sub(self.input_age);
+        let deadline = self.arrival_clock.adjust_time(self.now) + remaining_duration;
+        let can_block = operation == Operation::Command && commands[0].get_blocking_condition().is_some();
+        (deadline, if can_block { Instant::NEVER } else { deadline })
+    }
+
+    /// Returns whether the request of `origin` must get no error that clients retry by themselves.
+    pub(crate) fn is_late(&self, host: &mut dyn Host, origin: Origin) -> bool {
+        self.arrival_clock.adjust_time(host.read_clock()) >= origin.late_at
     }
 
     /// Decides whether a late write may start. If not, returns the reason to wait, or `None` after a refusal.
@@ -113,14 +152,17 @@ impl Server {
             self.clients.get_connection(header.origin.connection).expect("a request has a connection");
         // A closed socket answers output with a reset, so a client that applies backpressure is still reading.
         let is_reading = connection.is_write_blocked
-            || connection.unblocked_at.is_some_and(|time| self.now - time < self.settings.late_write_timeout);
-        if header.has_passed_long_queue || is_reading {
+            || connection.unblocked_at.is_some_and(|time| {
+                self.arrival_clock.adjust_time(self.now) - time < self.settings.late_write_timeout
+            });
+        // A long request starts with its first attempt after the queue.
+        if header.has_passed_long_queue && header.ticket.is_some() || is_reading {
             Continue(())
         } else if connection.has_input_ended {
             host.count_event("server_abandoned_write_refused");
             self.refuse_request(
                 host,
-                header.origin,
+                Origin { late_at: header.start_deadline, ..header.origin },
                 header.partition,
                 "was not ready before the input ended",
             );
@@ -140,7 +182,7 @@ impl Server {
         origin: Origin,
         retryable_code: &'static str,
     ) -> &'static str {
-        if host.read_clock() < origin.late_at {
+        if !self.is_late(host, origin) {
             return retryable_code;
         }
         host.count_event("server_late_write_refused");

@@ -31,6 +31,7 @@ mod exports;
 mod forwarded_scans;
 mod hot_keys;
 mod input;
+mod input_ages;
 mod late_writes;
 mod local;
 mod long_requests;

@@ -122,8 +122,7 @@ impl Server {
         let own_address = &self.settings.replication.info.client_address;
         let route = native::Route::from_map(self.replicator.get_map(), partition);
         // Addresses are compared, because the map may name an earlier store of this address as the primary.
-        let Some(route) =
-            route.filter(|route| route.address != own_address && host.read_clock() < origin.late_at)
+        let Some(route) = route.filter(|route| route.address != own_address && !self.is_late(host, origin))
         else {
             return self.refuse_request(host, origin, partition, "changed its primary");
         };

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rushkv_commands::{Command, CommandError, RequestBody, SharedBuffer, Watch, resolve_command};
 use rushkv_replication::Arrival;
+use rushkv_resp::limits::{LimitError, MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
 use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
 use rushkv_store::Ticket;
@@ -35,7 +36,7 @@ pub(crate) struct Origin {
     pub destination: Destination,
     /// Present for a command or a transaction with keys. Its reply ends the measurement.
     pub timing: Option<RequestTiming>,
-    /// The time from which the request is a late write. See [`crate::late_writes`].
+    /// The adjusted time from which the request is a late write. See [`crate::late_writes`].
     pub late_at: Instant,
     /// Whether the client accepts the answer of a backup, and the request was sent to one.
     pub read_mode: ReadMode,
@@ -87,12 +88,16 @@ pub(crate) struct RequestHeader {
     pub protocol: Protocol,
     pub envelope: Option<Envelope>,
     pub received_at: Instant,
-    /// The time that the lease must cover: the receipt, or the end of the latest period in which the request was blocked.
+    /// The adjusted time from which the write does not start if its input has ended. See [`crate::late_writes`].
+    pub start_deadline: Instant,
+    /// The time that the lease or a confirmation must cover: the receipt, or the timeout of a blocking command.
     pub ready_at: Arrival,
     /// The load that the previous attempt waited for.
     pub ticket: Option<Ticket>,
     /// The request has passed the queue of [`crate::long_requests`].
     pub has_passed_long_queue: bool,
+    /// The request has been woken by a write, and the writes of its slot wait for it. See [`crate::blocking`].
+    pub has_precedence: bool,
 }
 
 /// A validated and authorized request.
@@ -141,6 +146,8 @@ pub(crate) struct ParkedRequest {
     pub is_write: bool,
     /// The position among the blocked requests, once the request has blocked.
     pub blocking_order: Option<u64>,
+    /// See [`Request::compute_index_bytes`].
+    index_bytes: Option<usize>,
     watch_bytes: usize,
     /// The watches, followed by the frames unless those are shared.
     bytes: Vec<u8>,
@@ -161,6 +168,7 @@ impl ParkedRequest {
             yield_duration: Duration::ZERO,
             is_write: request.is_write(),
             blocking_order: None,
+            index_bytes: request.compute_index_bytes(),
             watch_bytes: request.watches.len(),
             bytes,
             shared_frames,
@@ -180,8 +188,25 @@ impl ParkedRequest {
         self.held_since + self.yield_duration
     }
 
+    /// Returns whether the request is a blocking command outside a transaction.
+    pub(crate) fn can_block(&self) -> bool {
+        self.index_bytes.is_some()
+    }
+
+    /// Checks that the keys of a blocking command fit into the client buffers once they are indexed.
+    pub(crate) fn check_index_size(&self) -> Result<(), LimitError> {
+        check_limit(
+            "index of the keys of a blocking command",
+            self.index_bytes.unwrap_or(0),
+            MAX_REQUEST_BYTES,
+        )
+    }
+
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes.len() + self.shared_frames.as_ref().map_or(0, |shared| shared.1.len())
+        size_of::<Self>()
+            + self.index_bytes.unwrap_or(0)
+            + self.bytes.len()
+            + self.shared_frames.as_ref().map_or(0, |shared| shared.1.len())
     }
 
     /// Calls `visit` with the borrowed form of the request.

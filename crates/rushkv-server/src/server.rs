@@ -89,8 +89,8 @@ pub struct Server {
     /// The latest clock reading.
     pub(crate) now: Instant,
     pub(crate) arrival_clock: ArrivalClock,
-    /// The estimated arrival of the request that is being parsed.
-    pub(crate) input_arrived_at: Instant,
+    /// The estimated age of the request that is being parsed.
+    pub(crate) input_age: Duration,
     pub(crate) started_at: Option<Instant>,
     pub(crate) phase: Phase,
     pub(crate) turn: TurnUsage,
@@ -130,7 +130,7 @@ impl Server {
             shared_input: None,
             now: Instant::ZERO,
             arrival_clock: ArrivalClock::default(),
-            input_arrived_at: Instant::ZERO,
+            input_age: Duration::ZERO,
             started_at: None,
             phase: Phase::AwaitingMap,
             turn: TurnUsage::default(),
@@ -392,8 +392,9 @@ impl Server {
         self.expire_uncommitted_replies(host, self.now);
         self.cancel_abandoned_admin_requests(host);
         self.retransmit_page_requests(host);
-        while let Some((connected_at, id)) = self.clients.get_oldest_unauthenticated()
-            && self.now - connected_at >= self.settings.authentication_timeout
+        self.clients.detect_stalls(self.arrival_clock.adjust_time(self.now));
+        while let Some((unauthenticated_since, id)) = self.clients.get_oldest_unauthenticated()
+            && self.now - unauthenticated_since >= self.settings.authentication_timeout
         {
             host.count_event("server_authentication_timeout");
             self.clients.close_connection(host, id);
@@ -413,6 +414,7 @@ impl Server {
         if self.waiting.get_request_count() > 0
             || self.uncommitted.get_reply_count() > 0
             || self.forwarded_scans.has_requested_page()
+            || self.clients.has_paused_connection()
         {
             return self.next_sweep;
         }
@@ -428,7 +430,7 @@ impl Node for Server {
         self.now = host.read_clock();
         self.turn.started_at.get_or_insert(self.now);
         self.monitor.begin_turn(self.now);
-        self.arrival_clock.record_reading(self.now);
+        self.arrival_clock.record_readings(self.now, host.read_wall_clock());
         match event {
             Event::ClientData(id, bytes) => {
                 self.replicator.check_clocks(host, self.now);
@@ -453,7 +455,8 @@ impl Node for Server {
             Event::ClientConnected(id, address) => self.accept_connection(host, id, address),
             Event::ClientWritable(id) => {
                 if let Some(connection) = self.clients.modify_connection(id) {
-                    (connection.is_write_blocked, connection.unblocked_at) = (false, Some(self.now));
+                    (connection.is_write_blocked, connection.unblocked_at) =
+                        (false, Some(self.arrival_clock.adjust_time(self.now)));
                 }
             }
             Event::ClientInputEnded(id) => self.handle_input_end(host, id),
@@ -466,7 +469,7 @@ impl Node for Server {
         self.now = host.read_clock();
         let started_at = self.turn.started_at.unwrap_or(self.now);
         self.monitor.begin_turn(self.now);
-        self.arrival_clock.record_reading(self.now);
+        self.arrival_clock.record_readings(self.now, host.read_wall_clock());
         self.replicator.run_timers(host);
         self.process_notifications(host);
         let has_due_fragments = self.append_fragments();

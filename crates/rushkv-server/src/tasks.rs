@@ -13,6 +13,7 @@ use rushkv_commands::{
     Command, MAX_REPLY_BYTES, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, SYNTAX_ERROR, ScanOptions,
     resolve_command,
 };
+use rushkv_replication::Arrival;
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request, parse_integer, parse_reply};
 use rushkv_store::KeyPage;
@@ -58,6 +59,8 @@ pub(crate) struct Scan {
     /// SCAN's COUNT, or `None` for KEYS, which continues to the end.
     sufficient_key_count: Option<usize>,
     start_revision: u64,
+    /// The arrival of the command. One confirmation of it by each peer covers all pages.
+    arrival: Arrival,
     /// The partition and the position of the page in progress.
     partition: PartitionId,
     position: u64,
@@ -152,6 +155,7 @@ fn begin_scan(
         frame,
         sufficient_key_count,
         start_revision,
+        arrival: server.replicator.get_arrival(server.now),
         partition: PartitionId::FIRST,
         position,
         page_count: 0,
@@ -189,6 +193,16 @@ impl Server {
         (connection.task, connection.barrier) =
             (Some(Box::new(Task { origin, kind })), Barrier::EarlierReplies);
         Origin { destination: Destination::Task, ..origin }
+    }
+
+    /// Returns the arrival of the command for which `origin` requests a page, if it does.
+    #[inline]
+    pub(crate) fn find_scan_arrival(&self, origin: Origin) -> Option<Arrival> {
+        let id = (origin.destination == Destination::Task).then_some(origin.connection)?;
+        match &self.clients.get_connection(id)?.task.as_ref()?.kind {
+            TaskKind::Scan(scan) => Some(scan.arrival),
+            _ => None,
+        }
     }
 
     /// Passes the reply of an internal request to the task of the open connection `id`.
@@ -297,7 +311,7 @@ impl Server {
         (first_partition.0..partition_count).map(PartitionId).find(|&partition| {
             let is_empty = || {
                 self.store.get_key_count(partition) == Some(0)
-                    && self.replicator.has_lease(partition, self.now)
+                    && self.replicator.has_lease(partition, scan.arrival.time)
             };
             (self.is_map_primary(partition)
                 || (has_begun && partition == first_partition)

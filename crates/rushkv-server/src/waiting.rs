@@ -15,7 +15,7 @@ use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_resp::native::{DeclineReason, ReadMode};
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, PartitionId, Version};
+use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::blocking::BlockedRequests;
@@ -48,6 +48,8 @@ pub(crate) enum Wait {
     Predecessor,
     /// The keys of a blocking command are absent. See [`crate::blocking`].
     Keys,
+    /// A blocked request of the slot has been woken, and runs before this write. See [`crate::blocking`].
+    Precedence(Slot),
 }
 
 impl Wait {
@@ -62,7 +64,7 @@ impl Wait {
             Self::Load(_) => "is waiting for the disk or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Keys => "has too many blocked commands of this connection",
-            Self::Output(_) | Self::Predecessor => "was not reached before the timeout",
+            Self::Output(_) | Self::Predecessor | Self::Precedence(_) => "was not reached before the timeout",
         }
     }
 }
@@ -199,27 +201,48 @@ impl WaitingRequests {
         self.queues.range(Wait::LongQueue(PartitionId::FIRST)..).map_while(get_partition).collect()
     }
 
-    /// Returns whether the first request that waits for `wait` arrived by `time`.
+    /// Returns whether the first request that waits for `wait` has been held since `time` or earlier.
     pub(crate) fn has_held_request(&self, wait: Wait, time: Instant) -> bool {
         let first = self.queues.get(&wait).and_then(|queue| queue.requests.front());
-        first.is_some_and(|request| request.header.received_at <= time)
+        first.is_some_and(|request| request.held_since <= time)
     }
 
     /// Returns whether the first request that waits for `wait` has done so for long, and not just for turn budget.
     fn is_queue_stalled(&self, wait: Wait, now: Instant) -> bool {
         let first =
             self.queues.get(&wait).filter(|queue| !queue.is_woken).and_then(|queue| queue.requests.front());
-        first.is_some_and(|request| now - request.header.received_at >= STALL_TIMEOUT)
+        first.is_some_and(|request| now - request.held_since >= STALL_TIMEOUT)
+    }
+
+    /// Moves the first reads that wait for a confirmation to the queue for the route, while they satisfy `is_released`.
+    /// The two queues take turns, so a new read does not wait for the backlog of an outage.
+    fn separate_read_backlog(
+        &mut self,
+        partition: PartitionId,
+        is_released: impl Fn(&ParkedRequest) -> bool,
+    ) {
+        let wait = Wait::Confirmation(partition);
+        while let Some(queue) = self.queues.get_mut(&wait)
+            && let Some(request) = queue.requests.pop_front_if(|request| is_released(request))
+        {
+            if queue.requests.is_empty() {
+                self.queues.remove(&wait);
+            }
+            self.enqueue_request(Wait::Route(partition), request);
+            self.wake_queue(Wait::Route(partition));
+        }
     }
 
     /// Returns whether a request for the cache of `partition` that arrived by `time` waits for the store or for
     /// turn budget.
     pub(crate) fn has_active_request(&self, partition: PartitionId, time: Instant) -> bool {
-        self.runnable.iter().chain(self.loading.values()).any(|ParkedRequest { header, .. }| {
-            header.partition == partition
-                && header.received_at <= time
-                && !matches!(header.operation, Operation::ScanKeys(_))
-        })
+        self.runnable.iter().chain(self.loading.values()).any(
+            |ParkedRequest { header, held_since, .. }| {
+                header.partition == partition
+                    && *held_since <= time
+                    && !matches!(header.operation, Operation::ScanKeys(_))
+            },
+        )
     }
 
     /// Makes the first long request of `partition` runnable, and restarts its hold timeout. Without `allows_write`,
@@ -291,7 +314,7 @@ impl WaitingRequests {
         }
     }
 
-    fn enqueue_request(&mut self, wait: Wait, mut request: ParkedRequest) {
+    pub(crate) fn enqueue_request(&mut self, wait: Wait, mut request: ParkedRequest) {
         match wait {
             Wait::Load(ticket) => {
                 request.header.ticket = Some(ticket);
@@ -360,12 +383,18 @@ impl Server {
         let (origin, partition, limits) =
             (request.header.origin, request.header.partition, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
+        let mut parked = ParkedRequest::new(request);
+        if let Err(error) = parked.check_index_size() {
+            return self.send_error(host, origin, format!("ERR {error}"));
+        }
         let is_held = match wait {
+            // The command may block after any other wait.
+            _ if parked.can_block() => true,
             Wait::Route(_) => !self.replicator.is_serving(partition),
             Wait::Confirmation(_) => {
                 self.waiting.is_queue_stalled(wait, self.now) && !self.replicator.is_serving(partition)
             }
-            Wait::WriteCapacity(_) | Wait::Keys => true,
+            Wait::WriteCapacity(_) => true,
             Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
             _ => false,
         };
@@ -373,8 +402,9 @@ impl Server {
             host.count_event("server_hold_queue_full");
             return self.refuse_request(host, origin, partition, wait.describe_reason());
         }
-        let mut parked = ParkedRequest::new(request);
-        connection.raise_blocking_barrier(request);
+        if parked.can_block() && !connection.is_native {
+            connection.barrier = Barrier::BlockingCommand;
+        }
         request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
         parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.hold_timeout);
         connection.parked_count += 1;
@@ -382,6 +412,12 @@ impl Server {
         parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);
         self.waiting.request_count += 1;
         self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
+        if wait == Wait::Confirmation(partition) {
+            self.waiting.separate_read_backlog(partition, |request| {
+                self.now - request.held_since >= STALL_TIMEOUT
+                    && self.replicator.has_lease(partition, request.header.ready_at.time)
+            });
+        }
         self.waiting.enqueue_request(wait, parked);
         // The write may wait only for its turn among the woken ones, and then no notification would wake it.
         if matches!(wait, Wait::WriteCapacity(_)) && !self.waiting.woken_writes.is_empty() {
@@ -442,8 +478,14 @@ impl Server {
         };
         // An element that is popped for a closed socket is lost.
         if connection.has_input_ended && request.blocking_order.is_some() {
-            connection.barrier = Barrier::Closing;
+            // The writes behind the command were meant to follow its reply, so they are late.
+            connection.input_ages.raise_ages(self.settings.late_write_timeout);
             self.send_error(host, origin, "TIMEDOUT the input ended while the command was blocked");
+            return self.release_request(&request);
+        }
+        if connection.is_input_end_hidden && request.blocking_order.is_some() && request.is_write {
+            let reason = "cannot serve a blocked command with this much input behind it";
+            self.refuse_request(host, origin, request.header.partition, reason);
             return self.release_request(&request);
         }
         // The request with the first reservation delays all other output, so only sendable bytes count for it.
@@ -475,11 +517,16 @@ impl Server {
         };
         match wait {
             None => self.release_request(&request),
-            Some(wait @ (Wait::Output(_) | Wait::Keys)) => self.waiting.enqueue_request(wait, request),
-            Some(wait) if self.now - waiting_since >= get_timeout(&self.settings, wait, &request) => {
+            Some(wait)
+                if !matches!(wait, Wait::Output(_) | Wait::Keys)
+                    && self.now - waiting_since >= get_timeout(&self.settings, wait, &request) =>
+            {
                 self.expire_request(host, wait, &request)
             }
             Some(wait) if previous_wait == Some(wait) => self.waiting.restore_first_request(wait, request),
+            Some(wait) if request.header.has_precedence => {
+                self.waiting.enqueue_with_precedence(wait, request, self.now)
+            }
             Some(wait) => self.waiting.enqueue_request(wait, request),
         }
     }
@@ -498,9 +545,12 @@ impl Server {
             sequence.has_parked_head = successor.is_some();
         });
         self.waiting.runnable.extend(successor);
+        if request.header.has_precedence {
+            self.waiting.pass_precedence(request, self.now);
+        }
     }
 
-    fn expire_request(&mut self, host: &mut dyn Host, wait: Wait, request: &ParkedRequest) {
+    pub(crate) fn expire_request(&mut self, host: &mut dyn Host, wait: Wait, request: &ParkedRequest) {
         if let Wait::Load(ticket) = wait {
             self.store.cancel_request(request.header.partition, ticket);
         }
@@ -522,7 +572,7 @@ impl Server {
     /// connections, and retries the first request of every partition's queues.
     pub(crate) fn expire_waiting_requests(&mut self, host: &mut dyn Host, now: Instant) {
         let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
-        self.wake_due_blocked_requests();
+        self.check_blocked_requests(host);
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };
@@ -577,9 +627,11 @@ mod tests {
             protocol: rushkv_resp::Protocol::Resp2,
             envelope: None,
             received_at: Instant(arrival),
+            start_deadline: Instant::NEVER,
             ready_at: Default::default(),
             ticket: None,
             has_passed_long_queue: false,
+            has_precedence: false,
         };
         let request = Request { header, watches: &[], frames: &[], commands: &[], buffer: None };
         ParkedRequest::new(&request)

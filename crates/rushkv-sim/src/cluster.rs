@@ -219,6 +219,7 @@ impl Cluster {
     fn build_server_settings(&self, info: StoreInfo, managers: Vec<Address>) -> ServerSettings {
         if let Some(Padding { scale, .. }) = self.padding {
             let mut replication = ReplicationSettings::new(info, managers);
+            replication.lease_period = Duration::from_millis(self.tuning.lease_period_ms);
             replication.chunk_bytes /= scale as usize;
             replication.min_copy_rate /= scale;
             replication.max_copy_rate /= scale;

@@ -228,7 +228,7 @@ fn draw_hardware(random: &mut Random) -> Hardware {
 fn draw_tuning(random: &mut Random) -> Tuning {
     let min_failure_timeout_ms = random.draw_between(10, 60);
     // A lease that outlasts the detection of a failure leaves safety to the fence alone.
-    let lease_period_ms = choose_value(random, &[0, 10, 40, 40, 40, 150, 150, 400]);
+    let lease_period_ms = choose_value(random, &[0, 10, 0, 0, 40, 150, 150, 400]);
     // Without a lease every read is held for a round trip, which takes up to 210 ms on a slow network.
     let short_hold_timeout_ms = if lease_period_ms == 0 { 500 } else { 200 };
     Tuning {

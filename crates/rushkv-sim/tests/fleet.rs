@@ -11,8 +11,19 @@ fn create_small_plan(scenario: Scenario) -> Plan {
     scenario.create_plan(1, &FleetOptions { size: FleetSize::Small, ..FleetOptions::default() })
 }
 
+/// With a lease, a read takes one turn of its server, so its latency shows the length of the turns.
+fn create_plan_with_leases(scenario: Scenario) -> Plan {
+    let mut plan = create_small_plan(scenario);
+    plan.tuning.lease_period_ms = 40;
+    plan
+}
+
 fn run_passing_scenario(scenario: Scenario) -> FleetReport {
-    let report = run_plan(&create_small_plan(scenario));
+    run_passing_plan(&create_small_plan(scenario))
+}
+
+fn run_passing_plan(plan: &Plan) -> FleetReport {
+    let report = run_plan(plan);
     assert_eq!(report.violation, None, "{}", report.benchmark.unwrap_or_default());
     assert!(report.operation_count > 10_000, "only {} operations completed", report.operation_count);
     report.benchmark.unwrap()
@@ -51,6 +62,7 @@ define_scenario_tests! {
     zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 25.0;
     backlog_of_a_power_loss_is_served: PowerLoss, "write_outage_ms" > 2_000.0;
     overlapping_restarts_fail_no_request: OverlappingRestarts, "eviction_count" > 0.0;
+    overload_without_leases_causes_no_reconfiguration: Overload, "goodput_to_peak_ratio" > 1.0;
     larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 25.0;
 }
 
@@ -69,7 +81,7 @@ fn report_lists_the_load_of_every_server_although_one_is_frozen() {
 
 #[test]
 fn overload_causes_no_reconfiguration_and_no_long_turn() {
-    let report = run_passing_scenario(Scenario::Overload);
+    let report = run_passing_plan(&create_plan_with_leases(Scenario::Overload));
     assert!(get_figure(&report, "peak_ops_per_s") > 10_000.0, "{report}");
     // A saturated server replies once per turn. A budget that grows with the time for writing replies gives 58 ms.
     assert!(report.measurement.compute_summary().reads.longest_outage.duration_ms < 42.0, "{report}");
@@ -77,7 +89,7 @@ fn overload_causes_no_reconfiguration_and_no_long_turn() {
 
 #[test]
 fn clients_keep_their_share_of_long_turns() {
-    let mut plan = create_small_plan(Scenario::Fleet);
+    let mut plan = create_plan_with_leases(Scenario::Fleet);
     let benchmark = plan.benchmark.as_mut().unwrap();
     (benchmark.client_count, benchmark.duration_s, plan.hardware.event_cost_ns) = (90, Some(2), 300_000);
     let report = run_plan(&plan).benchmark.unwrap();

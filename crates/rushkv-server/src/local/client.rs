@@ -24,7 +24,7 @@ pub(super) fn run_reset(server: &mut Server, call: &mut Invocation<'_>) -> Comma
     (connection.transaction, connection.protocol) = (None, Protocol::Resp2);
     connection.description.name.clear();
     connection.is_read_only = false;
-    server.clients.set_identity(call.connection, server.get_initial_identity());
+    server.clients.set_identity(call.connection, server.get_initial_identity(), server.now);
     call.writer.write_simple("RESET");
     Ok(())
 }
@@ -83,7 +83,7 @@ fn authenticate_caller(
         server.counters.authentication_failures += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
     };
-    server.clients.set_identity(call.connection, Identity::User(user_index));
+    server.clients.set_identity(call.connection, Identity::User(user_index), server.now);
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_lease, use_long_lease};
 
 const CONFIRMED_BY_MANAGER: &str = "server_backup_read_confirmed_by_manager";
 
@@ -185,7 +185,10 @@ fn new_primary_does_not_ignore_the_watch_of_a_read_only_transaction_during_its_f
 
 #[test]
 fn delayed_lease_grant_confirms_only_the_reads_that_preceded_its_end() {
-    let add_server = |plan: &mut Plan| plan.topology.server_count = 4;
+    let add_server = |plan: &mut Plan| {
+        use_lease(plan);
+        plan.topology.server_count = 4;
+    };
     run_adjusted_script(add_server, |script| {
         let [primary, successor, backup] = script.get_members();
         script.execute_command("SET {s}:a old");

@@ -58,10 +58,10 @@ fn new_request_does_not_wait_for_all_held_requests() {
         script.inject_fault(&[first, second], FaultKind::Freeze, 800);
         // The managers would confirm the reads.
         script.cut_link(&MANAGERS, &[primary], 1_000);
-        script.wait_until(|script| !script.has_lease(primary));
+        script.wait_until(|script| !script.is_serving_primary(primary));
         let held_reads: Vec<_> = (0..400).map(|_| script.submit_command("GET {s}:a")).collect();
         script.wait_for_reply(held_reads[0]);
-        script.wait_until(|script| script.has_lease(primary));
+        script.wait_until(|script| script.is_serving_primary(primary));
         script.execute_command("GET {s}:a");
         assert!(!script.is_finished(held_reads[399]));
         script.wait_for_reply(held_reads[399]);

@@ -9,12 +9,13 @@ use rushkv_sim::plan::{Fault, FaultKind, Load, Plan, StopKind, Target, Topology,
 use rushkv_sim::report::Violation;
 use rushkv_sim::swarm::draw_plan;
 use rushkv_sim::trace::{Recorder, Recording};
-use rushkv_types::{Configuration, PartitionId};
+use rushkv_types::{Configuration, Instant, PartitionId};
 
 pub const MANAGERS: [Endpoint; 3] = [0, 1, 2];
 pub const CRASH: FaultKind = FaultKind::Stop(StopKind::Crash);
 pub const POWER_LOSS: FaultKind = FaultKind::Stop(StopKind::PowerLoss);
 
+const LEASE_MS: u64 = 40;
 /// Each script runs with this many latency seeds.
 const SEED_COUNT: u64 = 4;
 const WAIT_TIMEOUT: Time = 10 * SECOND;
@@ -30,7 +31,7 @@ pub struct Script {
 /// Returns a plan with three servers, the product's default timeouts and no faults.
 fn create_plan(seed: u64) -> Plan {
     let tuning = Tuning {
-        lease_period_ms: 40,
+        lease_period_ms: 0,
         min_failure_timeout_ms: 24,
         max_failure_timeout_ms: 120,
         takeover_delay_ms: 1_000,
@@ -100,6 +101,11 @@ fn create_plan(seed: u64) -> Plan {
         outages: Vec::new(),
         ..draw_plan(seed)
     }
+}
+
+/// Selects a lease of the recommended length.
+pub fn use_lease(plan: &mut Plan) {
+    plan.tuning.lease_period_ms = LEASE_MS;
 }
 
 /// Makes a lease outlast the detection of a failure, so that only the fence separates two primaries.
@@ -348,8 +354,19 @@ impl Script {
         cluster.get_replicator(machine).is_some_and(|replicator| replicator.has_lease(PartitionId(0), now))
     }
 
+    /// Returns whether `machine` holds a lease. Without leases, returns whether its backups have confirmed it within
+    /// the length of one.
+    pub fn is_serving_primary(&self, machine: Endpoint) -> bool {
+        let Simulation { cluster, world, .. } = &self.simulation;
+        let margin = if self.plan.tuning.lease_period_ms == 0 { LEASE_MS * MILLISECOND } else { 0 };
+        let arrival = Instant(world.clocks[machine].read_monotonic(world.now).0.saturating_sub(margin));
+        cluster
+            .get_replicator(machine)
+            .is_some_and(|replicator| replicator.has_lease(PartitionId(0), arrival))
+    }
+
     pub fn is_serving(&self) -> bool {
-        self.simulation.cluster.get_servers().any(|machine| self.has_lease(machine))
+        self.simulation.cluster.get_servers().any(|machine| self.is_serving_primary(machine))
     }
 
     pub fn count_probe(&self, name: &str) -> u64 {

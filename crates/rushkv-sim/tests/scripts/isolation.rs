@@ -2,7 +2,7 @@
 
 use rushkv_sim::plan::Plan;
 
-use crate::harness::{Script, run_adjusted_script};
+use crate::harness::{Script, run_adjusted_script, use_lease};
 
 /// The limit that `page_elements` implies for the bytes of a request on the event loop.
 const MAX_INLINE_BYTES: usize = 32 << 10;
@@ -53,8 +53,16 @@ fn read_of_several_large_values_runs_in_a_job() {
 
 #[test]
 fn short_input_precedes_the_backlogs_of_other_connections() {
-    let slow_down =
-        |plan: &mut Plan| (plan.tuning.max_requests_per_turn, plan.hardware.event_cost_ns) = (4, 50_000);
+    check_priority_of_short_input(use_lease, 200);
+    // Without a lease, parking a read costs less than answering it, so a connection's first round has two reads.
+    check_priority_of_short_input(|_| {}, 400);
+}
+
+fn check_priority_of_short_input(adjust_plan: fn(&mut Plan), max_preceding_count: u64) {
+    let slow_down = |plan: &mut Plan| {
+        adjust_plan(plan);
+        (plan.tuning.max_requests_per_turn, plan.hardware.event_cost_ns) = (4, 50_000);
+    };
     run_adjusted_script(slow_down, |script| {
         let primary = script.get_primary();
         script.execute_command(&format!("SET {{large}}:page {}", "x".repeat(10_000)));
@@ -73,7 +81,10 @@ fn short_input_precedes_the_backlogs_of_other_connections() {
         script.wait_until(|script| get_counters(script).writes > old_counters.writes);
         let preceding_count = get_counters(script).reads - old_counters.reads;
         assert!(get_counters(script).reads < 200 * 40, "the backlogs ended before the write");
-        assert!(preceding_count < 200, "{preceding_count} reads of 200 connections preceded the write");
+        assert!(
+            preceding_count < max_preceding_count,
+            "{preceding_count} reads of 200 connections preceded the write"
+        );
         assert_eq!(script.read_session_text(session), "1");
         readers.into_iter().for_each(|reader| script.simulation.world.close_client_end(reader));
     });

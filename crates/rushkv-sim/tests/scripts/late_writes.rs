@@ -105,3 +105,105 @@ fn blocked_command_of_a_closed_connection_takes_no_element() {
         assert_eq!(script.execute_in_session(producer, "EXISTS {half}:next"), "0");
     });
 }
+
+#[test]
+fn requests_behind_a_blocked_command_are_answered_after_a_half_close() {
+    run_script(|script| {
+        let [session, producer] = [(); 2].map(|()| script.open_session(script.get_primary()));
+        assert_eq!(script.execute_in_session(producer, "RPUSH {half}:full element"), "1");
+        script.send_lines(
+            session,
+            "BLPOP {half} 0.01\nLLEN {half}:full\nBLPOP {half}:full 0\nSET {half}:next 1\nPING",
+        );
+        script.simulation.world.shut_down_client_output(session);
+        let replies = [(); 5].map(|()| script.read_session_text(session));
+        assert_eq!(replies, ["TIMEDOUT", "1", "TIMEDOUT", "TIMEDOUT", "PONG"]);
+        script.wait_for_session_end(session);
+        assert_eq!(script.execute_in_session(producer, "EXISTS {half}:full {half}:next"), "1");
+    });
+}
+
+#[test]
+fn blocked_command_with_a_backlog_takes_no_element_after_its_input_has_ended() {
+    run_script(|script| {
+        let [closed, producer] = [(); 2].map(|()| script.open_session(script.get_primary()));
+        script.send_lines(closed, &format!("BLPOP {{half}} 0{}", "\nPING".repeat(40_000)));
+        script.run_for(5);
+        script.simulation.world.shut_down_client_output(closed);
+        script.run_for(20);
+        assert_eq!(script.execute_in_session(producer, "RPUSH {half} element"), "1");
+        assert_eq!(script.read_session_text(closed), "TIMEDOUT");
+        assert_eq!(script.execute_in_session(producer, "LLEN {half}"), "1");
+        script.simulation.world.close_client_end(closed);
+    });
+}
+
+#[test]
+fn buffered_write_does_not_start_after_an_outage_in_which_its_input_ended() {
+    let limit_requests = |plan: &mut Plan| plan.tuning.max_waiting_requests = 16;
+    // The write waits behind a barrier, behind the limit, and in the socket of a paused connection.
+    for (command, command_count) in [("WATCH {late}", 1), ("GET {late}", 20), ("GET {late}", 10_000)] {
+        run_adjusted_script(limit_requests, |script| {
+            let [primary, first, second] = script.get_members();
+            let session = script.open_session(primary);
+            script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 2_000);
+            script.run_for(100);
+            script.send_lines(session, &format!("{command}\n").repeat(command_count));
+            script.run_for(10);
+            script.send_lines(session, "SET {late} 1");
+            script.run_for(1_000);
+            script.simulation.world.shut_down_client_output(session);
+            let replies: Vec<_> = (0..=command_count).map(|_| script.read_session_text(session)).collect();
+            assert_eq!(replies[command_count], "TIMEDOUT", "{command_count} times {command}");
+        });
+    }
+}
+
+#[test]
+fn held_blocking_pop_does_not_start_after_its_input_has_ended() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "RPUSH {late} element"), "1");
+        script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 2_000);
+        script.run_for(100);
+        script.send_lines(session, "BLPOP {late} 0");
+        script.simulation.world.shut_down_client_output(session);
+        assert_eq!(script.read_session_text(session), "TIMEDOUT");
+    });
+}
+
+#[test]
+fn write_does_not_start_from_the_long_queue_after_its_input_has_ended() {
+    // Each of these writes needs a job and four fragments, and the slow disks commit few entries per second.
+    run_adjusted_script(
+        |plan| plan.tuning.page_elements = 2,
+        |script| {
+            let members = script.get_members();
+            let sessions = [(); 16].map(|()| script.open_session(members[0]));
+            script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
+            for (index, &session) in sessions.iter().enumerate() {
+                script.send_lines(session, &format!("SET {{late}}:{index} {}", "x".repeat(40_000)));
+                script.run_for(2);
+            }
+            script.simulation.world.shut_down_client_output(sessions[15]);
+            let replies = sessions.map(|session| script.read_session_text(session));
+            assert_eq!(replies[14..], ["OK", "TIMEDOUT"]);
+        },
+    );
+}
+
+#[test]
+fn write_that_waited_out_a_stop_of_the_monotonic_clock_is_applied_only_if_its_connection_is_open() {
+    run_script(|script| {
+        let members = script.get_members();
+        let [closed, open] = [(); 2].map(|()| script.open_session(members[0]));
+        script.inject_fault(&[MANAGERS, members].concat(), FaultKind::Suspend, 2_000);
+        script.run_for(1);
+        script.send_lines(closed, "SET {late}:closed 1");
+        script.send_lines(open, "SET {late}:open 1");
+        script.run_for(1_000);
+        script.simulation.world.shut_down_client_output(closed);
+        assert_eq!([closed, open].map(|session| script.read_session_text(session)), ["TIMEDOUT", "OK"]);
+    });
+}

@@ -4,11 +4,11 @@ use rushkv_replication::ReplicaRole;
 use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::FaultKind;
 
-use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_lease, use_long_lease};
 
 #[test]
 fn lease_ends_while_the_primary_is_frozen() {
-    run_script(|script| {
+    run_adjusted_script(use_lease, |script| {
         let [primary, successor, _] = script.get_members();
         script.set_load_enabled(true);
         script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
@@ -27,7 +27,7 @@ fn lease_ends_while_the_primary_is_frozen() {
 #[test]
 fn read_is_answered_after_a_freeze_only_if_it_arrived_during_the_lease() {
     for (skip_count, is_answered) in [(0, false), (1, true)] {
-        run_script(|script| {
+        run_adjusted_script(use_lease, |script| {
             let primary = script.get_primary();
             script.execute_command("SET {s}:a old");
             script.run_for(10);
@@ -50,17 +50,14 @@ fn read_is_answered_after_a_freeze_only_if_it_arrived_during_the_lease() {
 
 #[test]
 fn lease_of_length_zero_confirms_every_read_with_the_backups() {
-    run_adjusted_script(
-        |plan| plan.tuning.lease_period_ms = 0,
-        |script| {
-            let [primary, _, backup] = script.get_members();
-            script.execute_command("SET {s}:a 1");
-            script.impair_link(&[&MANAGERS[..], &[backup]].concat(), &[primary], LinkEffect::Hold, 15);
-            let read = script.submit_command("GET {s}:a");
-            script.assert_throughout(14, |script| !script.is_finished(read) && !script.has_lease(primary));
-            assert_eq!(script.wait_for_reply(read), "1");
-        },
-    );
+    run_script(|script| {
+        let [primary, _, backup] = script.get_members();
+        script.execute_command("SET {s}:a 1");
+        script.impair_link(&[&MANAGERS[..], &[backup]].concat(), &[primary], LinkEffect::Hold, 15);
+        let read = script.submit_command("GET {s}:a");
+        script.assert_throughout(14, |script| !script.is_finished(read) && !script.has_lease(primary));
+        assert_eq!(script.wait_for_reply(read), "1");
+    });
 }
 
 #[test]
@@ -110,7 +107,7 @@ fn handover_ends_the_lease_before_the_successor_serves_and_waits_for_no_expiry()
 
 #[test]
 fn only_the_granting_backup_renews_its_lease() {
-    run_script(|script| {
+    run_adjusted_script(use_lease, |script| {
         let [primary, silent, _] = script.get_members();
         script.inject_fault(&[silent], FaultKind::Freeze, 800);
         // The primary still exchanges frames with its other backup and hears the manager, but cannot evict.
@@ -126,10 +123,10 @@ fn partition_serves_without_managers_and_no_proposal_outlives_its_cause() {
         let (primary, epoch) = (script.get_primary(), script.get_configuration().epoch);
         script.inject_fault(&MANAGERS, CRASH, 12_000);
         script.set_load_enabled(true);
-        script.assert_throughout(8_000, |script| script.has_lease(primary));
+        script.assert_throughout(8_000, |script| script.is_serving_primary(primary));
         script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
         script.run_for(1_100);
-        script.assert_throughout(6_000, |script| script.has_lease(primary));
+        script.assert_throughout(6_000, |script| script.is_serving_primary(primary));
         assert_eq!(script.get_configuration().epoch, epoch);
     });
 }

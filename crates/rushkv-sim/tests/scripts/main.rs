@@ -5,6 +5,7 @@
 //! throughout, and each script ends with the availability, convergence and history checks of a swarm run.
 
 mod backup_reads;
+mod blocking;
 mod catch_up;
 mod clients;
 mod clocks;

@@ -26,9 +26,9 @@ fn run_swap_script(steps: impl Fn(&mut Script)) {
 /// Requires `primary` to serve within `timeout_ms`, and then without a pause or an error for 3 s.
 #[track_caller]
 fn assert_service_resumes(script: &mut Script, primary: Endpoint, timeout_ms: u64) {
-    let pause_ms = script.wait_until(|script| script.has_lease(primary));
+    let pause_ms = script.wait_until(|script| script.is_serving_primary(primary));
     assert!(pause_ms <= timeout_ms, "the partition paused for {pause_ms} ms; expected at most {timeout_ms}");
-    script.assert_throughout(3_000, |script| script.has_lease(primary));
+    script.assert_throughout(3_000, |script| script.is_serving_primary(primary));
     assert_eq!(script.execute_command("SET {s}:a 1"), "OK");
     assert_no_failed_request(script);
 }
@@ -92,7 +92,7 @@ fn primary_resumes_if_the_managers_fail_during_a_failover() {
         let elapsed_ms = script.wait_for_probe("replication_failover_proposed");
         script.inject_fault(&MANAGERS, CRASH, OUTAGE_MS);
         // A hedge can cause the proposal before the lease of the frozen primary has ended.
-        let elapsed_ms = elapsed_ms + script.wait_until(|script| !script.has_lease(primary));
+        let elapsed_ms = elapsed_ms + script.wait_until(|script| !script.is_serving_primary(primary));
         assert_service_resumes(script, primary, 400 - elapsed_ms + 5);
     });
 }

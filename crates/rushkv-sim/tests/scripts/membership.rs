@@ -5,7 +5,7 @@ use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::{DataLoss, FaultKind};
 use rushkv_types::StoreState;
 
-use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
+use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script, use_lease};
 
 /// Evicts a backup, and returns it once its readmission is proposed. The proposal arrives after `hold_ms`.
 fn hold_admission(script: &mut Script, hold_ms: u64) -> Endpoint {
@@ -163,7 +163,7 @@ fn primary_with_a_local_failure_blames_no_backup() {
 
 #[test]
 fn eviction_delays_reads_by_less_than_10_ms() {
-    run_script(|script| {
+    run_adjusted_script(use_lease, |script| {
         let [primary, _, backup] = script.get_members();
         script.set_load_enabled(true);
         script.inject_fault(&[backup], FaultKind::Freeze, 1_000);
@@ -209,7 +209,10 @@ fn members_that_cannot_reach_each_other_get_a_third_target() {
 #[test]
 fn role_swap_beside_a_stalled_backup_pauses_no_read() {
     run_adjusted_script(
-        |plan| plan.topology.server_count = 4,
+        |plan| {
+            use_lease(plan);
+            plan.topology.server_count = 4;
+        },
         |script| {
             let primary = script.get_primary();
             script.inject_fault(&[primary], FaultKind::Drain, 15_000);

@@ -7,7 +7,7 @@ use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::frame::{FrameKind, split_frame};
 
-use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
+use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script, use_lease};
 
 fn list_machines(script: &Script) -> Vec<Endpoint> {
     (0..script.simulation.world.machines.len()).collect()
@@ -15,7 +15,7 @@ fn list_machines(script: &Script) -> Vec<Endpoint> {
 
 #[test]
 fn lease_grows_with_round_trips_that_exceed_it() {
-    run_script(|script| {
+    run_adjusted_script(use_lease, |script| {
         let machines = list_machines(script);
         script.impair_link(&machines, &machines, LinkEffect::DelayMs(90), 9_000);
         script.run_load(4_000);
@@ -62,11 +62,11 @@ fn idle_servers_exchange_no_frame_until_the_next_request() {
         script.simulation.world.network.frame_filter = Some(Box::new(move |_, frame| {
             counter.set(counter.get() + u32::from(matches!(split_frame(frame), Ok((FrameKind::Peer, _)))));
         }));
-        script.assert_throughout(5_000, |script| !script.has_lease(primary));
+        script.assert_throughout(5_000, |script| !script.is_serving_primary(primary));
         assert_eq!(frame_count.get(), 0);
         let read = script.submit_command("GET {s}:a");
         assert!(script.wait_until(|script| script.is_finished(read)) <= 2);
-        assert!(script.has_lease(primary) && frame_count.get() >= 4);
+        assert!(script.is_serving_primary(primary) && frame_count.get() >= 4);
     });
 }
 

@@ -48,7 +48,7 @@ fn new_primary_commits_its_tail_under_the_original_epoch() {
     run_script(|script| {
         let [_, successor, other] = script.get_members();
         let entry = crash_primary_with_partial_write(script, successor, other);
-        script.wait_until(|script| script.has_lease(successor));
+        script.wait_until(|script| script.is_serving_primary(successor));
         assert!(script.get_replica(successor).commit_version > entry.version);
         assert!(contains_entry(script, successor, entry) && contains_entry(script, other, entry));
     });
@@ -59,7 +59,7 @@ fn backup_drops_what_the_new_primary_lacks_before_it_serves() {
     run_script(|script| {
         let [_, successor, other] = script.get_members();
         let entry = crash_primary_with_partial_write(script, other, successor);
-        script.wait_until(|script| script.has_lease(successor));
+        script.wait_until(|script| script.is_serving_primary(successor));
         assert!(!contains_entry(script, other, entry));
         assert_eq!(script.count_probe("replication_tail_truncated"), 1);
     });

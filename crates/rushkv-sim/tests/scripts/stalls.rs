@@ -26,8 +26,9 @@ fn single_stall_does_not_lengthen_the_next_failover() {
         script.wait_until(|script| script.list_members().len() == 3);
         let primary = script.get_primary();
         script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
-        let outage_ms = script
-            .wait_until(|script| script.get_primary() != primary && script.has_lease(script.get_primary()));
+        let outage_ms = script.wait_until(|script| {
+            script.get_primary() != primary && script.is_serving_primary(script.get_primary())
+        });
         assert!(outage_ms <= 60, "the failover took {outage_ms} ms");
     });
 }

@@ -77,9 +77,9 @@ struct TuningOptions {
     /// The upper bound of that timeout.
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     max_eviction_timeout: Option<u32>,
-    /// The length of a read lease. With 0, no read depends on a clock, and each batch of reads waits for the backups.
-    // Zero is off by default, because it adds a round trip to every read. Use it where a hypervisor can stop the monotonic
-    // clock. See `journal/leases.md`.
+    /// The length of a read lease. With 0, the default, no read depends on a clock, and each batch of reads waits for the
+    /// backups. A lease, such as 40, saves that round trip, but a read can be stale after a pause that stops the server's
+    /// clocks. Use it only on machines that no hypervisor pauses or migrates, and whose clock rates are within 10%.
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=MAX_LEASE.as_millis() as i64))]
     lease_period: Option<u32>,
     /// The rate below which snapshot copies do not slow down, in bytes per second.

@@ -3,13 +3,14 @@
 //! They address partitions rather than servers, so a failover or a role swap in the middle neither skips
 //! nor repeats a partition. None of them is a snapshot: each partition is visited at its own moment.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
 use rushkv_client::{Client, Request};
 use rushkv_commands::{Command, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, SYNTAX_ERROR, ScanOptions};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
-use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
+use rushkv_types::{PartitionId, Slot, Version, get_partition, get_slot_range};
 
 use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 
@@ -129,7 +130,8 @@ impl<'a> Keyspace<'a> {
         }
     }
 
-    /// Returns the next cursor, which is 0 at the end, and about `count` keys.
+    /// Returns the next cursor, which is 0 at the end, and about `count` keys. Each call takes a round trip between servers,
+    /// so after partitions with few keys it reads as many following ones in parallel.
     async fn scan_keys(
         &self,
         cursor: u64,
@@ -139,13 +141,25 @@ impl<'a> Keyspace<'a> {
         let (mut partition, mut position) =
             (cursor >> PARTITION_CURSOR_BITS, cursor % (1 << PARTITION_CURSOR_BITS));
         let mut keys = Vec::new();
-        for _ in 0..MAX_CALLS_PER_SCAN {
+        let (first_partition, mut calls) = (partition, VecDeque::new());
+        for call_count in 0..MAX_CALLS_PER_SCAN {
             if keys.len() >= count || partition >= u64::from(self.partition_count) {
                 break;
             }
-            let position_text = position.to_string();
-            let arguments = [&[b"SCAN", position_text.as_bytes()], options].concat();
-            let reply = self.call_partition(PartitionId(partition as u32), &arguments).await?;
+            let start_call = |partition: u64, position: u64| {
+                let position_text = position.to_string();
+                let arguments = [&[b"SCAN", position_text.as_bytes()], options].concat();
+                self.call_partition(PartitionId(partition as u32), &arguments)
+            };
+            // `calls` holds the first pages of the partitions that follow the last one that was begun.
+            let call =
+                calls.pop_front_if(|_| position == 0).unwrap_or_else(|| start_call(partition, position));
+            let prefetch_count =
+                (partition - first_partition).min((MAX_CALLS_PER_SCAN - call_count - 1) as u64);
+            let prefetched_partitions = partition + 1 + calls.len() as u64
+                ..(partition + 1 + prefetch_count).min(self.partition_count.into());
+            calls.extend(prefetched_partitions.map(|partition| start_call(partition, 0)));
+            let reply = call.await?;
             position = parse_scan_reply(&reply, &mut keys).ok_or(UNEXPECTED_REPLY)?;
             partition += u64::from(position == 0);
         }
@@ -157,17 +171,14 @@ impl<'a> Keyspace<'a> {
         let (mut search, mut cursor) =
             RandomKeySearch::start(u64::from_le_bytes(rushkv_runtime::generate_random_bytes()));
         loop {
-            let (partition, position) =
-                (get_partition((cursor >> 32) as Slot, self.partition_count), cursor.to_string());
-            let reply = self
-                .call_partition(partition, &[b"SCAN", position.as_bytes(), b"COUNT", RANDOM_KEY_PAGE_SIZE])
-                .await?;
-            let mut keys = Vec::new();
-            let next_cursor = match parse_scan_reply(&reply, &mut keys).ok_or(UNEXPECTED_REPLY)? {
-                0 => {
-                    u64::from(get_slot_range(partition, self.partition_count).end % SLOT_COUNT as Slot) << 32
-                }
-                next_cursor => next_cursor,
+            let partition = get_partition((cursor >> 32) as Slot, self.partition_count);
+            let scan_cursor = u64::from(partition.0) << PARTITION_CURSOR_BITS | cursor;
+            let (scan_cursor, keys) =
+                self.scan_keys(scan_cursor, 1, &[b"COUNT", RANDOM_KEY_PAGE_SIZE]).await?;
+            let next_partition = PartitionId((scan_cursor >> PARTITION_CURSOR_BITS) as u32);
+            let next_cursor = match scan_cursor % (1 << PARTITION_CURSOR_BITS) {
+                0 => u64::from(get_slot_range(next_partition, self.partition_count).start) << 32,
+                position => position,
             };
             match search.add_page(&keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), next_cursor) {
                 ControlFlow::Continue(next_cursor) => cursor = next_cursor,

@@ -7,6 +7,7 @@ mod flush;
 mod mock_server;
 mod pipelines;
 mod resources;
+mod scans;
 mod support;
 
 use std::collections::BTreeSet;

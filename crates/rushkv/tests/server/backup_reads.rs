@@ -72,7 +72,7 @@ fn backup_answers_with_the_latest_write_also_while_its_primary_is_frozen() {
 
 #[test]
 fn primary_answers_reads_while_both_backups_are_frozen() {
-    let cluster = start_single_partition_cluster(&["--server-option=lease-period=0"]);
+    let cluster = start_single_partition_cluster(&[]);
     let primary = find_primary(&cluster);
     let mut client = PlainClient::connect(&primary);
     client.assert_replies(&[("SET key value", "OK")]);

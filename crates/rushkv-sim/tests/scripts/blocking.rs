@@ -1,0 +1,158 @@
+//! The order of blocked clients, and their effect on other requests.
+
+use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::plan::FaultKind;
+use rushkv_types::driver::ConnectionId;
+
+use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
+
+/// Sends `command` to the primary on a new connection, and waits until it has arrived.
+fn block_session(script: &mut Script, command: &str) -> ConnectionId {
+    let primary = script.get_primary();
+    let count_commands = |script: &Script| {
+        script.simulation.cluster.get_server(primary).unwrap().get_statistics().counters.commands
+    };
+    let (session, command_count) = (script.open_session(primary), count_commands(script));
+    script.send_lines(session, command);
+    script.wait_until(|script| count_commands(script) > command_count);
+    session
+}
+
+/// Gives the links between the members a round trip of 60 ms.
+fn delay_members(script: &mut Script, duration_ms: u64) {
+    let members = script.get_members();
+    script.impair_link(&members, &members, LinkEffect::DelayMs(30), duration_ms);
+    script.run_load(3_000);
+}
+
+#[track_caller]
+fn assert_popped(script: &mut Script, session: ConnectionId, element: &str) {
+    let reply = script.read_session_text(session);
+    assert!(reply.ends_with(&format!(",\"{element}\"]")), "got {reply}; expected the element {element}");
+}
+
+#[test]
+fn pushes_within_one_round_trip_serve_clients_in_order() {
+    for has_delay in [false, true] {
+        run_script(|script| {
+            if has_delay {
+                delay_members(script, 6_000);
+            }
+            let sessions = [(); 20].map(|()| block_session(script, "BLPOP {q} 0"));
+            let producer = script.open_session(script.get_primary());
+            // The pushes overlap the first rechecks.
+            script.run_for(960);
+            for index in 0..sessions.len() {
+                script.send_lines(producer, &format!("RPUSH {{q}} {index}"));
+                script.run_for(if has_delay { 5 } else { index as u64 % 2 });
+            }
+            for (index, session) in sessions.into_iter().enumerate() {
+                assert_popped(script, session, &index.to_string());
+            }
+        });
+    }
+}
+
+#[test]
+fn blocked_client_precedes_the_writes_behind_the_push() {
+    // With the small cache, the move has to load its destination.
+    for cache_bytes in [4 << 20, 1] {
+        run_adjusted_script(
+            |plan| plan.tuning.cache_bytes = cache_bytes,
+            |script| {
+                let session = block_session(script, "BLMOVE {q} {q}:active LEFT LEFT 0");
+                let producer = block_session(script, "RPUSH {q} a\nLPOP {q}\nRPUSH {q} b\nBLPOP {q} 1");
+                assert_eq!(script.read_session_text(session), "a");
+                assert_eq!([(); 3].map(|()| script.read_session_text(producer)), ["1", "null", "1"]);
+                assert_popped(script, producer, "b");
+            },
+        );
+    }
+}
+
+#[test]
+fn waiter_that_takes_nothing_wakes_the_next_one() {
+    for (command, expected) in [("RKV.AWAIT {q} 0", "{q}"), ("BZPOPMIN {q} 0", "WRONGTYPE")] {
+        run_script(|script| {
+            let (first, second) = (block_session(script, command), block_session(script, "BLPOP {q} 0"));
+            script.run_for(10);
+            let producer = block_session(script, "RPUSH {q} a\nLPOP {q}");
+            assert_eq!([(); 2].map(|()| script.read_session_text(producer)), ["1", "null"]);
+            assert_eq!(script.read_session_text(first), expected);
+            assert_popped(script, second, "a");
+        });
+    }
+}
+
+#[test]
+fn write_to_several_keys_serves_the_oldest_clients_first() {
+    run_script(|script| {
+        let sessions =
+            ["BLPOP {q}b 0", "BLPOP {q}b 0", "BLPOP {q}b {q}a 0"].map(|line| block_session(script, line));
+        block_session(script, "MULTI\nRPUSH {q}a 2\nRPUSH {q}b 0 1\nEXEC");
+        for (index, session) in sessions.into_iter().enumerate() {
+            assert_popped(script, session, &index.to_string());
+        }
+    });
+}
+
+#[test]
+fn idle_blocked_clients_delay_no_long_request() {
+    run_adjusted_script(
+        |plan| plan.tuning.page_elements = 2,
+        |script| {
+            delay_members(script, 8_000);
+            let sessions = [(); 40].map(|()| {
+                script.run_for(25);
+                block_session(script, "BLPOP {q} 0")
+            });
+            script.run_for(1_000);
+            let writer = block_session(script, &format!("SET {{q}}:large {}", "x".repeat(40_000)));
+            assert_eq!(script.read_session_text(writer), "OK");
+            sessions.into_iter().for_each(|session| script.simulation.world.close_client_end(session));
+        },
+    );
+}
+
+#[test]
+fn blocked_client_of_an_isolated_primary_is_released_within_5_s() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = block_session(script, "BLPOP {q} 0");
+        script.run_for(7_100);
+        script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 7_000);
+        assert!(script.wait_for_probe("server_hold_timeout") <= 5_100);
+        assert_eq!(script.read_session_text(session), "TRYAGAIN");
+    });
+}
+
+#[test]
+fn await_is_answered_only_by_a_serving_primary() {
+    run_adjusted_script(use_long_lease, |script| {
+        let [primary, successor, backup] = script.get_members();
+        let read_only_session = script.open_session(backup);
+        assert_eq!(script.execute_in_session(read_only_session, "READONLY"), "OK");
+        assert_eq!(script.execute_in_session(read_only_session, "RKV.AWAIT {q} 1"), "MOVED");
+
+        script.execute_command("SET {s}:a 1");
+        script.inject_fault(&[primary], FaultKind::Freeze, 2_000);
+        script.wait_until(|script| script.get_primary() == successor);
+        let session = block_session(script, "RKV.AWAIT {q} 1");
+        assert!(!script.get_replica(successor).is_reconciled);
+        script.run_for(500);
+        block_session(script, "RPUSH {q} a");
+        assert_eq!(script.read_session_text(session), "{q}");
+    });
+}
+
+#[test]
+fn index_of_blocked_keys_counts_as_client_memory() {
+    run_script(|script| {
+        let keys: String = (0..2_000).map(|index| format!(" {{q}}{index}")).collect();
+        let session = block_session(script, &format!("BLPOP{keys} 0"));
+        script.run_for(10);
+        let statistics = script.simulation.cluster.get_server(script.get_primary()).unwrap().get_statistics();
+        assert!(statistics.client_buffer_bytes > 2_000 * 300, "{} bytes", statistics.client_buffer_bytes);
+        script.simulation.world.close_client_end(session);
+    });
+}
