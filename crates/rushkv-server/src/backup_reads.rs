@@ -11,7 +11,7 @@ use rushkv_types::{Duration, PartitionId};
 
 use crate::Server;
 use crate::execution::Submission;
-use crate::request::{Destination, Operation, Origin, Request};
+use crate::request::{Destination, Operation, Origin, Request, WatchRole};
 use crate::waiting::Wait;
 
 /// The time after which a backup declines a native read that it has not been able to answer.
@@ -61,7 +61,10 @@ impl Server {
         sees_pending: bool,
     ) -> ControlFlow<Option<Wait>> {
         // A new primary answers the reads of any client while its fence lasts.
-        if header.origin.read_mode == ReadMode::Primary && !self.is_map_primary(header.partition) {
+        if header.origin.read_mode == ReadMode::Primary
+            && header.origin.watch_role != WatchRole::Command
+            && !self.is_map_primary(header.partition)
+        {
             return Continue(());
         }
         let has_condition = sees_pending || header.envelope.is_some() || !request.watches.is_empty();

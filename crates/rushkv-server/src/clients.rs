@@ -432,3 +432,27 @@ impl Clients {
         self.close_connection(host, id);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rushkv_replication::ReplicationSettings;
+
+    use super::*;
+
+    #[test]
+    fn authentication_timeout_starts_when_the_identity_is_lost() {
+        let mut clients =
+            Clients::new(&ServerSettings::new(ReplicationSettings::new(Default::default(), Vec::new())), 1);
+        clients.add_connection(7, "client", Identity::Unauthenticated, 0, Instant(1));
+        for (identity, time, expected_start) in [
+            (Identity::Unauthenticated, 2, Some(1)),
+            (Identity::User(0), 3, None),
+            (Identity::Unauthenticated, 4, Some(4)),
+        ] {
+            clients.set_identity(7, identity, Instant(time));
+            assert_eq!(clients.get_oldest_unauthenticated(), expected_start.map(|start| (Instant(start), 7)));
+        }
+        clients.remove_connection(7);
+        assert_eq!(clients.get_oldest_unauthenticated(), None);
+    }
+}

@@ -135,7 +135,8 @@ impl Server {
     ) {
         let ((start_deadline, late_at), read_mode) =
             (self.compute_late_times(&submission), self.choose_read_mode(&submission, partition));
-        let origin = Origin { late_at, read_mode, ..submission.origin };
+        let watch_role = self.choose_watch_role(&submission, partition);
+        let origin = Origin { late_at, read_mode, watch_role, ..submission.origin };
         let Submission { operation, protocol, envelope, watches, frames, commands, .. } = submission;
         let header = RequestHeader {
             origin,

@@ -5,7 +5,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, Slot, Version};
 
 use crate::Server;
-use crate::request::{Destination, Origin, Request, RequestHeader};
+use crate::request::{Destination, Origin, Request, RequestHeader, WatchRole};
 use crate::topology::split_address;
 
 impl Server {
@@ -83,6 +83,9 @@ impl Server {
             return;
         }
         self.counters.refusals += 1;
+        if self.refuse_watched_request(host, origin, partition, reason) {
+            return;
+        }
         let code = self.choose_error_code(host, origin, "TRYAGAIN");
         self.send_error(
             host,
@@ -122,8 +125,11 @@ impl Server {
         let own_address = &self.settings.replication.info.client_address;
         let route = native::Route::from_map(self.replicator.get_map(), partition);
         // Addresses are compared, because the map may name an earlier store of this address as the primary.
-        let Some(route) = route.filter(|route| route.address != own_address && !self.is_late(host, origin))
-        else {
+        let Some(route) = route.filter(|route| {
+            route.address != own_address
+                && origin.watch_role == WatchRole::None
+                && !self.is_late(host, origin)
+        }) else {
             return self.refuse_request(host, origin, partition, "changed its primary");
         };
         self.counters.redirects += 1;

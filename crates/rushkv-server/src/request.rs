@@ -29,6 +29,18 @@ pub(crate) enum Destination {
     Peer(u64),
 }
 
+/// How a request depends on the watches of its RESP connection. A client library that repeats it on another server
+/// would continue the transaction there without them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WatchRole {
+    None,
+    /// A command for the watched partition, between WATCH and EXEC. A backup may answer it. Otherwise it is refused
+    /// with an error that no library retries.
+    Command,
+    /// An EXEC with watches, which replies with null instead of an error that libraries retry.
+    Exec(Protocol),
+}
+
 /// The receiver of a reply.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Origin {
@@ -40,6 +52,7 @@ pub(crate) struct Origin {
     pub late_at: Instant,
     /// Whether the client accepts the answer of a backup, and the request was sent to one.
     pub read_mode: ReadMode,
+    pub watch_role: WatchRole,
 }
 
 impl Origin {
@@ -51,6 +64,7 @@ impl Origin {
             timing: None,
             late_at: Instant::NEVER,
             read_mode: ReadMode::Primary,
+            watch_role: WatchRole::None,
         }
     }
 

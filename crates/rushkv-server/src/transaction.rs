@@ -6,14 +6,14 @@
 use rushkv_commands::Command;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
-use rushkv_resp::{Reply, encode_request};
+use rushkv_resp::{Reply, ReplyWriter, encode_request};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Version, compute_slot, get_partition};
+use rushkv_types::{PartitionId, Version, compute_slot, get_partition};
 
 use crate::Server;
 use crate::execution::Submission;
 use crate::local::{CommandResult, Invocation};
-use crate::request::{Operation, Origin, visit_commands};
+use crate::request::{Destination, Operation, Origin, WatchRole, visit_commands};
 use crate::tasks::TaskKind;
 
 /// The watches and the queued commands of one connection.
@@ -23,6 +23,8 @@ pub(crate) struct Transaction {
     watches: Vec<u8>,
     /// The partition's committed version at the first WATCH.
     partition_version: Option<Version>,
+    /// The partition of the first WATCH, until a command for it has been refused.
+    guarded_partition: Option<PartitionId>,
     /// The queued commands, present after MULTI.
     frames: Option<Vec<u8>>,
     /// Whether a command was refused after MULTI.
@@ -73,6 +75,58 @@ impl Server {
         self.send_reply(host, Origin::new_ordered(id), Version::NONE, b"+QUEUED\r\n");
         self.now = host.read_clock();
         Ok(())
+    }
+
+    /// Returns the value of [`Origin::watch_role`] for a new request in `partition`.
+    #[inline]
+    pub(crate) fn choose_watch_role(&self, submission: &Submission<'_>, partition: PartitionId) -> WatchRole {
+        let Submission { origin, operation, .. } = *submission;
+        if matches!(origin.destination, Destination::Tag(_))
+            || !matches!(operation, Operation::Command | Operation::Transaction(_))
+        {
+            return WatchRole::None;
+        }
+        let connection = self.clients.get_connection(origin.connection);
+        match connection.and_then(|connection| connection.transaction.as_ref()) {
+            _ if !submission.watches.is_empty() => WatchRole::Exec(submission.protocol),
+            Some(transaction)
+                if !transaction.watches.is_empty() && transaction.guarded_partition == Some(partition) =>
+            {
+                WatchRole::Command
+            }
+            _ => WatchRole::None,
+        }
+    }
+
+    /// Refuses a request that has had no effect, if it has a [`WatchRole`]. Returns whether it has. `reason` completes
+    /// "partition 7 ...".
+    pub(crate) fn refuse_watched_request(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        reason: &str,
+    ) -> bool {
+        match origin.watch_role {
+            WatchRole::Exec(protocol) if !self.is_late(host, origin) => {
+                let mut reply = Vec::new();
+                ReplyWriter::new(&mut reply, protocol).write_null_array();
+                self.send_reply(host, origin, Version::NONE, &reply);
+            }
+            WatchRole::Command => {
+                // The next command gets the redirect, so a connection whose watches never end still follows the primary.
+                let connection = self.clients.modify_connection(origin.connection);
+                if let Some(transaction) = connection.and_then(|connection| connection.transaction.as_mut()) {
+                    transaction.guarded_partition = None;
+                }
+                let message = format!(
+                    "TIMEDOUT partition {partition} {reason}; the request was not applied. Repeat the transaction from WATCH"
+                );
+                self.send_error(host, origin, message);
+            }
+            _ => return false,
+        }
+        true
     }
 
     /// Makes the next EXEC of the connection `id` fail, and frees the queued commands.
@@ -139,6 +193,7 @@ pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> Comma
     check_limit("watch list", transaction.watches.len() + frames.len(), MAX_REQUEST_BYTES)?;
     if transaction.watches.is_empty() {
         transaction.partition_version = Some(commit_version);
+        transaction.guarded_partition = Some(partition);
     }
     visit_commands(&frames, |commands| {
         let origin = server

@@ -109,6 +109,11 @@ impl Context {
         self.health.has_watched_peer = true;
     }
 
+    /// Calls [`Self::watch_peer`] for every peer that shares a partition with this server.
+    pub fn watch_linked_peers(&mut self) {
+        self.peers.get_linked_indices().to_vec().into_iter().for_each(|peer| self.watch_peer(peer));
+    }
+
     /// Returns how long a read waits for `peer` before the manager is asked too.
     pub fn get_answer_timeout(&self, peer: PeerIndex) -> Duration {
         MIN_ANSWER_TIMEOUT + self.peers[peer].monitor.window.get_floor() * 3

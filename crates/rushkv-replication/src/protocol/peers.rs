@@ -150,6 +150,10 @@ impl Peers {
         Some(self.current_links[position].1)
     }
 
+    pub fn get_linked_indices(&self) -> &[PeerIndex] {
+        &self.linked
+    }
+
     pub fn iter_linked(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.linked.iter().map(|&index| &self.peers[index])
     }

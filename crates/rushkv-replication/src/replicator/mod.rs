@@ -144,6 +144,8 @@ impl Replicator {
             if now - std::mem::replace(&mut previous, now) < MAX_READING_GAP {
                 if self.has_clock_stepped(wall_time, now) {
                     self.context.clock.wall.record_step(self.context.clock.now);
+                    // Only the clocks of the peers can confirm the step, and an idle pair exchanges no frames.
+                    self.context.watch_linked_peers();
                     self.drop_leases();
                 }
                 return self.context.clock.wall.set_local_time(wall_time, now);

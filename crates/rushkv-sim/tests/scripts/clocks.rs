@@ -1,5 +1,6 @@
 //! Expiry while clocks are wrong or commits are late.
 
+use rushkv_check::history::Reply;
 use rushkv_sim::plan::FaultKind;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_script};
@@ -157,5 +158,25 @@ fn key_scan_of_a_new_primary_with_a_slow_clock_revives_no_key() {
         script.inject_fault(&members[2..], CRASH, 8_000);
         script.run_for(50);
         assert_eq!(script.execute_command(KEY_SCAN), r#"["0",["{s}:kept"]]"#);
+    });
+}
+
+#[test]
+fn time_of_an_idle_server_follows_a_stop_of_the_monotonic_clocks() {
+    run_script(|script| {
+        let members = script.get_members();
+        let session = script.open_session(members[0]);
+        script.run_for(3_000);
+        script.inject_fault(&[MANAGERS, members].concat(), FaultKind::Suspend, 5_000);
+        script.run_for(8_000);
+        script.send_lines(session, "TIME");
+        let Reply::Array(time) = script.read_session_reply(session) else { panic!("TIME returned no array") };
+        let Reply::Text(seconds) = &time[0] else { panic!("TIME returned {time:?}") };
+        let world = &script.simulation.world;
+        let expected_seconds = world.clocks[members[0]].read_wall(world.now) / 1_000;
+        assert!(
+            seconds.parse::<u64>().unwrap().abs_diff(expected_seconds) <= 1,
+            "TIME is {seconds}; expected {expected_seconds}"
+        );
     });
 }

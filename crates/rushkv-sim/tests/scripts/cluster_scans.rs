@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rushkv_check::history::Reply;
-use rushkv_sim::driver::{Endpoint, LinkEffect};
+use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
 use rushkv_sim::plan::{DataLoss, FaultKind};
 use rushkv_types::driver::ConnectionId;
 
@@ -124,4 +124,17 @@ fn count_and_flush_fail_if_the_client_may_miss_a_partition() {
         script.run_for(2_000);
         assert_eq!(script.execute_in_session(session, "DBSIZE"), "0");
     });
+}
+
+#[test]
+fn one_confirmation_covers_all_partitions_of_a_scan() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.partition_count = 64);
+    let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+    script.impair_link(&servers, &servers, LinkEffect::DelayMs(5), 3_000);
+    script.run_load(1_000);
+    let session = script.open_session(servers[0]);
+    let start_time = script.simulation.world.now;
+    assert_eq!(script.execute_in_session(session, "KEYS absent:*"), "[]");
+    let round_trip_count = (script.simulation.world.now - start_time) / (10 * MILLISECOND);
+    assert!(round_trip_count <= 3, "KEYS took {round_trip_count} round trips");
 }

@@ -29,3 +29,4 @@ mod restart;
 mod rollback;
 mod sessions;
 mod stalls;
+mod watches;

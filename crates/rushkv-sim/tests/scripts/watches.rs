@@ -1,0 +1,62 @@
+//! Watched transactions of stock clients while the primary changes. A redirect would make a library drop the watches.
+
+use rushkv_sim::plan::FaultKind;
+use rushkv_types::driver::ConnectionId;
+
+use crate::harness::{MANAGERS, Script, run_script};
+
+/// Watches `{w}` on the primary, and then replaces that server, which returns as a backup.
+fn watch_key_and_replace_primary(script: &mut Script) -> ConnectionId {
+    let primary = script.get_primary();
+    let session = script.open_session(primary);
+    for command in ["SET {w} old", "WATCH {w}"] {
+        assert_eq!(script.execute_in_session(session, command), "OK");
+    }
+    script.inject_fault(&[primary], FaultKind::Freeze, 300);
+    script.execute_command("SET {s}:a 1");
+    let writer = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(writer, "SET {w} new"), "OK");
+    script.wait_until(|script| script.is_verified_member(primary));
+    script.run_for(500);
+    session
+}
+
+fn execute_transaction(script: &mut Script, session: ConnectionId) -> String {
+    script.send_lines(session, "MULTI\nSET {w} lost\nEXEC");
+    let [_, _, reply] = [(); 3].map(|()| script.read_session_text(session));
+    reply
+}
+
+#[test]
+fn former_primary_answers_the_reads_after_watch_and_aborts_the_transaction() {
+    run_script(|script| {
+        let session = watch_key_and_replace_primary(script);
+        assert_eq!(script.execute_in_session(session, "GET {w}"), "new");
+        assert_eq!(execute_transaction(script, session), "null");
+        assert_eq!(script.execute_in_session(session, "WATCH {w}"), "MOVED");
+        assert_eq!(script.execute_in_session(session, "GET {w}"), "MOVED");
+        assert_eq!(execute_transaction(script, session), "MOVED");
+    });
+}
+
+#[test]
+fn command_after_watch_that_needs_the_primary_fails_before_it_is_redirected() {
+    run_script(|script| {
+        let session = watch_key_and_replace_primary(script);
+        for expected in ["TIMEDOUT", "MOVED"] {
+            assert_eq!(script.execute_in_session(session, "INCR {w}:counter"), expected);
+        }
+        assert_eq!(execute_transaction(script, session), "null");
+    });
+}
+
+#[test]
+fn read_after_watch_that_is_held_gets_no_retryable_error() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "WATCH {w}"), "OK");
+        script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 6_000);
+        assert_eq!(script.execute_in_session(session, "GET {w}"), "TIMEDOUT");
+    });
+}
