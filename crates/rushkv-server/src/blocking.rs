@@ -104,10 +104,13 @@ impl BlockedRequests {
         self.requests.len()
     }
 
-    /// Returns whether the writes of `slot` must wait for a request with precedence.
+    /// Returns whether the write of `header` must wait for a request with precedence. A long write does not, because it
+    /// may already occupy the partition.
     #[inline]
-    pub(crate) fn has_running_request(&self, slot: Slot) -> bool {
-        self.slots.get(&slot).is_some_and(|slot| slot.has_running_request)
+    pub(crate) fn has_preceding_request(&self, header: &RequestHeader) -> bool {
+        self.slots.get(&header.slot).is_some_and(|slot| slot.has_running_request)
+            && !header.has_precedence
+            && !header.has_passed_long_queue
     }
 
     /// Removes a request. If it is ready, its successors become ready instead.

@@ -225,12 +225,7 @@ impl Server {
                 return None;
             }
         }
-        // A long request may already occupy the partition, and the request with precedence would wait for it.
-        if is_write
-            && !header.has_precedence
-            && !header.has_passed_long_queue
-            && self.waiting.blocked.has_running_request(header.slot)
-        {
+        if is_write && self.waiting.blocked.has_preceding_request(header) {
             return Some(Wait::Precedence(header.slot));
         }
         // Under backpressure, a write with many bytes uses the write capacity for which others wait.
