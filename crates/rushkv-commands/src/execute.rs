@@ -2,6 +2,7 @@
 
 mod batch;
 mod clear;
+mod full_disk;
 
 use rushkv_resp::limits::LimitError;
 use rushkv_resp::native::{Batch, Envelope};
@@ -13,7 +14,7 @@ pub use self::clear::{ClearAdmission, admit_clear};
 use crate::collection::encode_member_element;
 use crate::command::Command;
 use crate::containment::contain_panic;
-use crate::context::{Context, Environment, check_output_size};
+use crate::context::{Context, Environment};
 use crate::error::{CommandError, Failure, PANIC_ERROR, Result};
 use crate::handlers::blocking::BlockingMode;
 use crate::mutation::MutationBuffer;
@@ -32,11 +33,29 @@ const WORK_UNITS_PER_ARGUMENT: u64 = 2;
 pub struct Watch<'a> {
     /// The watched key.
     pub key: &'a [u8],
-    /// The reply of `RKV.VERSION` at the time of the watch.
+    /// The reply of `RKV.VERSION` at the time of the watch. With the option `WATCH`, that of an absent key is not 0,
+    /// but has the highest bit set. The other bits are then a version at which the key was absent.
     pub key_version: Version,
     /// A committed version of the partition that is not later than that reply. If the key was absent, the
-    /// watch fails when it has been deleted after this version. `Version::MAX` disables that check.
+    /// watch fails when it has been deleted after both versions. `Version::MAX` disables that check.
     pub partition_version: Version,
+}
+
+impl Watch<'_> {
+    const ABSENCE_FLAG: u64 = 1 << 63;
+
+    /// Returns the `key_version` of a key that was absent at `version`.
+    pub(crate) fn encode_absence(version: Version) -> Version {
+        Version(Self::ABSENCE_FLAG | version.0)
+    }
+
+    /// Returns the last version at which the key is known to have been absent, or `None` if it was present.
+    fn get_absence_version(&self) -> Option<Version> {
+        // No partition reaches the highest version, which callers use for a watch that must fail.
+        let is_absent = self.key_version == Version::NONE
+            || (Self::ABSENCE_FLAG..Version::MAX.0).contains(&self.key_version.0);
+        is_absent.then(|| self.partition_version.max(Version(self.key_version.0 & !Self::ABSENCE_FLAG)))
+    }
 }
 
 /// What a request runs.
@@ -75,6 +94,9 @@ pub struct RequestOptions<'a> {
     pub scripts: Option<ScriptAccess<'a>>,
     /// The buffer that holds all arguments, if a job can share it instead of copying them.
     pub buffer: Option<&'a SharedBuffer>,
+    /// The error for a command or transaction that [may add data](Command::may_add_data), while a disk is full. A
+    /// retry whose reply is stored still gets that reply.
+    pub full_disk_error: Option<&'a str>,
 }
 
 /// A request whose keys are all in one slot.
@@ -128,7 +150,7 @@ pub fn execute_request(
     let mut execution = Execution::new(view, *environment, &request.options, reply, mutations);
     execution.client_id = request.envelope.map(|envelope| envelope.client_id);
     let result = match request.envelope {
-        None => execution.run_body(request.body).map(|()| None),
+        None => execution.run_plain_body(request.body).map(|()| None),
         Some(envelope) => execution.run_enveloped_body(request.body, envelope),
     };
     let Ok(repeated_version) = result else {
@@ -210,6 +232,11 @@ impl<'a> Execution<'a> {
         self.run_command(command)
     }
 
+    #[inline]
+    fn run_plain_body(&mut self, body: RequestBody<'_>) -> std::result::Result<(), Miss> {
+        if self.refuse_new_data(body)? { Ok(()) } else { self.run_body(body) }
+    }
+
     /// Returns the version of the original write if the request is a repetition.
     fn run_enveloped_body(
         &mut self,
@@ -220,7 +247,7 @@ impl<'a> Execution<'a> {
         let Ok(admission) = session_slot.check_admission(self.overlay.get_base(), self.environment.now)
         else {
             // A dry run adds the misses of the commands to the same round of loads.
-            return self.run_body(body).and(Err(Miss));
+            return self.run_plain_body(body).and(Err(Miss));
         };
         match admission {
             Admission::Repeat { version, reply } => {
@@ -229,6 +256,10 @@ impl<'a> Execution<'a> {
             }
             Admission::Refuse(error) => self.reply.write_error(error),
             Admission::Execute { retain_until } => {
+                // A record of the refusal would itself add data.
+                if self.refuse_new_data(body)? {
+                    return Ok(None);
+                }
                 self.run_body(body)?;
                 let version = self.environment.next_version;
                 let reply = &self.reply.buffer[self.reply_offset..];
@@ -236,12 +267,8 @@ impl<'a> Execution<'a> {
                     // The command blocks, so a later attempt records the reply.
                     return Ok(None);
                 }
+                // The limit of the reply bounds the record, so it does not count as written data.
                 session_slot.put_record(self.mutations, version, retain_until, reply);
-                if let Err(Failure::Oversized(error)) = check_output_size(reply, self.mutations) {
-                    self.refuse_request(error);
-                    let reply = &self.reply.buffer[self.reply_offset..];
-                    session_slot.put_record(self.mutations, version, retain_until, reply);
-                }
             }
         }
         Ok(None)
@@ -312,7 +339,7 @@ impl<'a> Execution<'a> {
             }
             None => view.get_deletion_version(key),
         };
-        Ok(watch.key_version == Version::NONE && last_version <= watch.partition_version)
+        Ok(watch.get_absence_version().is_some_and(|version| last_version <= version))
     }
 
     #[inline]

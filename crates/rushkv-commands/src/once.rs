@@ -9,10 +9,11 @@
 //! | `RKV.ONCE` | `r`, key, request id | 0, command digest, RESP2 reply, RESP3 reply (empty if equal) |
 //!
 //! An `RKV.ONCE` record of version 0.1 lacks the first two fields. It starts with the length of the RESP2 reply,
-//! which is never 0.
+//! which is never 0. A command digest has 8 bytes, or 28 if it starts with [`SCRIPT_MARKER`]. Earlier releases stored the
+//! short one for scripts too.
 
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
-use rushkv_resp::native::{Envelope, Predecessor};
+use rushkv_resp::native::{Envelope, MAX_ENVELOPE_LIFETIME_MS, Predecessor};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Version, WallTime};
 use smallvec::SmallVec;
@@ -22,7 +23,7 @@ use crate::command::{Command, resolve_command};
 use crate::context::Context;
 use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, quote_argument};
 use crate::mutation::{Change, MutationBuffer, read_bytes, write_bytes};
-use crate::scripting::{NO_SCRIPT_ERROR, convert_result_to_resp2};
+use crate::scripting::{NO_SCRIPT_ERROR, convert_result_to_resp2, get_script_digest};
 use crate::view::{Header, Key, Miss, ObjectType, View};
 
 /// How long `RKV.ONCE` remembers a request id, in milliseconds.
@@ -30,6 +31,8 @@ pub const ONCE_RETENTION_MS: u64 = 10 * 60 * 1000;
 
 /// The first byte of an `RKV.ONCE` record that has a command digest.
 const DIGEST_MARKER: u8 = 0;
+/// The start of the digest of a script, which also versions it. A SHA-1 follows.
+const SCRIPT_MARKER: [u8; 8] = *b"script\0\x01";
 
 /// What to do with an enveloped write.
 pub(crate) enum Admission<'a> {
@@ -103,6 +106,13 @@ impl SessionSlot {
                 format!("EXPIRED deadline {expires_at} has passed at time {now}").into(),
             ));
         }
+        // No command deletes a record. The client answers this code with a deadline that counts from `now`.
+        if expires_at - now > MAX_ENVELOPE_LIFETIME_MS {
+            let message = format!(
+                "EXPIRED deadline {expires_at} is more than {MAX_ENVELOPE_LIFETIME_MS} ms ahead at time {now}"
+            );
+            return Ok(Admission::Refuse(message.into()));
+        }
         Ok(Admission::Execute { retain_until })
     }
 
@@ -129,21 +139,21 @@ impl SessionSlot {
 /// A retry may arrive on a connection with the other protocol version, so the record has the reply in both.
 pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     check_limit("request id", arguments[2].len(), MAX_KEY_BYTES)?;
-    let mut name = vec![b'r'];
-    write_bytes(&mut name, arguments[1]);
-    name.extend_from_slice(arguments[2]);
+    let name = build_once_name(arguments);
     let key = Key::from_hidden(&name);
-    let now = context.environment.now;
     let command = resolve_command(&arguments[3..])?;
-    let digest = compute_digest(command).to_le_bytes();
-    if let Some(record) = context.view.get_header(key)?.filter(|record| !record.is_expired(now)) {
-        let replies = match record.value {
-            [DIGEST_MARKER, rest @ ..] => rest.strip_prefix(&digest).ok_or_else(|| {
-                let request_id = quote_argument(arguments[2]);
-                CommandError::from(format!("ERR request id '{request_id}' was used for a different command"))
-            })?,
-            replies => replies,
+    let key_prefixes = context.options.scripts.map_or(&[][..], |access| access.key_prefixes);
+    let digest = compute_digest(command, key_prefixes);
+    if let Some(record) = find_once_record(context.view, key, context.environment.now)? {
+        let replies = match record {
+            [DIGEST_MARKER, rest @ ..] if rest.starts_with(&SCRIPT_MARKER) => rest.strip_prefix(&*digest),
+            [DIGEST_MARKER, rest @ ..] => rest.strip_prefix(&hash_arguments(command)),
+            replies => Some(replies),
         };
+        let replies = replies.ok_or_else(|| {
+            let request_id = quote_argument(arguments[2]);
+            CommandError::from(format!("ERR request id '{request_id}' was used for a different command"))
+        })?;
         return write_stored_reply(context, replies);
     }
 
@@ -159,10 +169,64 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
     write_stored_reply(context, &value[replies_offset..])
 }
 
-/// Hashes the arguments of `command`, and its name without regard to case. Records store the result.
-fn compute_digest(command: Command<'_>) -> u64 {
+/// Returns the name of the hidden key for the `arguments` of `RKV.ONCE`.
+fn build_once_name(arguments: &[&[u8]]) -> Vec<u8> {
+    let mut name = vec![b'r'];
+    write_bytes(&mut name, arguments[1]);
+    name.extend_from_slice(arguments[2]);
+    name
+}
+
+fn find_once_record<'a>(
+    view: &'a dyn View,
+    key: Key<'_>,
+    now: WallTime,
+) -> std::result::Result<Option<&'a [u8]>, Miss> {
+    Ok(view.get_header(key)?.filter(|record| !record.is_expired(now)).map(|record| record.value))
+}
+
+impl Command<'_> {
+    /// Returns whether the command is `RKV.ONCE`, so that it may be the retry of one that has been applied.
+    pub fn is_once(&self) -> bool {
+        self.spec.name == "rkv.once"
+    }
+
+    /// Returns whether a record answers the command, so that it does not run.
+    pub(crate) fn has_once_record(&self, view: &dyn View, now: WallTime) -> std::result::Result<bool, Miss> {
+        if !self.is_once() || self.arguments[2].len() > MAX_KEY_BYTES {
+            return Ok(false);
+        }
+        Ok(find_once_record(view, Key::from_hidden(&build_once_name(self.arguments)), now)?.is_some())
+    }
+}
+
+/// Returns what identifies `command` in a record.
+///
+/// A script counts as its SHA-1, because clients and proxies exchange `EVAL` and `EVALSHA` between attempts. Its reply
+/// may hold any data that its caller's `key_prefixes` permit. So they count too, in a hash that no caller can forge.
+fn compute_digest(command: Command<'_>, key_prefixes: &[String]) -> SmallVec<[u8; 32]> {
+    let Some(script) = command.get_script_command() else { return hash_arguments(command)[..].into() };
+    let mut key_prefixes: Vec<_> = key_prefixes.iter().map(String::as_bytes).collect();
+    key_prefixes.sort_unstable();
+    // The operands of `RKV.IFVERSION`, if that wraps the script.
+    let condition = command.arguments[..command.arguments.len() - script.arguments.len()].get(1..);
+    let (script_digest, access) = (get_script_digest(script), [u8::from(script.is_write())]);
+    let identity = [&script_digest[..], &access];
+    let mut hasher = sha1_smol::Sha1::new();
+    for parts in [&key_prefixes, condition.unwrap_or_default(), &identity, &script.arguments[2..]] {
+        hasher.update(&(parts.len() as u64).to_le_bytes());
+        for part in parts {
+            hasher.update(&(part.len() as u64).to_le_bytes());
+            hasher.update(part);
+        }
+    }
+    SCRIPT_MARKER.into_iter().chain(hasher.digest().bytes()).collect()
+}
+
+/// Hashes the arguments of `command`, and its name without regard to case.
+fn hash_arguments(command: Command<'_>) -> [u8; 8] {
     let parts = [command.spec.name.as_bytes()].into_iter().chain(command.arguments[1..].iter().copied());
-    parts.fold(0, |digest, part| xxh3_64_with_seed(part, digest))
+    parts.fold(0, |digest, part| xxh3_64_with_seed(part, digest)).to_le_bytes()
 }
 
 /// Runs `command`, and returns its reply in RESP2 and in RESP3.

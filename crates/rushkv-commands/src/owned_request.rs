@@ -39,6 +39,7 @@ pub struct OwnedRequest {
     envelope: Option<Envelope>,
     protocol: Protocol,
     blocking_mode: BlockingMode,
+    full_disk_error: Option<String>,
     /// The scripts that the commands name, and the key prefixes that restrict them.
     scripts: Option<(ScriptEngine, Vec<String>)>,
 }
@@ -74,6 +75,7 @@ impl OwnedRequest {
             envelope: request.envelope,
             protocol: request.protocol,
             blocking_mode: request.options.blocking_mode,
+            full_disk_error: request.options.full_disk_error.map(str::to_owned),
             scripts: request
                 .options
                 .scripts
@@ -106,7 +108,12 @@ impl OwnedRequest {
         };
         let scripts =
             self.scripts.as_ref().map(|(engine, key_prefixes)| ScriptAccess { engine, key_prefixes });
-        let options = RequestOptions { blocking_mode: self.blocking_mode, scripts, buffer: None };
+        let options = RequestOptions {
+            blocking_mode: self.blocking_mode,
+            scripts,
+            buffer: None,
+            full_disk_error: self.full_disk_error.as_deref(),
+        };
         visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options })
     }
 }

@@ -61,6 +61,9 @@ const FLAG_HEDGE: u8 = 128;
 /// Pairs a reply with its call. The server treats it as opaque.
 pub type Tag = u64;
 
+/// The furthest that [`Envelope::expires_at`] may be ahead of the partition's time, in milliseconds.
+pub const MAX_ENVELOPE_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
+
 /// Identifies a write across retries.
 ///
 /// A client has at most one write in progress per (partition, `session_slot`), and `sequence` grows with

@@ -302,6 +302,7 @@ impl Server {
             ..self.create_call(partition)
         };
         let mut needs_version = request.is_write();
+        let full_disk_error = self.describe_full_disk(original);
         let commit_dependency = loop {
             if needs_version {
                 call.next_version = self.get_next_version(partition);
@@ -316,7 +317,12 @@ impl Server {
                 body,
             );
             let request = rushkv_commands::Request {
-                options: RequestOptions { blocking_mode, scripts, buffer: original.buffer },
+                options: RequestOptions {
+                    blocking_mode,
+                    scripts,
+                    buffer: original.buffer,
+                    full_disk_error: full_disk_error.as_deref(),
+                },
                 ..request
             };
             match self.store.execute_request(call, &request, reply) {

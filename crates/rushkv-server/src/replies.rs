@@ -94,21 +94,31 @@ impl Server {
         );
     }
 
-    /// Refuses `request` if it may add data and a member has a full disk, and returns whether it did. Clients do not
-    /// retry this error. A request with a ticket may already have logged fragments, and continues.
+    /// Returns the error for `request` if it may add data and a member has a full disk. Clients do not retry it.
+    #[inline]
+    pub(crate) fn describe_full_disk(&mut self, request: &Request<'_>) -> Option<String> {
+        let partition = request.header.partition;
+        let store = self.replicator.find_full_member(partition)?;
+        request.commands.iter().any(|command| command.may_add_data()).then(|| {
+            let record = self.replicator.get_map().stores.get(&store);
+            let address = record.map_or("a member", |record| &record.info.client_address);
+            format!(
+                "OOM the disk of {address} is full, so partition {partition} only reads and deletes; the request was not applied"
+            )
+        })
+    }
+
+    /// Refuses `request` because of a full disk if that needs no data, and returns whether it did. The execution
+    /// decides for a request that may have a stored reply, and for one with a ticket, which may have logged fragments.
     #[inline]
     pub(crate) fn refuse_new_data(&mut self, host: &mut dyn Host, request: &Request<'_>) -> bool {
-        let RequestHeader { origin, partition, ticket, .. } = request.header;
-        let Some(store) = self.replicator.find_full_member(partition) else { return false };
-        if ticket.is_some() || !request.commands.iter().any(|command| command.may_add_data()) {
+        let RequestHeader { origin, ticket, envelope, .. } = request.header;
+        let Some(message) = self.describe_full_disk(request) else { return false };
+        if ticket.is_some() || envelope.is_some() || request.commands.iter().any(|command| command.is_once())
+        {
             return false;
         }
         host.count_event("server_full_disk_refusal");
-        let record = self.replicator.get_map().stores.get(&store);
-        let address = record.map_or("a member", |record| &record.info.client_address);
-        let message = format!(
-            "OOM the disk of {address} is full, so partition {partition} only reads and deletes; the request was not applied"
-        );
         self.send_error(host, origin, message);
         true
     }

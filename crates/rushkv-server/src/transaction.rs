@@ -184,7 +184,7 @@ pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> Comman
 pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     let keys = &call.arguments[1..];
     let mut frames = Vec::new();
-    keys.iter().for_each(|key| encode_request(&mut frames, &[b"RKV.VERSION", *key]));
+    keys.iter().for_each(|key| encode_request(&mut frames, &[b"RKV.VERSION", *key, b"WATCH"]));
     let slot = compute_slot(keys[0]);
     let partition = get_partition(slot, server.get_partition_count()?);
     let commit_version =

@@ -416,6 +416,11 @@ impl<Token> ClientCore<Token> {
                 .clock
                 .estimate_wall_time(expiry, call.was_expired)
                 .max(partition.time_floor.saturating_add(lifetime_ms));
+            // The partition may have refused the expiry as too distant, because of a wrong clock or a long timeout.
+            if call.was_expired && partition.time_floor > 0 {
+                let max_expiry = partition.time_floor.saturating_add(native::MAX_ENVELOPE_LIFETIME_MS);
+                envelope.expires_at = envelope.expires_at.min(max_expiry);
+            }
         }
         let (server, read_mode) = (call.server, call.read_mode);
         let link = &self.links[server as usize];

@@ -310,6 +310,13 @@ impl Cluster {
             {
                 return native::write_reply(output, call.tag, Version::NONE, b"-EXPIRED envelope\r\n");
             }
+            _ if envelope.expires_at > wall_time + native::MAX_ENVELOPE_LIFETIME_MS => {
+                let error = format!(
+                    "-EXPIRED deadline {} is too distant at time {wall_time}\r\n",
+                    envelope.expires_at
+                );
+                return native::write_reply(output, call.tag, Version::NONE, error.as_bytes());
+            }
             record => {
                 let expires_at = envelope.expires_at.max(record.map_or(0, |record| record.0.expires_at));
                 state.log.push(call.commands.to_vec());

@@ -231,6 +231,22 @@ fn write_succeeds_when_the_only_seed_has_a_slow_clock() {
 }
 
 #[test]
+fn write_succeeds_when_its_expiry_is_too_distant() {
+    const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+    for (call_timeout, clock_offset) in [(YEAR, Duration::ZERO), (Duration::from_secs(15), YEAR)] {
+        let mut cluster = Cluster::new(1, |settings| settings.call_timeout = call_timeout);
+        cluster
+            .servers
+            .iter_mut()
+            .for_each(|server| server.clock_offset_ms = clock_offset.as_millis() as i64);
+        let call = cluster.submit_call(0, true);
+        cluster.advance_time(200);
+        assert_reply(&cluster, call, ":1");
+    }
+}
+
+#[test]
 fn wrong_password_fails_calls_at_once() {
     let mut cluster = Cluster::new(1, |_| {});
     cluster.servers[0].handshake_error = Some("-WRONGPASS invalid\r\n");

@@ -18,7 +18,9 @@ pub fn is_transaction_delimiter(command: &Command<'_>) -> bool {
 }
 
 /// Yields each command outside a transaction, and each transaction with its `MULTI` and `EXEC`.
-fn split_steps<'a, 'c>(mut commands: &'a [Command<'c>]) -> impl Iterator<Item = &'a [Command<'c>]> {
+pub(super) fn split_steps<'a, 'c>(
+    mut commands: &'a [Command<'c>],
+) -> impl Iterator<Item = &'a [Command<'c>]> {
     std::iter::from_fn(move || {
         let (first, rest) = commands.split_first()?;
         let end = is_transaction_delimiter(first).then(|| rest.iter().position(is_transaction_delimiter));
@@ -48,10 +50,7 @@ impl Execution<'_> {
             self.overlay.absorb_mutations(self.mutations)?;
             self.environment.seed = random.draw_u64();
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
-            let result = match step {
-                [_, commands @ .., _] => self.run_transaction(commands, &[]),
-                _ => self.run_command(step[0]),
-            };
+            let result = self.run_step(step);
             match result {
                 // The remaining steps still run, so that the view learns their misses too.
                 Err(Abort::Miss) => is_missing = true,
@@ -87,6 +86,16 @@ impl Execution<'_> {
                 _ => writer.write_array_header(executed_count),
             }
             self.reply.buffer.splice(self.reply_offset..header_end, header);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn run_step(&mut self, step: &[Command<'_>]) -> Result<(), Abort> {
+        match (self.find_full_disk_error(step)?, step) {
+            (Some(error), _) => self.reply.write_error(error),
+            (None, [_, commands @ .., _]) => self.run_transaction(commands, &[])?,
+            (None, _) => self.run_command(step[0])?,
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use rushkv_types::WallTime;
 use super::expiry::{TimeFormat, describe_invalid_time};
 use crate::arguments::{Keyword, parse_i64};
 use crate::collection::{encode_score, hash_member};
-use crate::context::{Context, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
+use crate::context::{Context, MAX_REPLY_BYTES};
 use crate::error::{CORRUPT_DATA, Failure, Result, SYNTAX_ERROR, fail_with};
 use crate::list::{End, List};
 use crate::view::{Header, Key, ObjectType};
@@ -15,6 +15,9 @@ use crate::view::{Header, Key, ObjectType};
 const BAD_FORMAT: &str = "ERR Bad data format";
 /// Low, because a payload may be compressed 88-fold.
 const PAYLOAD_BYTES_PER_WORK_UNIT: usize = 2;
+/// The decoder counts 24 bytes for each string, which is more than its mutation needs. Every value of `DUMP` whose
+/// mutations fit in one request decodes to less than this.
+const MAX_DECODED_BYTES: usize = 128 << 20;
 
 pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let Some(Header { object_type, member_count, value, .. }) = context.get_header(arguments[1])? else {
@@ -73,7 +76,7 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
         }
     };
     context.view.charge_work((payload.len() / PAYLOAD_BYTES_PER_WORK_UNIT) as u64)?;
-    let mut value = decode_payload(payload, MAX_MUTATION_BYTES).map_err(|error| match error {
+    let mut value = decode_payload(payload, MAX_DECODED_BYTES).map_err(|error| match error {
         PayloadError::WrongChecksum => "ERR DUMP payload version or checksum are wrong".into(),
         PayloadError::TooLarge(_) => Failure::from(format!("ERR {error}")),
         _ => BAD_FORMAT.into(),

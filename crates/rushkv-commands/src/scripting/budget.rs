@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use mlua::Lua;
+use mlua::{HookTriggers, Lua, VmState};
 
 use crate::view::View;
 
@@ -17,6 +17,9 @@ pub const MAX_SCRIPT_INSTRUCTIONS: u64 = 100_000_000;
 pub const MAX_SCRIPT_MEMORY_BYTES: usize = 64 << 20;
 
 pub(super) const INSTRUCTIONS_PER_TICK: u32 = 256;
+/// In a job, one instruction can copy or compare tens of megabytes. Shorter ticks bound the garbage and the time that
+/// pass before a collection or a cancellation.
+const INSTRUCTIONS_PER_JOB_TICK: u32 = 32;
 /// The instructions that take as long as one work unit of a view.
 pub(super) const INSTRUCTIONS_PER_WORK_UNIT: u64 = 8;
 /// The bytes that can be allocated and copied in the time of one instruction.
@@ -119,6 +122,9 @@ impl Budget {
         let (is_inline, initial_bytes) = (instruction_limit < MAX_SCRIPT_INSTRUCTIONS, lua.used_memory());
         let limit_bytes =
             initial_bytes + MAX_SCRIPT_MEMORY_BYTES.min(instruction_limit as usize * BYTES_PER_INSTRUCTION);
+        if !(is_inline && usage.is_inline) {
+            self.set_hook(lua, if is_inline { INSTRUCTIONS_PER_TICK } else { INSTRUCTIONS_PER_JOB_TICK })?;
+        }
         *usage = Usage {
             instruction_count: 0,
             instruction_limit,
@@ -132,6 +138,13 @@ impl Budget {
             ..*usage
         };
         lua.set_memory_limit(limit_bytes).map(drop)
+    }
+
+    fn set_hook(&self, lua: &Lua, instruction_count: u32) -> mlua::Result<()> {
+        let budget = self.clone();
+        lua.set_global_hook(HookTriggers::new().every_nth_instruction(instruction_count), move |lua, _| {
+            budget.handle_tick(lua, instruction_count.into()).map(|()| VmState::Continue)
+        })
     }
 
     /// Returns whether the memory limit may have kept the stack from growing during this run. The stack is a part of

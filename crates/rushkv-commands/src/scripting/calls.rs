@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use mlua::{Function, Lua, LuaString, Value, Variadic};
+use mlua::{Function, LightUserData, Lua, LuaString, Value, Variadic};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::{Arguments, Protocol, ReplyWriter};
 use rushkv_types::{Random, Slot, compute_slot};
@@ -32,6 +32,10 @@ const LARGE_CALL_BYTES: usize = 64 << 10;
 /// After a miss, a script continues with `false` as the reply, so that the view learns more of what it needs. It
 /// gets this many instructions, or three times those before the miss, which keeps the repeated runs linear.
 const MIN_SPECULATIVE_INSTRUCTIONS: u64 = 32_768;
+
+/// A value that scripts cannot reach. A call with it and a boolean is `redis.setresp`, which selects the protocol of
+/// later replies.
+pub(super) const PROTOCOL_MARKER: LightUserData = LightUserData(std::ptr::without_provenance_mut(1));
 
 /// What the calls of a script may do.
 #[derive(Clone, Copy)]
@@ -155,7 +159,7 @@ impl Session<'_> {
 
     /// Implements `redis.call`.
     fn call_command(&mut self, lua: &Lua, values: &[Value]) -> mlua::Result<Value> {
-        if let [Value::Boolean(is_resp3)] = *values {
+        if let [Value::LightUserData(PROTOCOL_MARKER), Value::Boolean(is_resp3)] = *values {
             self.execution.reply.protocol = if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
             return Ok(Value::Nil);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mlua::chunk::ChunkMode;
-use mlua::{Function, HookTriggers, Lua, LuaOptions, RegistryKey, StdLib, Table, Value, VmState};
+use mlua::{Function, Lua, LuaOptions, RegistryKey, StdLib, Table, Value};
 
 use super::budget::{Budget, INSTRUCTIONS_PER_TICK, Stop};
 use super::cache::{Digest, Script};
@@ -52,13 +52,6 @@ impl Interpreter {
         native.set("find_line", lua.create_function(|lua, ()| Ok(find_script_line(lua)))?)?;
         let (runner, environment) =
             lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(native)?;
-        let hook_budget = budget.clone();
-        lua.set_global_hook(
-            HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_TICK),
-            move |lua, _| {
-                hook_budget.handle_tick(lua, INSTRUCTIONS_PER_TICK.into()).map(|()| VmState::Continue)
-            },
-        )?;
         Ok(Self {
             lua,
             budget,

@@ -21,7 +21,7 @@ use rushkv_resp::ReplyWriter;
 use rushkv_types::compute_slot;
 
 pub use self::budget::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
-use self::cache::{Script, ScriptCache};
+use self::cache::{Script, ScriptCache, compute_digest};
 pub use self::calls::is_key_permitted;
 use self::calls::{CallPermissions, Session};
 pub(crate) use self::conversion::convert_result_to_resp2;
@@ -104,9 +104,7 @@ impl ScriptEngine {
 
     /// Caches the script of `command` if it is an `EVAL`, so that a later `EVALSHA` finds it even if `command` has not run.
     pub fn remember_script(&self, command: Command<'_>) {
-        if let Some(command) =
-            command.get_script_command().filter(|command| !command.spec.name.contains("sha"))
-        {
+        if let Some(command) = command.get_script_command().filter(Command::has_script_source) {
             let _ = self.load_script(command.arguments[1], false);
         }
     }
@@ -150,6 +148,19 @@ impl Command<'_> {
     #[inline]
     pub fn get_script_command(&self) -> Option<Self> {
         if self.spec.is_script { Some(*self) } else { self.get_inner_command()?.get_script_command() }
+    }
+
+    /// Returns whether this command, which runs a script, contains its source and not its SHA-1.
+    fn has_script_source(&self) -> bool {
+        !self.spec.name.contains("sha")
+    }
+}
+
+/// Returns the SHA-1 of the script that `command` names or contains, in lower-case hexadecimal.
+pub(crate) fn get_script_digest(command: Command<'_>) -> Vec<u8> {
+    match command.has_script_source() {
+        true => compute_digest(command.arguments[1]).into(),
+        false => command.arguments[1].to_ascii_lowercase(),
     }
 }
 

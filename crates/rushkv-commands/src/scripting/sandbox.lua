@@ -8,6 +8,8 @@ local error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, 
   error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, tonumber, tostring, type, xpcall
 local charge, charge_pattern, describe_error = native.charge, native.charge_pattern, native.describe_error
 
+local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
+
 -- The state of the current run.
 local object_ids, object_count, is_resp3, error_line
 
@@ -50,14 +52,12 @@ local function format_error(value)
     if type(message) ~= "string" then message = "ERR unknown error" end
   elseif not has_code then
     local location = type(value) == "userdata" and error_line and "user_script:" .. error_line .. ": " or ""
-    message = "ERR " .. location .. (type(message) == "function" and "function" or tostring(message))
+    message = "ERR " .. location .. (REFERENCE_TYPES[type(message)] and type(message) or tostring(message))
   end
   return error_line and message .. " script: on @user_script:" .. error_line .. "." or message
 end
 
 -- Base functions -------------------------------------------------------------------------------------------------
-
-local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
 
 local function check_argument(value, expected_type, index, name)
   if type(value) == expected_type then return end
@@ -226,8 +226,7 @@ end
 function redis.setresp(version)
   if version ~= 2 and version ~= 3 then error({ err = "ERR RESP version must be 2 or 3." }) end
   is_resp3 = version == 3
-  -- A lone boolean is not a command, but selects the protocol of later replies.
-  redis.call(is_resp3)
+  redis.call(native.protocol_marker, is_resp3)
 end
 
 function redis.replicate_commands()

@@ -60,3 +60,17 @@ fn batch_ends_when_it_reveals_its_own_version() {
         assert_eq!(run_batch(&mut Partition::default(), 1, limit_replies(1000), &text), expected);
     }
 }
+
+#[test]
+fn full_disk_refuses_only_the_steps_that_add_data() {
+    for is_cold in [false, true] {
+        let (mut partition, batch) = (Partition::default(), limit_replies(1000));
+        assert_eq!(run_batch(&mut partition, 1, batch, "RKV.ONCE n a INCR n; SET k v"), "*2 :1 +OK");
+        (partition.is_cold, partition.full_disk_error) = (is_cold, Some("OOM"));
+        assert_eq!(run_batch(&mut partition, 1, batch, "RKV.ONCE n a INCR n; SET k v"), "*2 :1 +OK");
+        assert_eq!(run_batch(&mut partition, 2, batch, "INCR n; RKV.ONCE n b INCR n"), "-OOM");
+        assert!(partition.mutations.is_empty());
+        let text = "INCR n; RKV.ONCE n a INCR n; MULTI; DEL n; INCR n; EXEC; GET n; DEL k";
+        assert_eq!(run_batch(&mut partition, 3, batch, text), "*5 -OOM :1 -OOM $1 1 :1");
+    }
+}

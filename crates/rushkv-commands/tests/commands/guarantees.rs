@@ -4,7 +4,7 @@ use rushkv_commands::{
     ONCE_RETENTION_MS, Watch, decode_mutations, find_command, get_commands, resolve_command,
 };
 use rushkv_resp::Protocol;
-use rushkv_resp::native::Envelope;
+use rushkv_resp::native::{Envelope, MAX_ENVELOPE_LIFETIME_MS, parse_expired_reply};
 use rushkv_types::{Random, Version, compute_slot};
 
 use crate::generator::generate_command;
@@ -226,4 +226,70 @@ fn damaged_mutations_never_decode_to_the_original() {
         damaged[index] ^= 0xff;
         assert_ne!(decode_mutations(&damaged).collect::<Vec<_>>(), original);
     }
+}
+
+/// Returns a watch whose partition version is older than all writes, as that of a connection's first `WATCH` may be.
+fn watch_key_later<'a>(partition: &mut Partition, key: &'a str) -> Watch<'a> {
+    let reply: i64 = partition.run_line(&format!("RKV.VERSION {key} WATCH"))[1..].parse().unwrap();
+    Watch {
+        key: key.as_bytes(),
+        key_version: Version(reply.cast_unsigned()),
+        partition_version: Version::NONE,
+    }
+}
+
+#[test]
+fn watch_of_an_expired_or_deleted_key_detects_only_later_changes() {
+    let changes: [(&[&str], &str); 5] = [
+        (&[], "*1 +PONG"),
+        // This deletes an expired key, as the sweep does.
+        (&["DEL k", "SET other 1"], "*1 +PONG"),
+        (&["SET k 1"], "*-1"),
+        (&["SET k 1", "DEL k"], "*-1"),
+        (&["SET k 1 PX 5"], "*-1"),
+    ];
+    for (removal, partition_time) in [("PEXPIRE k 5", 0), ("PEXPIRE k 5", 10), ("DEL k", 10)] {
+        for (lines, expected) in changes {
+            let mut partition = Partition::default();
+            partition.check_script(&[("SET k v", "+OK"), (removal, ":1")]);
+            (partition.now, partition.partition_time) = (10, partition_time);
+            let watch = watch_key_later(&mut partition, "k");
+            lines.iter().for_each(|line| drop(partition.run_line(line)));
+            partition.now = 20;
+            assert_eq!(partition.run_lines(&["PING"], &[watch]), expected, "{removal}, then {lines:?}");
+        }
+    }
+    let failing_watch = Watch { key: b"k", key_version: Version::MAX, partition_version: Version::MAX };
+    assert_eq!(Partition::default().run_lines(&["PING"], &[failing_watch]), "*-1");
+}
+
+#[test]
+fn full_disk_refuses_a_new_write_but_repeats_a_stored_reply() {
+    for is_cold in [false, true] {
+        let mut partition = Partition::default();
+        partition.check_script(&[("RKV.ONCE n a INCR n", ":1")]);
+        assert_eq!(increment_counter(&mut partition, 1, 1000), ":1");
+        (partition.is_cold, partition.full_disk_error) = (is_cold, Some("OOM"));
+        partition.check_script(&[("RKV.ONCE n a INCR n", ":1"), ("RKV.ONCE n b INCR n", "-OOM")]);
+        assert_eq!(partition.run_lines(&["RKV.ONCE n a INCR n", "GET n"], &[]), "*2 :1 $1 1");
+        assert_eq!(partition.run_lines(&["DEL n", "INCR n"], &[]), "-OOM");
+        assert_eq!(increment_counter(&mut partition, 1, 1000), ":1");
+        assert_eq!(increment_counter(&mut partition, 2, 1000), "-OOM");
+        assert_eq!(partition.version, Version(2), "a refusal was recorded");
+        partition.full_disk_error = None;
+        partition.check_script(&[("RKV.ONCE n b INCR n", ":2")]);
+        assert_eq!(increment_counter(&mut partition, 2, 1000), ":2");
+    }
+}
+
+#[test]
+fn envelope_with_a_distant_deadline_stores_nothing() {
+    let mut partition = Partition::default();
+    partition.now = 5;
+    for expires_at in [u64::MAX, 6 + MAX_ENVELOPE_LIFETIME_MS] {
+        let reply = increment_counter(&mut partition, 1, expires_at);
+        assert_eq!(parse_expired_reply(reply.as_bytes()), Some(5), "{reply}");
+        assert!(partition.mutations.is_empty());
+    }
+    assert_eq!(increment_counter(&mut partition, 1, 5 + MAX_ENVELOPE_LIFETIME_MS), ":1");
 }

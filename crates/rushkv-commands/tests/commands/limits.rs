@@ -1,9 +1,15 @@
 //! Size limits.
 
+use rushkv_commands::{
+    Environment, MAX_MUTATION_BYTES, MutationBuffer, Request, RequestBody, execute_request, resolve_command,
+};
+use rushkv_rdb::PayloadWriter;
+use rushkv_resp::Protocol;
 use rushkv_resp::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use rushkv_resp::native::Envelope;
 
 use crate::hot_paths::MAX_ALLOCATION_BYTES;
-use crate::partition::Partition;
+use crate::partition::{Partition, format_reply};
 
 #[test]
 fn oversized_arguments_are_refused() {
@@ -49,4 +55,39 @@ fn memory_of_a_union_is_proportional_to_its_result() {
         ("ZCOUNT z 1000 1000", ":1000"),
     ]);
     assert!(MAX_ALLOCATION_BYTES.get() < 1 << 20, "an allocation of {} bytes", MAX_ALLOCATION_BYTES.get());
+}
+
+#[test]
+fn restore_accepts_the_dump_of_the_longest_list_that_one_request_can_write() {
+    let run_restore = |item_count| {
+        let mut writer = PayloadWriter::start_list(item_count);
+        (0..item_count).for_each(|_| writer.write_string(b""));
+        let arguments = [b"RESTORE", b"k".as_slice(), b"0", &writer.finish_payload()];
+        let request =
+            Request::new(RequestBody::Command(resolve_command(&arguments).unwrap()), None, Protocol::Resp2);
+        let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
+        execute_request(&Partition::default(), &request, &Environment::default(), &mut reply, &mut mutations)
+            .unwrap();
+        (format_reply(&reply), mutations.as_bytes().len())
+    };
+    let item_bytes = run_restore(2000).1 / 1000 - run_restore(1000).1 / 1000;
+    let max_item_count = (MAX_MUTATION_BYTES / item_bytes) as u64;
+    assert_eq!(run_restore(max_item_count - 100).0, "+OK");
+    assert!(run_restore(max_item_count + 100).0.starts_with("-ERR write size of"));
+}
+
+#[test]
+fn envelope_does_not_lower_the_limit_of_a_reply() {
+    let mut partition = Partition::default();
+    let item = "v".repeat(MAX_VALUE_BYTES - 100);
+    (0..8).for_each(|_| drop(partition.run_line(&format!("RPUSH k {item}"))));
+    let envelope = Envelope { client_id: 7, session_slot: 1, sequence: 1, expires_at: 100 };
+    for _ in 0..2 {
+        let reply = partition.run_command(&["LPOP", "k", "8"].map(str::as_bytes), Some(envelope));
+        assert!(
+            reply.starts_with(b"*8\r\n") && reply.len() > 8 * item.len(),
+            "{}",
+            format_reply(&reply[..80])
+        );
+    }
 }

@@ -11,5 +11,6 @@ mod limits;
 mod lists;
 mod partition;
 mod random_key;
+mod script_functions;
 mod script_limits;
 mod scripts;

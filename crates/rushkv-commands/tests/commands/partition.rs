@@ -42,6 +42,7 @@ pub struct Partition {
     remaining_work: Cell<Option<u64>>,
     /// If true, each distinct read of a request misses until the next round.
     pub is_cold: bool,
+    pub full_disk_error: Option<&'static str>,
     /// A read of this key panics.
     pub panicking_key: Option<&'static [u8]>,
     /// See [`View::get_cancellation`].
@@ -106,6 +107,7 @@ impl Partition {
         let (engine, key_prefixes) = (self.scripts.clone(), self.key_prefixes.clone());
         let mut request = Request::new(body, envelope, self.protocol);
         request.options.scripts = Some(ScriptAccess { engine: &engine, key_prefixes: &key_prefixes });
+        request.options.full_disk_error = self.full_disk_error;
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             now: self.now,
@@ -117,13 +119,13 @@ impl Partition {
         self.loaded_reads.clear();
         self.read_count.set(0);
         self.round_count = 0;
-        self.remaining_work.set(self.work_limit);
+        self.remaining_work.set(self.work_limit.or(Some(u64::MAX)));
         self.outcome_version = loop {
             if let Ok(outcome) = execute_request(self, &request, &environment, &mut reply, &mut mutations) {
                 break outcome.version;
             }
             assert!(reply == b"earlier reply" && mutations.is_empty(), "a miss left output");
-            let is_exhausted = self.remaining_work.take() == Some(0);
+            let is_exhausted = self.remaining_work.replace(Some(u64::MAX)) == Some(0);
             assert!(is_exhausted || !self.missed_reads.get_mut().is_empty(), "the view reported no miss");
             self.loaded_reads.append(self.missed_reads.get_mut());
             self.round_count += 1;
@@ -140,7 +142,7 @@ impl Partition {
         reply.split_off(b"earlier reply".len())
     }
 
-    fn apply_mutations(&mut self, mutations: &MutationBuffer) {
+    pub fn apply_mutations(&mut self, mutations: &MutationBuffer) {
         let mut changed_keys = BTreeSet::new();
         for mutation in decode_mutations(mutations.as_bytes()).map(Result::unwrap) {
             let key = (mutation.key.keyspace, mutation.key.name.to_vec());

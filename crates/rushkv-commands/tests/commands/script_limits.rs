@@ -22,8 +22,7 @@ fn once_commits_a_script_exactly_if_it_reports_success() {
     let mut partition = Partition::default();
     assert!(run_script_once(&mut partition, "{t}key", OVERSIZED_SOURCE).ends_with("had no effect"));
     partition.check_script(&[("EXISTS {t}key", ":0"), ("SETRANGE {t}source 3000000 x", ":3000001")]);
-    // Whether the garbage exceeds the limit depends on the phase of the hook, which `padding` varies.
-    let mut success_count = 0;
+    // The script makes 72 MB of garbage, and `padding` varies the times of its collections.
     for padding in (0..256).step_by(16) {
         let (key, source) = (
             format!("{{t}}{padding}"),
@@ -33,11 +32,9 @@ fn once_commits_a_script_exactly_if_it_reports_success() {
             ),
         );
         partition.scripts = Default::default();
-        let is_successful = run_script_once(&mut partition, &key, &source) == ":1";
-        assert_eq!(partition.run_line(&format!("EXISTS {key}")) == ":1", is_successful, "padding {padding}");
-        success_count += u32::from(is_successful);
+        assert_eq!(run_script_once(&mut partition, &key, &source), ":1", "padding {padding}");
+        partition.check_script(&[(&format!("GET {key}"), "$1 1")]);
     }
-    assert!(success_count > 0);
 }
 
 #[test]
@@ -50,18 +47,18 @@ fn garbage_of_an_earlier_script_does_not_raise_the_memory_limit() {
 
 #[test]
 fn stack_that_cannot_grow_on_the_event_loop_moves_the_script_to_a_job() {
-    let items: Vec<_> = (0..2000).map(|index| format!("{index:<100}")).collect();
+    let items: Vec<_> = (0..2000).map(|index| format!("{index:<10}")).collect();
     let sources = [
         "return redis.call('RPUSH', KEYS[1], unpack(ARGV))",
         "return select('#', select(2, pcall(unpack, ARGV)))",
-        "return select('#', (ARGV[1]:rep(20)):byte(1, -1))",
+        "return select('#', (ARGV[1]:rep(200)):byte(1, -1))",
     ];
     for source in sources {
         let source = format!("redis.call('DEL', KEYS[1]) {source}");
         let mut arguments = ["EVAL", &source, "1", "key"].map(str::as_bytes).to_vec();
         arguments.extend(items.iter().map(String::as_bytes));
         // The request itself costs 4,000 units, and each further one allows 128 bytes.
-        for remaining_work in (1500..4000).step_by(20) {
+        for remaining_work in (2000..5000).step_by(25) {
             let mut partition = Partition::default();
             partition.work_limit = Some(4000 + remaining_work);
             let reply = format_reply(&partition.run_command(&arguments, None));
@@ -168,4 +165,21 @@ fn many_compilations_move_a_transaction_to_a_job() {
         (0..4).map(|index| format!("EVAL_RO return({index})--{} 0", "x".repeat(200_000))).collect();
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
     assert_eq!((partition.run_lines(&lines, &[]).as_str(), partition.round_count), ("*4 :0 :1 :2 :3", 1));
+}
+
+/// Lua 5.1 hashes at most 32 bytes of a string, so the time to create strings that differ only in other bytes is
+/// quadratic. The order of a table's keys reveals their hashes.
+#[test]
+#[should_panic(expected = "the hashes ignore the id")]
+fn known_issue_similar_long_strings_have_equal_hashes() {
+    let list_key_order = |first_id| {
+        let source = format!(
+            "local indexes, order = {{}}, {{}}
+            for i = 1, 50 do indexes[('x'):rep(400) .. {first_id} + i .. '}}'] = i end
+            for _, i in pairs(indexes) do order[#order + 1] = i end return order"
+        );
+        run_script(&mut Partition::default(), &source)
+    };
+    assert!(list_key_order(100).starts_with("*50 "));
+    assert!(list_key_order(100) != list_key_order(500), "the hashes ignore the id");
 }

@@ -69,3 +69,4 @@ local items = {1, 2, 3} table.insert(items, '2', 7) table.insert(items, 9) table
 local sum = 0 return {table.foreachi({5, 6, 7}, function(index, value) sum = sum + value if index == 2 then return sum end end), table.maxn({1, [7.5] = 1, a = 1}), table.concat({1, 2, 3}, ',', '2')}
 local items = {'b', 'c', 'a'} table.sort(items, function(left, right) return left > right end) return {items, pcall(table.sort, {1, 'a'}) == false, pcall(table.sort, {1, 2}, 1) == false, pcall(table.insert, {}) == false, pcall(string.rep, 'a') == false}
 return {('a'):rep(-1), ('a'):rep('2'), ('a'):rep(2.9), ('aaa'):gsub('a', 'longer', 2), ('abc'):find('', 9), ('abc'):find('b', -2), ('abc'):match('.', 2.9), ('abc'):find('a', 0)}
+return {redis.pcall(true), redis.pcall(cjson.null, true)}

@@ -1,8 +1,11 @@
 //! Scripts: their sandbox, limits, permissions, determinism and cache. `differential` compares their results.
 
-use rushkv_commands::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
+use rushkv_commands::{
+    Change, Header, Key, MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES, MutationBuffer, ObjectType,
+};
 use rushkv_resp::{Protocol, Reply, ReplyWriter, parse_reply};
 use rushkv_types::Version;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::partition::{Partition, format_reply};
 
@@ -158,6 +161,7 @@ fn results_depend_only_on_the_request_and_its_environment() {
     };
     assert_eq!(run_with_seed(1, "return"), run_with_seed(1, "math.randomseed(9) tostring({})"));
     assert_ne!(run_with_seed(1, "return"), run_with_seed(2, "return"));
+    assert!(run_script(&mut Partition::default(), "error(_G)").contains(" userdata script: "));
     let sources =
         ["for _ in pairs({a = 1, [{}] = 1}) do end", "next({[type] = 1})", "cmsgpack.pack({[{}] = 1})"];
     check_errors(&mut Partition::default(), &sources, "with a key of type");
@@ -230,4 +234,58 @@ fn long_error_and_status_of_a_script_can_be_parsed() {
     let items =
         vec![Reply::Error(format!("BAD {text}").into_bytes().into()), Reply::Simple(text.as_bytes().into())];
     assert!(parse_reply(&reply).unwrap() == Some((Reply::Array(items), reply.len())));
+}
+
+#[test]
+fn once_takes_eval_and_evalsha_of_one_script_for_the_same_command() {
+    let (mut partition, source) = (Partition::default(), "return(redis.call('INCR',KEYS[1]))");
+    let digest = run_script_command(&partition, ["LOAD", source]).split_off("$40 ".len());
+    let error = "-ERR request id 'a' was used for a different command";
+    partition.check_script(&[
+        (&format!("RKV.ONCE n a EVAL {source} 1 n"), ":1"),
+        (&format!("RKV.ONCE n a EVALSHA {} 1 n", digest.to_uppercase()), ":1"),
+        (&format!("RKV.ONCE n b RKV.IFVERSION n 1 EVALSHA {digest} 1 n"), ":2"),
+        (&format!("RKV.ONCE n b rkv.ifversion n 1 EVAL {source} 1 n"), ":2"),
+        (&format!("RKV.ONCE n a EVALSHA {digest} 1 n extra"), error),
+        (&format!("RKV.ONCE n a EVALSHA_RO {digest} 1 n"), error),
+        (&format!("RKV.ONCE n a EVAL {source}; 1 n"), error),
+        (&format!("RKV.ONCE n a RKV.IFVERSION n 0 EVAL {source} 1 n"), error),
+    ]);
+}
+
+#[test]
+fn once_repeats_the_reply_of_a_script_only_to_a_caller_with_the_same_key_prefixes() {
+    let (mut partition, source) = (Partition::default(), "return(redis.call('GET','{t}secret'))");
+    let digest = run_script_command(&partition, ["LOAD", source]).split_off("$40 ".len());
+    partition.run_line("SET {t}secret 7");
+    for (id, owner_prefixes) in [("a", &[][..]), ("b", &["{t}key", "{t}secret"])] {
+        let lines = [format!("EVAL {source}"), format!("EVALSHA {digest}")]
+            .map(|script| format!("RKV.ONCE {{t}}key {id} {script} 1 {{t}}key"));
+        for line in lines {
+            partition.key_prefixes = owner_prefixes.iter().map(|&prefix| prefix.into()).collect();
+            partition.check_script(&[(&line, "$1 7")]);
+            partition.key_prefixes.reverse();
+            partition.check_script(&[(&line, "$1 7")]);
+            partition.key_prefixes = vec!["{t}key".into()];
+            assert!(partition.run_line(&line).ends_with("was used for a different command"));
+        }
+    }
+}
+
+#[test]
+fn once_repeats_a_script_record_whose_digest_covers_the_plain_arguments() {
+    let parts = ["eval", "return(1)", "1", "k"];
+    let digest = parts.iter().fold(0, |digest, part| xxh3_64_with_seed(part.as_bytes(), digest));
+    let value = [&[0][..], &digest.to_le_bytes(), b"\x04:7\r\n"].concat();
+    let header = Header {
+        object_type: ObjectType::String,
+        expires_at: Some(100),
+        version: Version::NONE,
+        member_count: 0,
+        value: &value,
+    };
+    let (mut partition, mut mutations) = (Partition::default(), MutationBuffer::default());
+    mutations.push_change(Key::from_hidden(b"r\x01kid"), Change::PutHeader(header));
+    partition.apply_mutations(&mutations);
+    partition.check_script(&[("RKV.ONCE k id EVAL return(1) 1 k", ":7")]);
 }

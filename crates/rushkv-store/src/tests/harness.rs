@@ -1,6 +1,6 @@
 //! A server with one partition, whose jobs, commits and checkpoints happen when a test says so.
 
-use rushkv_commands::{Request, RequestBody, resolve_command};
+use rushkv_commands::{Request, RequestBody, ScriptAccess, resolve_command};
 use rushkv_resp::Protocol;
 use rushkv_types::driver::JobOutput;
 use rushkv_types::storage::{Engine, Scan, WriteBatch, get_replica_range, is_continued_payload};
@@ -179,12 +179,25 @@ impl Harness {
 
     /// Runs `command` through its loads, and returns its reply and the version that the reply waits for.
     pub fn submit_command(&mut self, command: &str) -> (String, Version) {
+        let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+        let (reply, version) = self.submit_arguments(&arguments, None, 1);
+        (String::from_utf8(reply).unwrap(), version)
+    }
+
+    /// Like [`Self::submit_command`], for any bytes. Each round of loads may take `max_turn_count` turns.
+    pub fn submit_arguments(
+        &mut self,
+        arguments: &[&[u8]],
+        scripts: Option<ScriptAccess<'_>>,
+        max_turn_count: usize,
+    ) -> (Vec<u8>, Version) {
+        let command = resolve_command(arguments).unwrap();
+        let mut request = Request::new(RequestBody::Command(command), None, Protocol::Resp2);
+        request.options.scripts = scripts;
         let (mut ticket, mut reply) = (None, Vec::new());
         for _ in 0..20 {
             let call = self.build_call(ticket);
-            let version = match with_request(command, |request| {
-                self.store.execute_request(call, request, &mut reply)
-            }) {
+            let version = match self.store.execute_request(call, &request, &mut reply) {
                 Outcome::Read => Version::NONE,
                 Outcome::WaitForCommit(version) => version,
                 Outcome::Write(payload) => {
@@ -192,7 +205,9 @@ impl Harness {
                     self.get_last_version()
                 }
                 Outcome::Waiting(new_ticket) => {
-                    assert!(self.run_turn().contains(&StoreEvent::Ready(new_ticket)));
+                    assert!(
+                        (0..max_turn_count).any(|_| self.run_turn().contains(&StoreEvent::Ready(new_ticket)))
+                    );
                     ticket = Some(new_ticket);
                     continue;
                 }
@@ -200,9 +215,9 @@ impl Harness {
                     unreachable!("the call allows any request")
                 }
             };
-            return (String::from_utf8(reply).unwrap(), version);
+            return (reply, version);
         }
-        panic!("{command:?} still waits after 20 rounds of loads");
+        panic!("{:?} still waits after 20 rounds of loads", command.spec);
     }
 
     /// Runs and commits `command`, and returns its reply.

@@ -13,7 +13,7 @@ fn open_harness(memory_bytes: usize) -> Harness {
 }
 
 /// Persists everything and empties the cache.
-fn restart_cold(harness: &mut Harness) {
+pub fn restart_cold(harness: &mut Harness) {
     harness.run_checkpoint();
     harness.promote_again();
     harness.run_turn();

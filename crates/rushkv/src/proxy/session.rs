@@ -324,7 +324,7 @@ impl Session {
         let (slot, keys) = (command.compute_slot()?.expect("WATCH has a key"), command.get_keys());
         let partition_version = Keyspace::open(client).await?.fetch_commit_version(slot);
         let mut commands = Vec::new();
-        keys.iter().for_each(|key| encode_request(&mut commands, &[b"RKV.VERSION", *key]));
+        keys.iter().for_each(|key| encode_request(&mut commands, &[b"RKV.VERSION", *key, b"WATCH"]));
         let request = Request { slot, is_transaction: true, commands: &commands, ..Request::default() };
         let reply = fetch_reply(client, request).await?;
         let versions =

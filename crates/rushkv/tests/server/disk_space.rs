@@ -20,9 +20,13 @@ fn a_full_disk_of_any_member_refuses_only_writes_that_add_data() {
     let cluster = TestCluster::start(3);
     for name in cluster.list_nodes(Role::Server) {
         wait_for_any_reply(&cluster, "SET key value", "OK");
+        let once_command = format!("RKV.ONCE {{key}}{name} id INCR {{key}}{name}");
+        wait_for_any_reply(&cluster, &once_command, "1");
         cluster.set_faults(&name, &["full-disk"]).unwrap();
         let address = &cluster.get_node(&name).address;
         wait_for_any_reply(&cluster, "SET key value", &format!("-OOM the disk of {address} is full"));
+        wait_for_any_reply(&cluster, &format!("RKV.ONCE {{key}}{name} new INCRBY {{key}}{name} 0"), "-OOM");
+        wait_for_any_reply(&cluster, &once_command, "1");
         wait_for_any_reply(&cluster, "GET key", "value");
         wait_for_any_reply(&cluster, "DEL key", "1");
         let find_warning = || {

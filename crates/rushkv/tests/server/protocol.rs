@@ -102,6 +102,18 @@ fn watch_detects_every_intervening_write() {
 }
 
 #[test]
+fn watch_ignores_an_earlier_expiry_or_deletion() {
+    let cluster = start_single_partition_cluster(&[]);
+    let mut client = PlainClient::connect(&find_primary(&cluster));
+    for removal in ["PEXPIRE {u}:lock 1", "DEL {u}:lock"] {
+        client.assert_replies(&[("SET {u}:lock 1", "OK"), ("WATCH {u}:other", "OK"), (removal, "1")]);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        client.assert_replies(&[("WATCH {u}:lock", "OK"), ("MULTI", "OK")]);
+        client.assert_replies(&[("SET {u}:lock 2", "QUEUED"), ("EXEC", "[OK]")]);
+    }
+}
+
+#[test]
 fn each_key_is_served_and_scanned_by_exactly_one_server() {
     let cluster = TestCluster::start(3);
     let addresses = cluster.list_addresses();

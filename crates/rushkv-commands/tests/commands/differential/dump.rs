@@ -169,7 +169,7 @@ fn restore_limits_expansion_and_names_unsupported_types() {
     );
     assert_eq!(
         restore_body(&compress_string(2_000_000)),
-        "-ERR the decoded value exceeds the limit of 50331648 bytes"
+        "-ERR the decoded value exceeds the limit of 134217728 bytes"
     );
     assert_eq!(restore_body(&[15, 0, 0, 0, 0, 0]), "-ERR the type 'stream' is not supported");
     assert_eq!(restore_body(&[1, 0]), "-ERR Bad data format");
