@@ -143,6 +143,21 @@ impl SegmentContents {
         (crc32c::crc32c(payload) == header.payload_checksum).then_some(payload)
     }
 
+    /// Returns whether the bytes at `location` are the header of that batch, intact or with damage in one of two parts:
+    /// its run id and number, or the rest.
+    pub fn has_header_remains(&self, location: BatchLocation) -> bool {
+        let bytes = self.bytes.get(location.offset as usize..);
+        let Some(mut header) = bytes.and_then(<[u8]>::first_chunk::<HEADER_BYTES>).copied() else {
+            return false;
+        };
+        let identity = [location.run_id.to_le_bytes(), location.number.to_le_bytes()].concat();
+        let has_identity = header[8..24] == identity;
+        header[8..24].copy_from_slice(&identity);
+        has_identity
+            || header[44..]
+                == compute_header_checksum(&header[..44], self.segment, location.offset).to_le_bytes()
+    }
+
     /// Returns true if any sector starts with a header of run `run_id` numbered `first_number` or higher.
     pub fn has_batch_from(&self, run_id: u64, first_number: BatchNumber) -> StorageResult<bool> {
         for offset in (0..self.bytes.len() as u64).step_by(SECTOR_BYTES) {

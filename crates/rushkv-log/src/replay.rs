@@ -13,6 +13,8 @@ use crate::segments::{list_segments, read_segment};
 pub struct Replay {
     /// Synced records were lost. The visited records are still a correct prefix of the log.
     pub is_damaged: bool,
+    /// The log ends with an invalid batch. Either its write was torn, or it was synced and has been damaged since.
+    pub has_dropped_tail: bool,
 }
 
 /// Calls `visit` with each record after `from`, in order, until a torn tail or damage. If `from` is `None`,
@@ -22,7 +24,7 @@ pub fn replay_log(
     from: Option<LogPosition>,
     visit: &mut dyn FnMut(&[u8]),
 ) -> StorageResult<Replay> {
-    const DAMAGED: Replay = Replay { is_damaged: true };
+    const DAMAGED: Replay = Replay { is_damaged: true, has_dropped_tail: false };
     let Some(mut position) = from else { return Ok(Replay::default()) };
     let mut unread: BTreeSet<SegmentId> = list_segments(disk)?.iter().map(|segment| segment.id).collect();
     let last_contents = loop {
@@ -49,7 +51,7 @@ pub fn replay_log(
             return Ok(DAMAGED);
         }
     }
-    Ok(Replay::default())
+    Ok(Replay { is_damaged: false, has_dropped_tail: last_contents.has_header_remains(end) })
 }
 
 /// Advances `position` until it leaves the segment or reaches an invalid batch.

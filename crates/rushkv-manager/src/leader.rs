@@ -310,6 +310,7 @@ impl Leader {
                 .service_times
                 .list_overdue_reports(self.liveness.get_listening_duration(now), now),
             failed_stores: self.liveness.accusations.list_failed_stores(now),
+            links: self.liveness.build_link_view(now),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
         }
@@ -319,10 +320,10 @@ impl Leader {
         host.send_frame(address, FrameLane::Control, &encode_server_frame(state, &self.address, reply));
     }
 
-    /// Returns whether `sender` is an unregistered process whose store may still run at another address. Its data
+    /// Returns whether `sender` is an unregistered process whose store may still run elsewhere. Its data
     /// directory is then a copy, which must not displace the original.
     fn refuse_copy(
-        &self,
+        &mut self,
         host: &mut dyn Host,
         state: &ClusterState,
         sender: Member,
@@ -333,7 +334,15 @@ impl Leader {
         let Some(address) = state.map.stores.get(&store).map(|record| &record.info.peer_address) else {
             return false;
         };
-        if address == reply_address || !self.liveness.is_recently_active(store, self.absence_timeout, now) {
+        // At the same address this is a restart, unless the registered process sends another heartbeat.
+        if address == reply_address {
+            let appeared_at = self.liveness.record_unregistered_process(store, now);
+            let heard_at = self.liveness.find_heartbeat_time(store);
+            if heard_at.is_none_or(|time| time <= appeared_at) {
+                return heard_at.is_some_and(|time| now - time < HEARTBEAT_WINDOW);
+            }
+        }
+        if !self.liveness.is_recently_active(store, self.absence_timeout, now) {
             return false;
         }
         // A new leader assumes that every store runs. Only a heartbeat proves it.

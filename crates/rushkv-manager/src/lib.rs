@@ -20,6 +20,7 @@
 
 mod accusations;
 pub mod admin;
+mod broken_links;
 mod commit_reports;
 mod confirmations;
 mod consensus;

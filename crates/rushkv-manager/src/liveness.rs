@@ -9,6 +9,7 @@ use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, 
 
 use crate::ManagerSettings;
 use crate::accusations::Accusations;
+use crate::broken_links::{BrokenLinks, LinkView};
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::load::LoadTable;
 
@@ -34,6 +35,8 @@ struct StoreActivity {
     incarnation: u64,
     /// The latest heartbeat of any incarnation, or of a process that has not registered yet.
     process_heard_at: Option<Instant>,
+    /// The first and the latest message of an unregistered process that advertises the store's address.
+    unregistered_period: Option<(Instant, Instant)>,
     /// The sender's clock at the latest heartbeat, and at the latest report.
     heartbeat_sent_at: Instant,
     report_sent_at: Instant,
@@ -82,7 +85,7 @@ pub struct StoreView {
     pub is_unfit: bool,
     pub report: Arc<StoreReport>,
     positions: Arc<[ReplicaPosition]>,
-    log_details: Arc<LogDetails>,
+    pub log_details: Arc<LogDetails>,
 }
 
 impl StoreView {
@@ -109,6 +112,7 @@ pub struct Liveness {
     pub loads: LoadTable,
     saturated_since: Instant,
     pub accusations: Accusations,
+    broken_links: BrokenLinks,
     /// The stores that their peers should check, and the time at which that list is outdated.
     suspects: (Vec<StoreId>, Instant),
     saturated_until: Instant,
@@ -129,6 +133,7 @@ impl Liveness {
             loads: LoadTable::default(),
             saturated_since: Instant::ZERO,
             accusations: Accusations::default(),
+            broken_links: BrokenLinks::default(),
             suspects: Default::default(),
             saturated_until: Instant::ZERO,
             replacement_start: Instant::ZERO,
@@ -219,7 +224,33 @@ impl Liveness {
         if is_fault {
             self.record_fault(sender.store, now);
         }
+        self.record_unreachable_learners(map, sender, heartbeat.unreachable_learners, now);
         is_urgent
+    }
+
+    fn record_unreachable_learners(
+        &mut self,
+        map: &ClusterMap,
+        primary: Member,
+        mut stores: Vec<StoreId>,
+        now: Instant,
+    ) {
+        // A store that the manager does not hear either is absent, which has its own timeout.
+        stores.retain(|&store| {
+            map.get_current_member(store).is_some_and(|member| self.is_working(member, now))
+        });
+        let is_target = |store| {
+            let mut configurations = map.partitions.iter();
+            configurations.any(|configuration| {
+                configuration.primary == primary && configuration.targets.contains(&store)
+            })
+        };
+        self.broken_links.record_report(primary.store, &stores, is_target, now);
+    }
+
+    /// Returns the links between servers that do not work.
+    pub fn build_link_view(&mut self, now: Instant) -> LinkView {
+        self.broken_links.build_view(self.replacement_timeout.max(self.absence_timeout), now)
     }
 
     /// Returns whether the cluster is overloaded. The rates then show capacities, not the demand. Only the
@@ -284,6 +315,14 @@ impl Liveness {
         now - heard_at.unwrap_or(Instant::ZERO).max(self.listening_since)
     }
 
+    /// Returns whether a store of `map` counts as working only because of a heartbeat that arrived before `time`.
+    pub fn has_heartbeat_before(&self, map: &ClusterMap, time: Instant, now: Instant) -> bool {
+        self.stores.iter().any(|(store, activity)| {
+            activity.heard_at.is_some_and(|heard_at| heard_at < time && now - heard_at < self.absence_timeout)
+                && map.get_current_member(*store).is_some()
+        })
+    }
+
     /// Returns the stores that have missed a heartbeat, are unfit, or cannot reach their backups. An idle pair of servers
     /// would not notice that by itself.
     pub fn list_suspects(&mut self, map: &ClusterMap, now: Instant) -> Vec<StoreId> {
@@ -302,6 +341,21 @@ impl Liveness {
     pub fn is_recently_active(&self, store: StoreId, period: Duration, now: Instant) -> bool {
         self.get_silence(store, now) < period
             || self.stores.get(&store).is_some_and(|activity| now - activity.working_at < period)
+    }
+
+    /// Records a message of an unregistered process at the address of `store`, and returns the time of its first.
+    pub fn record_unregistered_process(&mut self, store: StoreId, now: Instant) -> Instant {
+        let absence_timeout = self.absence_timeout;
+        let activity = self.get_activity(store);
+        let period = activity.unregistered_period.filter(|(_, latest)| now - *latest < absence_timeout);
+        let appeared_at = period.map_or(now, |(first, _)| first);
+        activity.unregistered_period = Some((appeared_at, now));
+        appeared_at
+    }
+
+    /// Returns the time of the latest heartbeat of the registered process of `store`.
+    pub fn find_heartbeat_time(&self, store: StoreId) -> Option<Instant> {
+        self.stores.get(&store)?.heard_at
     }
 
     /// Returns whether `member` is fit and has sent a heartbeat within the absence timeout.
@@ -367,7 +421,7 @@ impl Liveness {
         let absence_timeout = self.absence_timeout;
         let activity = self.get_activity(store);
         let was_absent = activity.heard_at.is_some() && now - activity.working_at >= absence_timeout;
-        activity.working_at = now;
+        (activity.working_at, activity.unregistered_period) = (now, None);
         if was_absent {
             self.record_fault(store, now);
         }

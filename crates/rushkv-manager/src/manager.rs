@@ -71,14 +71,18 @@ impl Manager {
 
     fn handle_frame(&mut self, host: &mut dyn Host, frame: &[u8]) -> Result<(), FrameError> {
         match split_frame(frame)? {
-            (FrameKind::ToManager, body) => {
-                self.consensus.forward_to_leader(host, frame);
-                self.handle_server_message(host, body)
+            (FrameKind::ToManager, mut body) => {
+                let message: ToManager = take_value(&mut body)?;
+                self.consensus.forward_to_leader(host, frame, message.sender.incarnation != 0);
+                self.handle_server_message(host, message);
+                Ok(())
             }
             (FrameKind::Consensus, body) => {
                 let Some(forwarded) = self.consensus.handle_frame(host, body)? else { return Ok(()) };
                 match split_frame(&forwarded)? {
-                    (FrameKind::ToManager, body) => self.handle_server_message(host, body),
+                    (FrameKind::ToManager, mut body) => {
+                        take_value(&mut body).map(|message| self.handle_server_message(host, message))
+                    }
                     _ => Err(FrameError::InvalidEnvelope),
                 }
             }
@@ -86,20 +90,18 @@ impl Manager {
         }
     }
 
-    fn handle_server_message(&mut self, host: &mut dyn Host, mut body: &[u8]) -> Result<(), FrameError> {
-        let message: ToManager = take_value(&mut body)?;
+    fn handle_server_message(&mut self, host: &mut dyn Host, message: ToManager) {
         let now = host.read_clock();
         self.reach.record_store(message.sender.store);
         self.leaderless.observe_message(&self.consensus, &message, now);
         self.update_leadership(host, now);
         if let Some(leader) = &mut self.leader {
-            if let Some(message) = self.probe.hold_request(host, &self.consensus, message, now) {
+            if let Some(message) = self.probe.hold_request(host, &mut self.consensus, message, now) {
                 leader.handle_message(host, &mut self.consensus, message, now);
             }
         } else {
             self.leaderless.handle_message(host, &mut self.consensus, &self.settings, &message, now);
         }
-        Ok(())
     }
 
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
@@ -170,7 +172,7 @@ impl Node for Manager {
         let mut effects = Effects::default();
         self.consensus.run_timers(host, self.reach.measure_reach(now), now);
         if let Some(leader) = &mut self.leader {
-            for message in self.probe.take_ready_requests(&self.consensus, now) {
+            for message in self.probe.take_ready_requests(&self.consensus, &leader.liveness, now) {
                 leader.handle_message(host, &mut self.consensus, message, now);
             }
             leader.run_timers(host, &mut self.consensus, now);

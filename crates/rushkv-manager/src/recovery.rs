@@ -6,6 +6,8 @@
 //!
 //! An empty, removed or damaged disk says nothing about the others, so it never stands in for the second log. Neither
 //! does the commit floor, which lags behind the last acknowledged write. It only refuses logs.
+//!
+//! An invalid last batch may be a torn write or damage. If every witness has dropped one, a remaining member must answer.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +47,8 @@ pub struct Evidence {
     pub gone_stores: Vec<StoreId>,
     /// Members whose logs are damaged.
     pub damaged_stores: Vec<StoreId>,
+    /// The undamaged witnesses, if all have dropped their last batch and another member has not answered.
+    pub truncated_stores: Vec<StoreId>,
 }
 
 /// Decides whether and how `partition` can be recovered without data loss.
@@ -84,7 +88,7 @@ pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessmen
 fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: FindPosition) -> Assessment {
     let map = &view.state.map;
     let configuration = &map.partitions[partition];
-    let (mut witnesses, mut evidence) = (Vec::new(), Evidence::default());
+    let (mut witnesses, mut evidence, mut has_working_member) = (Vec::new(), Evidence::default(), false);
     for member in configuration.iter_members().filter(|member| member.incarnation != 0) {
         let Some(current) = map.get_current_member(member.store) else {
             evidence.gone_stores.push(member.store);
@@ -95,11 +99,18 @@ fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: F
                 witnesses.push((current, position));
                 evidence.damaged_stores.extend(position.is_damaged.then_some(member.store));
             }
-            _ if view.is_working_member(member) => {}
+            _ if view.is_working_member(member) => has_working_member = true,
             _ => evidence.silent_stores.push(member.store),
         }
     }
     let intact_count = witnesses.len() - evidence.damaged_stores.len();
+    let intact_stores =
+        witnesses.iter().filter(|(_, position)| !position.is_damaged).map(|(member, _)| member.store);
+    if (has_working_member || !evidence.silent_stores.is_empty())
+        && intact_stores.clone().all(|store| view.stores[&store].log_details.has_dropped_tail)
+    {
+        evidence.truncated_stores = intact_stores.collect();
+    }
     // A damaged log is still a prefix of what its store held, so it may be chosen once all have answered.
     let candidates =
         witnesses.iter().filter(|(_, position)| !position.is_damaged || evidence.silent_stores.is_empty());
@@ -108,7 +119,10 @@ fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: F
     let Some(&(primary, &ReplicaPosition { last_entry, .. })) = best else {
         return Assessment::Blocked(evidence);
     };
-    if intact_count < 2 || last_entry < view.state.get_commit_floor(partition) {
+    if intact_count < 2
+        || !evidence.truncated_stores.is_empty()
+        || last_entry < view.state.get_commit_floor(partition)
+    {
         return Assessment::Blocked(Evidence { latest_log: Some((primary.store, last_entry)), ..evidence });
     }
     let get_delay = |store: &StoreId| match view.stores[store].is_up && !view.stores[store].is_unfit {

@@ -10,6 +10,7 @@ use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
 use rushkv_types::control::{PrimaryReport, ReplicaPosition};
 use rushkv_types::{Member, PartitionId, Random, StoreId};
 
+use crate::broken_links::LinkView;
 use crate::liveness::StoreView;
 use crate::recovery::find_full_copy;
 use crate::state::ClusterState;
@@ -28,6 +29,7 @@ pub struct ClusterView {
     pub overdue_reports: Vec<bool>,
     /// See [`PlanInput::failed_stores`].
     pub failed_stores: BTreeMap<PartitionId, Vec<StoreId>>,
+    pub links: LinkView,
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
 }
@@ -107,6 +109,7 @@ impl ClusterView {
             .into_iter()
             .chain(stores)
             .chain(loads)
+            .chain(self.links.lost.iter().flat_map(|(primary, learner)| [primary.0, learner.0]))
             .chain(self.failed_stores.iter().chain(&holders).flat_map(|(&partition, stores)| {
                 stores.iter().map(move |store| store.0 ^ u64::from(partition.0))
             }))
@@ -121,6 +124,7 @@ impl ClusterView {
             disks: &self.stores.iter().map(|(store, view)| (*store, view.report.disk_space)).collect(),
             loads: &self.loads,
             failed_stores: &self.failed_stores,
+            lost_links: &self.links.lost,
             former_members: &self.list_holders(),
             is_balance_paused,
         })

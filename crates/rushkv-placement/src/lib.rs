@@ -24,7 +24,7 @@ mod primaries;
 mod repair;
 mod replicas;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rushkv_types::storage::DiskSpace;
@@ -78,6 +78,8 @@ pub struct PlanInput<'a> {
     pub former_members: &'a BTreeMap<PartitionId, Vec<StoreId>>,
     /// The stores that do not work for the primary of a partition, although the manager may reach them.
     pub failed_stores: &'a BTreeMap<PartitionId, Vec<StoreId>>,
+    /// The pairs of a primary and a working store that it has not reached for the replacement timeout.
+    pub lost_links: &'a BTreeSet<(StoreId, StoreId)>,
     /// Plan only repairs and drains.
     pub is_balance_paused: bool,
 }

@@ -1,6 +1,6 @@
 //! The planner's working copy of the cluster, with dense indexes and running totals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::storage::{DiskSpace, SpaceLevel};
 use rushkv_types::{Configuration, Epoch, PartitionId, REPLICA_COUNT, Random, StoreId, StoreState};
@@ -145,6 +145,7 @@ pub struct Model {
     pub fair_share: usize,
     /// The number of partitions that each pair of stores shares. Empty until a copy is considered.
     shared_counts: Vec<u16>,
+    lost_links: BTreeSet<(StoreId, StoreId)>,
 }
 
 impl Model {
@@ -156,6 +157,7 @@ impl Model {
             plan: Plan::default(),
             fair_share: 0,
             shared_counts: Vec::new(),
+            lost_links: input.lost_links.clone(),
         };
         model.set_partition_count(input.map.partitions.len());
         let members: Vec<_> = input.map.stores.values().map(|record| record.member).collect();
@@ -192,6 +194,15 @@ impl Model {
         2 * self.stores[store].partitions.len() >= 3 * self.fair_share + 2
     }
 
+    /// Returns whether the primary of a partition has long been unable to make `store` a member.
+    pub fn is_unreachable(&self, index: usize, store: usize) -> bool {
+        !self.lost_links.is_empty()
+            && self.partitions.get(index).is_some_and(|partition| {
+                !partition.members.contains(&store)
+                    && self.lost_links.contains(&(self.stores[partition.primary].id, self.stores[store].id))
+            })
+    }
+
     pub fn list_balanced_stores(&self) -> Vec<usize> {
         (0..self.stores.len()).filter(|store| self.stores[*store].is_balanced()).collect()
     }
@@ -211,6 +222,7 @@ impl Model {
         partition.is_settled
             && partition.members.len() == REPLICA_COUNT
             && !partition.targets.contains(&receiver)
+            && !self.is_unreachable(index, receiver)
             && self.stores[receiver].has_room(partition.size_bytes)
             && self.compute_domain_cost(receiver, others.clone()) <= self.compute_domain_cost(donor, others)
     }
@@ -254,6 +266,7 @@ impl Model {
             let (host_cost, zone_cost) = self.compute_domain_cost(candidate, others.iter().copied());
             let is_copy = !partition.holders.contains(&candidate);
             (
+                self.is_unreachable(index, candidate),
                 is_copy && !store.can_hold(partition.size_bytes),
                 host_cost,
                 is_copy,

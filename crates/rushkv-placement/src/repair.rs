@@ -115,7 +115,7 @@ fn reinstate_holders(model: &Model, index: usize, targets: &mut StoreList) {
             targets.push(holder);
             continue;
         }
-        if !is_usable(model, index, holder) {
+        if !is_usable(model, index, holder) || !is_needed && model.is_unreachable(index, holder) {
             continue;
         }
         // A working member that is not a target is the donor of a move, which continues unless its receiver fails or is full.
@@ -167,8 +167,13 @@ fn trim_targets(model: &Model, index: usize, targets: &mut StoreList) {
 /// Replaces the lost targets, or for [`MoveReason::Drain`] the draining ones. Returns whether any changed.
 fn replace_targets(model: &mut Model, index: usize, targets: &mut StoreList, reason: MoveReason) -> bool {
     let is_repair = reason == MoveReason::Repair;
-    let is_leaving = |model: &Model, store: usize| {
-        if is_repair { is_lost(model, store) } else { model.stores[store].state == StoreState::Draining }
+    // With fewer members, the urgent repair adds targets and keeps the others.
+    let is_cut_off = |model: &Model, store: usize| {
+        model.partitions[index].members.len() >= MIN_WORKING_COUNT && model.is_unreachable(index, store)
+    };
+    let is_leaving = |model: &Model, store: usize| match is_repair {
+        true => is_lost(model, store) || is_cut_off(model, store),
+        false => model.stores[store].state == StoreState::Draining,
     };
     let mut staying: StoreList = targets.iter().copied().filter(|store| !is_leaving(model, *store)).collect();
     let mut leaving: StoreList = targets.iter().copied().filter(|store| is_leaving(model, *store)).collect();
@@ -179,6 +184,10 @@ fn replace_targets(model: &mut Model, index: usize, targets: &mut StoreList, rea
         let (holders, size_bytes) = (holders.clone(), *size_bytes);
         let has_space = |candidate, store: &Store| holders.contains(&candidate) || store.can_hold(size_bytes);
         let Some(receiver) = model.choose_receiver(index, &staying, is_repair, has_space) else { break };
+        // One unreachable store is no better than another.
+        if model.is_unreachable(index, receiver) && leaving.iter().any(|&store| is_cut_off(model, store)) {
+            break;
+        }
         staying.push(receiver);
         leaving.pop();
     }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use rushkv_types::REPLICA_COUNT;
+use rushkv_types::storage::SpaceLevel;
 
 use crate::MoveReason;
 use crate::model::{Model, Store, StoreList};
@@ -15,6 +16,9 @@ const MAX_EXAMINED_COUNT: usize = 2_000_000;
 const CANDIDATE_COUNT: usize = 32;
 /// A zone is skipped after this many of its stores have found no donor.
 const MAX_ZONE_FAILURE_COUNT: u32 = 4;
+
+/// A full disk whose replicas are within its capacity starts no further move while this much is leaving it.
+const MAX_LEAVING_BYTES: u64 = 128 << 20;
 
 /// A store is too large when it exceeds the mean by this share and by [`MIN_EXCESS_BYTES`].
 const EXCESS_BYTES_PERCENT: u64 = 20;
@@ -69,7 +73,8 @@ fn spread_partition(model: &mut Model, index: usize) {
     let Some(receiver) = model.choose_receiver(index, &others, false, filter) else { return };
     let old_cost = model.compute_domain_cost(donor, others.iter().copied());
     let new_cost = model.compute_domain_cost(receiver, others.iter().copied());
-    if new_cost.0 < old_cost.0 || new_cost < old_cost && !model.is_overfull(receiver) {
+    let is_better = new_cost.0 < old_cost.0 || new_cost < old_cost && !model.is_overfull(receiver);
+    if is_better && !model.is_unreachable(index, receiver) {
         let targets = model.replace_target(index, donor, receiver);
         let preferred = choose_preferred(model, index, &targets);
         let is_ready = model.has_copy_capacity(index, &targets);
@@ -81,7 +86,7 @@ fn spread_partition(model: &mut Model, index: usize) {
 pub fn relieve_full_disks(model: &mut Model) {
     let mut receivers = model.list_balanced_stores();
     for donor in receivers.clone() {
-        if !model.stores[donor].is_almost_full() {
+        if !model.stores[donor].is_almost_full() && model.stores[donor].disk.level != SpaceLevel::Full {
             continue;
         }
         let mut indexes = model.stores[donor].partitions.clone();
@@ -90,10 +95,12 @@ pub fn relieve_full_disks(model: &mut Model) {
         });
         receivers.retain(|&store| model.stores[store].has_room(0));
         for index in indexes {
-            if !model.stores[donor].is_almost_full()
-                || model.is_plan_full()
-                || model.partitions[index].size_bytes == 0
-            {
+            let store = &model.stores[donor];
+            // A full disk refuses the writes of every partition, however small. Its level lags behind the moves.
+            let must_move = store.is_almost_full() && model.partitions[index].size_bytes > 0
+                || store.disk.level == SpaceLevel::Full
+                    && (store.leaving_bytes < MAX_LEAVING_BYTES || model.partitions[index].size_bytes == 0);
+            if !must_move || model.is_plan_full() {
                 continue;
             }
             let candidates =

@@ -84,9 +84,12 @@ pub struct Heartbeat {
     pub unsynced_partitions: Vec<PartitionId>,
     /// The server has promised a rebuild of the managers' state to accept no map with a lower revision.
     pub min_revision: u64,
-    /// Earlier releases end the frame before this field, so it must stay the last one.
+    /// Earlier releases end the frame before this field, so it and the next must stay the last ones.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub log_details: LogDetails,
+    /// The learners that do not answer the sender's primaries.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub unreachable_learners: Vec<StoreId>,
 }
 
 /// Describes the logs of [`Heartbeat::positions`] further.
@@ -94,6 +97,8 @@ pub struct Heartbeat {
 pub struct LogDetails {
     /// The entry that precedes the log of each log replica.
     pub log_bases: Vec<(PartitionId, EntryId)>,
+    /// A start has dropped an invalid last batch, which an earlier incarnation may have acknowledged.
+    pub has_dropped_tail: bool,
 }
 
 fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
@@ -294,7 +299,7 @@ mod tests {
     fn heartbeat_without_log_details_is_decoded() {
         let (mut bytes, mut details) = (Vec::new(), Vec::new());
         append_value(&mut bytes, &Heartbeat { min_revision: 7, ..Heartbeat::default() });
-        append_value(&mut details, &LogDetails::default());
+        append_value(&mut details, &(LogDetails::default(), Vec::<StoreId>::new()));
         let heartbeat: Heartbeat = take_value(&mut &bytes[..bytes.len() - details.len()]).unwrap();
         assert_eq!(heartbeat.min_revision, 7);
     }

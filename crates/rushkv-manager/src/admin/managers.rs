@@ -2,13 +2,15 @@
 //!
 //! A hello stays valid for 500 ms, which is longer than a script needs to stop one manager and ask whether it may stop
 //! the next. These requests therefore wait until every manager has answered after their arrival, or its hello expires.
+//! They wait likewise for a heartbeat of every server, and for every manager's disk to sync a new entry.
 
 use rushkv_types::Instant;
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::Host;
 
-use super::{AdminRequest, ManagerStatus, parse_request};
+use super::{AdminReply, AdminRequest, ManagerStatus, parse_request};
 use crate::consensus::Consensus;
+use crate::liveness::Liveness;
 use crate::state::{ClusterState, ManagerChange, iter_voters};
 
 /// Further requests are dropped, and retransmitted by their servers.
@@ -16,11 +18,19 @@ const MAX_HELD_REQUEST_COUNT: usize = 16;
 /// The smallest group that tolerates a failure.
 const MIN_VOTER_COUNT: u32 = 3;
 
-/// The requests that wait for the hellos of the other managers.
+struct HeldRequest {
+    request_id: u64,
+    arrived_at: Instant,
+    /// The index of the entry that tests the managers' disks.
+    probe_index: u64,
+    message: ToManager,
+}
+
+/// The requests that wait for signs of life of all nodes.
 #[derive(Default)]
 pub struct ManagerProbe {
-    /// The request id, the time of arrival and the message, oldest first.
-    requests: Vec<(u64, Instant, ToManager)>,
+    /// Oldest first.
+    requests: Vec<HeldRequest>,
 }
 
 impl ManagerProbe {
@@ -28,7 +38,7 @@ impl ManagerProbe {
     pub fn hold_request(
         &mut self,
         host: &mut dyn Host,
-        consensus: &Consensus,
+        consensus: &mut Consensus,
         message: ToManager,
         now: Instant,
     ) -> Option<ToManager> {
@@ -37,26 +47,35 @@ impl ManagerProbe {
             return Some(message);
         }
         if self.requests.len() < MAX_HELD_REQUEST_COUNT
-            && self.requests.iter().all(|held| held.0 != request_id)
+            && self.requests.iter().all(|held| held.request_id != request_id)
         {
-            self.requests.push((request_id, now, message));
+            let probe_index = consensus.probe_disks(host);
+            self.requests.push(HeldRequest { request_id, arrived_at: now, probe_index, message });
             consensus.request_hellos(host);
         }
         None
     }
 
-    /// Returns the requests that every running manager has answered.
-    pub fn take_ready_requests(&mut self, consensus: &Consensus, now: Instant) -> Vec<ToManager> {
-        let ready =
-            self.requests.extract_if(.., |(_, arrived_at, _)| !consensus.has_hello_before(*arrived_at, now));
-        ready.map(|(_, _, message)| message).collect()
+    /// Returns the requests that every running node has answered.
+    pub fn take_ready_requests(
+        &mut self,
+        consensus: &Consensus,
+        liveness: &Liveness,
+        now: Instant,
+    ) -> Vec<ToManager> {
+        let ready = self.requests.extract_if(.., |request| {
+            !consensus.has_hello_before(request.arrived_at, now)
+                && !consensus.has_unsynced_voter(request.probe_index, now)
+                && !liveness.has_heartbeat_before(&consensus.get_state().map, request.arrived_at, now)
+        });
+        ready.map(|request| request.message).collect()
     }
 }
 
-/// Returns whether the group has its minimum size, and no manager is still joining it.
+/// Returns whether the group has its minimum size, and no manager is still joining it or stalled.
 pub fn is_group_complete(state: &ClusterState, managers: &[ManagerStatus]) -> bool {
     iter_voters(&state.managers).count() >= get_min_voter_count(state)
-        && managers.iter().all(|manager| manager.state != "learner")
+        && managers.iter().all(|manager| !matches!(&*manager.state, "learner" | "stalled"))
 }
 
 /// Returns the change that removes the manager at `address`, unless that is unsafe.
@@ -75,7 +94,35 @@ pub fn plan_manager_removal(
              until `rushkv admin status` shows that one as a follower"
         ));
     }
+    if state.managers[&id].is_voter {
+        check_former_majority(remaining_count, managers)
+            .map_err(|cause| format!("manager {address} was not removed, because {cause}"))?;
+    }
     Ok(ManagerChange::Remove(id))
+}
+
+/// Answers the request to remove the manager at `address`, once that has taken effect.
+pub fn confirm_manager_removal(
+    state: &ClusterState,
+    managers: &[ManagerStatus],
+    address: &str,
+) -> Result<AdminReply, String> {
+    check_former_majority(iter_voters(&state.managers).count(), managers).map_err(|cause| {
+        format!("the removal of manager {address} is not complete, because {cause}. Keep it stopped, and repeat the command")
+    })?;
+    Ok(AdminReply::Done { message: "the manager is removed".to_owned() })
+}
+
+/// Fails unless the managers that store entries are also a majority of the `remaining_count` voters and the removed one.
+/// Otherwise the removed manager and one that lacks its removal could vouch for an old disk.
+fn check_former_majority(remaining_count: usize, managers: &[ManagerStatus]) -> Result<(), String> {
+    let required_count = remaining_count.min(remaining_count.div_ceil(2) + 1);
+    match managers.iter().filter(|manager| matches!(&*manager.state, "leader" | "follower")).count() {
+        count if count >= required_count => Ok(()),
+        count => Err(format!(
+            "{count} of the other managers work and {required_count} are needed; see `rushkv admin status`"
+        )),
+    }
 }
 
 fn get_min_voter_count(state: &ClusterState) -> usize {

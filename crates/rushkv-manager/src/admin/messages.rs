@@ -115,7 +115,7 @@ pub struct ClusterStatus {
     pub cluster: String,
     /// The map revision.
     pub revision: u64,
-    /// Every partition serves with three members, and no manager is joining or missing from the group.
+    /// Every partition serves with three members, and no manager is joining, stalled or missing from the group.
     pub healthy: bool,
     /// Copies and role swaps that are in progress or planned.
     pub pending_moves: u64,
@@ -158,7 +158,7 @@ pub struct Counters {
 pub struct ManagerStatus {
     /// The manager's address.
     pub address: Address,
-    /// `leader`, `follower`, `learner`, `unverified` or `down`.
+    /// `leader`, `follower`, `learner`, `unverified`, `stalled` or `down`.
     pub state: String,
 }
 

@@ -6,7 +6,7 @@ use rushkv_types::control::ManagerReply;
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::{Address, Duration, Instant, PartitionId, REPLICA_COUNT, StoreRecord, StoreState};
 
-use super::managers::plan_manager_removal;
+use super::managers::{confirm_manager_removal, plan_manager_removal};
 use super::status::{build_plan, build_status};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
@@ -96,6 +96,12 @@ impl Leader {
                 {
                     plan_manager_removal(&view.state, &managers, &server).map(Decision::ChangeManagers)
                 }
+                AdminRequest::Remove { server }
+                    if view.state.is_removed_manager(&server)
+                        && find_server(&view.state, &server).is_err() =>
+                {
+                    confirm_manager_removal(&view.state, &managers, &server).map(Decision::Reply)
+                }
                 request => decide_request(view, request),
             });
             let command =
@@ -162,18 +168,12 @@ impl Leader {
     }
 
     fn send_stored_reply(&mut self, host: &mut dyn Host, state: &ClusterState, request_id: u64) {
-        let frame = match state.find_admin_reply(request_id) {
-            Some(body) => encode_server_frame(
-                state,
-                &self.address,
-                ManagerReply::Admin { request_id, body: body.to_owned() },
-            ),
-            // A membership change stores no reply.
-            None => {
-                let reply = AdminReply::Done { message: "the manager is removed".to_owned() };
-                encode_reply_frame(state, &self.address, request_id, &reply)
-            }
+        // The removal of a manager stores no reply. A retransmission checks that enough managers have it.
+        let Some(body) = state.find_admin_reply(request_id) else {
+            return drop(self.requests.by_id.remove(&request_id));
         };
+        let reply = ManagerReply::Admin { request_id, body: body.to_owned() };
+        let frame = encode_server_frame(state, &self.address, reply);
         self.requests.send_reply(host, request_id, &frame);
     }
 }
@@ -195,12 +195,12 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
         AdminRequest::Activate { server } => {
             set_state(find_server(&view.state, &server)?, StoreState::Active)
         }
+        _ if !view.is_complete => Decision::Postpone,
         AdminRequest::Drain { server } => {
             let record = find_server(&view.state, &server)?;
             check_drain(view, record)?;
             set_state(record, StoreState::Draining)
         }
-        _ if !view.is_complete => Decision::Postpone,
         AdminRequest::Remove { server } => {
             let record = find_server(&view.state, &server)?;
             let store = record.member.store;
@@ -312,7 +312,7 @@ fn find_server<'a>(state: &'a ClusterState, name: &str) -> Result<&'a StoreRecor
         [record] => Ok(record),
         [] => gone
             .into_iter()
-            .max_by_key(|record| record.state == StoreState::Removed)
+            .max_by_key(|record| state.get_store_revision(record.member.store))
             .ok_or_else(|| format!("no server or manager has the address or id {name}")),
         _ => Err(format!("{} stores have the address {name}; name one by its store id", current.len())),
     }

@@ -56,6 +56,12 @@ pub fn build_status(
             manager.address
         ));
     }
+    for manager in managers.iter().filter(|manager| manager.state == "stalled") {
+        warnings.push(format!(
+            "manager {} does not store new entries; check its disk and its network, and stop no other manager",
+            manager.address
+        ));
+    }
     let status = ClusterStatus {
         cluster: state.group.map(|group| group.cluster.to_string()).unwrap_or_default(),
         revision: state.map.revision,
@@ -209,7 +215,15 @@ fn diagnose_partition(
             .iter_full_members()
             .any(|member| member.store == *store && view.is_working_member(member))
     });
-    let action = if !joining.is_empty() {
+    let primary = configuration.primary.store;
+    let unreachable: Vec<_> =
+        joining.iter().copied().filter(|&store| view.links.failing.contains(&(primary, store))).collect();
+    let action = if !unreachable.is_empty() {
+        format!(
+            "the primary does not reach {}; repair the network, or wait for the automatic repair, which needs a spare server",
+            join_addresses(view, &unreachable)
+        )
+    } else if !joining.is_empty() {
         format!("{} is catching up; no action needed", join_addresses(view, &joining))
     } else if member_count >= REPLICA_COUNT {
         "the primary is reconciling or changing; check its log and the network if this lasts".to_owned()
@@ -242,8 +256,9 @@ fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, eviden
         1 => format!(", and the log of {} is {state}", join_addresses(view, stores)),
         _ => format!(", and the logs of {} are {state}", join_addresses(view, stores)),
     };
-    let details =
-        describe_logs(&evidence.gone_stores, "gone") + &describe_logs(&evidence.damaged_stores, "damaged");
+    let details = describe_logs(&evidence.gone_stores, "gone")
+        + &describe_logs(&evidence.damaged_stores, "damaged")
+        + &describe_logs(&evidence.truncated_stores, "truncated after an invalid last batch");
     let remedy = match evidence.silent_stores.as_slice() {
         [] => "restore a member's disk".to_owned(),
         stores => format!("start {}", join_addresses(view, stores)),

@@ -144,9 +144,11 @@ impl Consensus {
         let mut statuses: Vec<_> = members
             .map(|(id, record)| {
                 let state = match self.peers.find_announcement(&record.address, now) {
+                    _ if *id == self.get_id() && self.is_stalled(*id) => "stalled",
                     _ if *id == self.get_id() => "leader",
                     None => "down",
                     Some(peer) if !record.is_voter || peer.id != *id => "learner",
+                    Some(peer) if peer.hello.is_voting && self.is_stalled(*id) => "stalled",
                     Some(peer) if peer.hello.is_voting => "follower",
                     Some(peer) if is_voter(&peer.hello.applied_members, *id) => "unverified",
                     Some(_) => "learner",
@@ -156,6 +158,19 @@ impl Consensus {
             .collect();
         statuses.sort_by(|left, right| left.address.cmp(&right.address));
         statuses
+    }
+
+    fn is_stalled(&self, id: ManagerId) -> bool {
+        self.raft.get_matched_index(id) < self.entry_ages.overdue_index
+    }
+
+    /// Returns whether this leader's disk, or that of a follower that does not count as stalled yet, lacks the entry at
+    /// `index`.
+    pub fn has_unsynced_voter(&self, index: u64, now: Instant) -> bool {
+        let mut followers =
+            self.iter_successors(now).filter(|peer| peer.hello.is_voting && !self.is_stalled(peer.id));
+        followers.any(|peer| self.raft.get_matched_index(peer.id) < index)
+            || index > self.entry_ages.overdue_index && self.raft.get_matched_index(self.get_id()) < index
     }
 
     /// Asks the other members for a hello.
@@ -175,11 +190,12 @@ impl Consensus {
         announcements.any(|peer| peer.not_before < time)
     }
 
-    /// Forwards a server's frame if the leader joined at an address that servers were not started with.
-    pub fn forward_to_leader(&self, host: &mut dyn Host, frame: &[u8]) {
+    /// Forwards a server's frame if the server may not know the leader's address: that joined later, or the server is not
+    /// registered, and so may have only the list of its own options.
+    pub fn forward_to_leader(&self, host: &mut dyn Host, frame: &[u8], is_registered: bool) {
         if let Some(leader) = self.raft.get_leader().and_then(|id| self.raft.log.get_members().get(&id))
             && leader.address != self.settings.address
-            && !self.settings.managers.contains(&leader.address)
+            && !(is_registered && self.settings.managers.contains(&leader.address))
         {
             self.forward_frame(host, &leader.address, frame);
         }

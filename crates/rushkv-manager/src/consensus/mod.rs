@@ -7,6 +7,7 @@
 mod durability;
 mod format1;
 mod group;
+mod lag;
 mod peers;
 mod raft;
 mod verification;
@@ -25,6 +26,7 @@ use crate::ManagerSettings;
 use crate::reach::Reach;
 use crate::state::{ClusterState, Command, Effects, ManagerId, is_voter};
 use durability::DurableLog;
+use lag::EntryAges;
 use peers::Peers;
 use raft::{Content, ELECTION_TICKS, Image, LogPoint, MAX_ELECTION_TICKS, Message, Raft};
 use verification::Verification;
@@ -35,6 +37,9 @@ const MESSAGE_LIFETIME_TICKS: u32 = 25;
 const QUARANTINE_TICKS: u32 = 32;
 const _: () = assert!(QUARANTINE_TICKS * 9 > MESSAGE_LIFETIME_TICKS * 11);
 const _: () = assert!(MAX_ELECTION_TICKS < MESSAGE_LIFETIME_TICKS);
+
+/// A write may wait for the previous one, so an equally fast disk can take twice as long.
+const SLOW_DISK_FACTOR: u32 = 3;
 
 /// Raft messages are dropped while this much output waits for the disk.
 const MAX_HELD_MESSAGE_COUNT: usize = 4096;
@@ -47,6 +52,8 @@ struct PendingWrite {
     term: u64,
     last_entry: LogPoint,
     created_at: Instant,
+    /// How long the other managers took to commit `last_entry` without this one.
+    commit_latency: Option<Duration>,
 }
 
 /// One manager's part in the manager group.
@@ -61,6 +68,7 @@ pub struct Consensus {
     durable_term: u64,
     /// A restart would still find the log damaged.
     is_durable_log_damaged: bool,
+    entry_ages: EntryAges,
     peers: Peers,
     verification: Verification,
     /// Absent before the first turn.
@@ -95,6 +103,7 @@ impl Consensus {
             log,
             pending_writes: VecDeque::new(),
             held_messages: VecDeque::new(),
+            entry_ages: EntryAges::default(),
             peers,
             verification,
             started_at: None,
@@ -140,6 +149,12 @@ impl Consensus {
         self.raft.propose_command(host.read_wall_clock(), command)
     }
 
+    /// Makes every manager write an entry, unless the leader accepts none now. Returns the index of the last entry.
+    pub fn probe_disks(&mut self, host: &mut dyn Host) -> u64 {
+        self.propose_command(host, &Command::ProbeDisk);
+        self.get_last_entry().index
+    }
+
     /// Starts a linearizable read on the leader, and returns its number.
     pub fn start_read(&mut self) -> Option<u64> {
         self.raft.start_term_check()
@@ -160,7 +175,7 @@ impl Consensus {
     ) -> Result<Option<Vec<u8>>, FrameError> {
         let envelope: Envelope = take_value(&mut body)?;
         let now = host.read_clock();
-        // An expired candidacy must end before a vote is counted.
+        // An expired round of an election must end before a vote is counted.
         self.run_ticks(host, now);
         if self.is_unrelated_sender(&envelope, now) {
             return Ok(None);
@@ -182,10 +197,16 @@ impl Consensus {
         match envelope.body {
             Body::Hello(ref hello) => {
                 self.peers.record_hello(&envelope, hello, is_foreign, now);
+                if is_same_group && hello.has_leader && hello.term == self.raft.get_term() {
+                    self.raft.record_announcement(envelope.sender_id, now);
+                }
                 self.handle_hello(host, envelope.group, hello, now);
             }
             Body::HelloRequest => self.next_hello_at = now,
             Body::Raft(message) if !message.is_valid() => return Err(FrameError::InvalidValue),
+            // The sender of an earlier vote may have restarted since, forgotten it and ended its quarantine.
+            Body::Raft(Message { content: Content::VoteGranted, .. })
+                if !self.raft.is_in_current_round(envelope.echo.time) => {}
             Body::Raft(message) if is_same_group => self.step_message(host, envelope.sender_id, message, now),
             Body::Raft(_) => {}
             Body::Forward(frame) => return Ok((!is_foreign).then_some(frame)),
@@ -230,11 +251,15 @@ impl Consensus {
                 term: self.raft.get_term(),
                 last_entry: self.get_last_entry(),
                 created_at: now,
+                commit_latency: None,
             });
         }
         for message in std::mem::take(&mut self.raft.outbox) {
-            // A leader writes in parallel with its followers. A sole voter leads before its term is durable.
-            if self.raft.is_leader() && self.durable_term == self.raft.get_term() {
+            // A leader writes in parallel with its followers, and a candidate with its voters. It may lead before its term is
+            // durable.
+            if self.raft.is_leader() && self.durable_term == self.raft.get_term()
+                || matches!(message.content, Content::VoteRequest { .. })
+            {
                 self.send_message(host, message, now);
             } else {
                 self.held_messages.push_back((self.log.get_last_batch(), message));
@@ -284,19 +309,32 @@ impl Consensus {
         self.update_verification(host, now);
         if self.raft.is_leader() {
             self.maintain_group(host, now);
+            self.entry_ages.record_index(self.get_last_entry().index, now);
             self.check_disk_progress(host, now);
+        } else {
+            self.entry_ages = EntryAges::default();
         }
     }
 
-    /// Passes the leadership on when a write has been waiting for an election timeout.
+    /// Passes the leadership on when a write has been waiting for an election timeout, and much longer than the others
+    /// needed to commit it. A successor whose disk is as slow would gain nothing.
     fn check_disk_progress(&mut self, host: &mut dyn Host, now: Instant) {
-        let Some(oldest) = self.pending_writes.front() else { return };
+        let Some(oldest) = self.pending_writes.front_mut() else { return };
+        if self.log.is_synced(oldest.batch)
+            || self.raft.log.get_hard_state().commit_index < oldest.last_entry.index
+        {
+            return;
+        }
         let stall = now - oldest.created_at;
-        if stall < self.settings.election_timeout || self.log.is_synced(oldest.batch) {
+        let timeout = self
+            .settings
+            .election_timeout
+            .max(*oldest.commit_latency.get_or_insert(stall) * SLOW_DISK_FACTOR);
+        if stall < timeout {
             return;
         }
         let Some(successor) = self.choose_successor(now) else { return };
-        if stall < 2 * self.settings.election_timeout {
+        if stall < timeout + self.settings.election_timeout {
             self.raft.transfer_leadership(successor, now);
         } else {
             self.raft.step_down(self.raft.get_term(), now);

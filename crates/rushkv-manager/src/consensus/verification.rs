@@ -3,8 +3,8 @@
 //! An old disk has forgotten votes and acknowledgements. The manager ignores Raft until it has learned an
 //! upper bound on both:
 //!
-//! 1. It waits out a *quarantine*, after which its old messages have expired and every election in which it
-//!    voted has ended.
+//! 1. It waits out a *quarantine*, after which its old messages have expired and no candidate counts its old
+//!    vote.
 //! 2. It collects hellos from a majority of the other managers. That set intersects every quorum to which
 //!    it belonged. A manager that came back empty, or knows that its log is damaged, is not needed and does
 //!    not count. If this manager's own log is damaged, such managers and itself must be a minority.

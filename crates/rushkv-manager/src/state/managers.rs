@@ -57,13 +57,21 @@ pub fn iter_voters(members: &Members) -> impl Iterator<Item = ManagerId> {
     members.iter().filter(|(_, record)| record.is_voter).map(|(id, _)| *id)
 }
 
+const REMOVAL_OUTCOME: &str = "was removed";
+
 impl ClusterState {
+    /// Returns whether the log of reconfigurations has the removal of a manager at `address`.
+    pub fn is_removed_manager(&self, address: &str) -> bool {
+        let description = format!("manager {address} {REMOVAL_OUTCOME}");
+        self.events.iter_events().any(|event| event.description == description)
+    }
+
     pub(super) fn change_managers(&mut self, change: &ManagerChange, effects: &mut Effects) {
         let address = change.apply_to(&mut self.managers).expect("only a member is promoted or removed");
         let outcome = match change {
             ManagerChange::AddLearner(..) => "joined as a learner",
             ManagerChange::Promote(_) => "became a voter",
-            ManagerChange::Remove(_) => "was removed",
+            ManagerChange::Remove(_) => REMOVAL_OUTCOME,
         };
         self.is_formed |= iter_voters(&self.managers).count() >= self.initial_size.manager_count as usize;
         self.events.record_event(format!("manager {address} {outcome}"), None, effects);

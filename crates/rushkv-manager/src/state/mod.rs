@@ -233,6 +233,11 @@ impl ClusterState {
         self.partition_revisions[partition]
     }
 
+    /// Returns the map revision that last changed the record of `store`.
+    pub fn get_store_revision(&self, store: StoreId) -> u64 {
+        self.store_revisions[&store]
+    }
+
     /// Returns every record that changed after `base_revision`.
     pub fn build_delta(&self, base_revision: u64) -> MapDelta {
         let stores = self.store_revisions.iter().filter(|(_, revision)| **revision > base_revision);

@@ -1,7 +1,7 @@
 //! The manager group: creation, elections, and managers that return with old or empty disks.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
-use rushkv_types::{Configuration, Epoch, Member, PartitionId};
+use rushkv_types::{Configuration, Duration, Epoch, Member, PartitionId};
 
 use crate::disk::MemoryDisk;
 use crate::harness::{Cluster, ManagerNode};
@@ -81,6 +81,22 @@ fn leader_with_a_stalled_disk_steps_down() {
     cluster.wait_until(1_500, "the idle leader steps down", |cluster| {
         cluster.find_leader() != Some(idle_leader)
     });
+}
+
+#[test]
+fn managers_with_slow_disks_keep_their_leader_and_elect_another() {
+    for (seed, latency_ms) in [250, 400, 700].into_iter().cycle().take(12).enumerate() {
+        let mut cluster = Cluster::create(seed as u64, [3, 5][seed % 2], 3, 8);
+        let leader = cluster.find_leader().unwrap();
+        cluster.managers.iter_mut().for_each(|node| node.disk_latency = Duration::from_millis(latency_ms));
+        for _ in 0..5 {
+            advance_epoch(&mut cluster);
+            assert_eq!(cluster.find_leader(), Some(leader), "seed {seed}");
+        }
+        cluster.managers[leader].manager = None;
+        cluster.wait_until(5_000, "a leader is elected", |cluster| cluster.find_leader().is_some());
+        advance_epoch(&mut cluster);
+    }
 }
 
 #[test]

@@ -31,7 +31,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 struct TestHost {
     now: Instant,
     frames: Vec<(String, Vec<u8>)>,
-    jobs: VecDeque<Job>,
+    /// Each job with the time of its submission.
+    jobs: VecDeque<(Instant, Job)>,
 }
 
 impl Host for TestHost {
@@ -45,7 +46,7 @@ impl Host for TestHost {
         self.frames.push((address.to_owned(), frame.to_vec()));
     }
     fn submit_job(&mut self, _lane: JobLane, job: Job) {
-        self.jobs.push_back(job);
+        self.jobs.push_back((self.now, job));
     }
     fn write_client(&mut self, _connection: ConnectionId, _bytes: &[u8]) -> usize {
         unreachable!("a manager has no clients")
@@ -66,6 +67,8 @@ pub struct ManagerNode {
     pub is_cut_off_from_servers: bool,
     pub is_frozen: bool,
     pub is_disk_stalled: bool,
+    /// The time that each job takes.
+    pub disk_latency: Duration,
     /// The real time of each turn, and of each job.
     pub turn_durations: Vec<Duration>,
     pub job_durations: Vec<Duration>,
@@ -80,6 +83,8 @@ pub struct ServerNode {
     pub is_receive_blocked: bool,
     pub is_unfit: bool,
     pub withholds_positions: bool,
+    /// A manager to which the server sends nothing.
+    pub unlisted_manager: Option<usize>,
     pub member: Member,
     pub cluster: Option<ClusterId>,
     pub map: ClusterMap,
@@ -230,6 +235,14 @@ impl Cluster {
         base_epoch
     }
 
+    /// Sends the registration of a second process that has the store and the addresses of the server `index`.
+    pub fn send_registration_of_copy(&mut self, index: usize) {
+        let previous_incarnation = std::mem::take(&mut self.servers[index].member.incarnation);
+        let info = build_store_info(index);
+        self.send_request(index, ManagerRequest::Register { info, boot_id: 1, previous_incarnation });
+        self.servers[index].member.incarnation = previous_incarnation;
+    }
+
     /// Retransmits a proposal until it is decided, and returns whether it was accepted.
     pub fn run_proposal(&mut self, proposer: usize, partition: PartitionId, members: &[Member]) -> bool {
         let base_epoch = self.send_proposal(proposer, partition, members);
@@ -321,7 +334,9 @@ impl Cluster {
     fn send_request(&mut self, index: usize, request: ManagerRequest) {
         let frame = self.encode_request(index, request);
         for manager in 0..self.initial_manager_count {
-            if self.managers[manager].is_cut_off_from_servers {
+            if self.managers[manager].is_cut_off_from_servers
+                || self.servers[index].unlisted_manager == Some(manager)
+            {
                 continue;
             }
             self.send_frame(format!("manager-{manager}"), frame.clone());
@@ -347,7 +362,10 @@ impl Cluster {
     fn run_manager(&mut self, index: usize) {
         let node = &mut self.managers[index];
         let Some(manager) = node.manager.as_mut().filter(|_| !node.is_frozen) else { return };
-        let jobs = if node.is_disk_stalled { VecDeque::new() } else { std::mem::take(&mut node.host.jobs) };
+        let is_due =
+            |(time, _): &mut (Instant, Job)| !node.is_disk_stalled && self.now - *time >= node.disk_latency;
+        let jobs: Vec<_> =
+            std::iter::from_fn(|| node.host.jobs.pop_front_if(is_due)).map(|(_, job)| job).collect();
         if jobs.is_empty() && node.inbox.is_empty() && self.now < node.deadline {
             return;
         }

@@ -171,3 +171,88 @@ fn repaired_log_is_a_witness_again_after_a_restart() {
         assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
     }
 }
+
+#[test]
+fn idle_follower_with_a_stalled_disk_is_shown_at_once() {
+    let mut cluster = Cluster::create(6, 3, 3, 4);
+    let follower = (cluster.find_leader().unwrap() + 1) % 3;
+    cluster.managers[follower].is_disk_stalled = true;
+    let status = cluster.fetch_status();
+    assert_eq!(status.managers[follower].state, "stalled");
+    assert!(status.warnings.iter().any(|warning| warning.contains("does not store new entries")));
+    cluster.managers[follower].is_disk_stalled = false;
+    wait_for_followers(&mut cluster);
+}
+
+#[test]
+fn silent_server_is_never_shown_as_up() {
+    let mut cluster = Cluster::create(7, 3, 3, 4);
+    cluster.servers[2].is_stopped = true;
+    assert_eq!(cluster.fetch_status().servers[2].state, "down");
+}
+
+#[test]
+fn removal_succeeds_only_with_a_majority_of_the_former_voters_and_can_be_repeated() {
+    let mut cluster = Cluster::create(8, 4, 3, 4);
+    let leader = cluster.find_leader().unwrap();
+    let (removed, stalled) = ((leader + 1) % 4, (leader + 2) % 4);
+    let removal = AdminRequest::Remove { server: format!("manager-{removed}") };
+    cluster.managers[removed].manager = None;
+    cluster.run_for(1_000);
+    for expected_text in ["was not removed", "is not complete"] {
+        cluster.managers[stalled].is_disk_stalled = true;
+        assert_error(cluster.run_admin(&removal), expected_text);
+        cluster.managers[stalled].is_disk_stalled = false;
+        cluster.run_for(100);
+        assert!(matches!(cluster.run_admin(&removal), AdminReply::Done { .. }));
+    }
+    assert_error(
+        cluster.run_admin(&AdminRequest::Remove { server: "manager-9".to_owned() }),
+        "no server or manager",
+    );
+}
+
+#[test]
+fn restarted_server_that_does_not_list_the_leader_registers() {
+    let mut cluster = Cluster::create(9, 3, 3, 4);
+    cluster.restart_server(0);
+    cluster.servers[0].unlisted_manager = cluster.find_leader();
+    cluster.wait_until(1_000, "the server registers", |cluster| cluster.servers[0].member.incarnation == 2);
+}
+
+#[test]
+fn new_leader_refuses_a_drain_that_leaves_two_working_servers() {
+    let mut cluster = Cluster::create(10, 3, 4, 4);
+    cluster.servers[3].is_stopped = true;
+    let leader = cluster.find_leader().unwrap();
+    cluster.managers[leader].manager = None;
+    assert_error(cluster.run_admin(&AdminRequest::Drain { server: "client-2".to_owned() }), "would leave 2");
+}
+
+#[test]
+fn cancellation_by_address_restores_the_latest_removed_store() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::create(seed, 1, 4, 4);
+        for _ in 0..2 {
+            cluster.wipe_server(3);
+            cluster.run_for(1_500);
+            cluster.servers[3].is_stopped = true;
+            cluster.run_for(1_500);
+            cluster.run_admin(&AdminRequest::Remove { server: "client-3".to_owned() });
+        }
+        let reply = cluster.run_admin(&AdminRequest::Activate { server: "client-3".to_owned() });
+        let store = cluster.servers[3].member.store.to_string();
+        assert!(matches!(&reply, AdminReply::Done { message } if message.contains(&store)), "{reply:?}");
+    }
+}
+
+#[test]
+fn copy_that_advertises_the_address_of_its_running_original_does_not_register() {
+    let mut cluster = Cluster::create(11, 3, 3, 4);
+    let member = cluster.servers[0].member;
+    for _ in 0..30 {
+        cluster.send_registration_of_copy(0);
+        cluster.run_for(100);
+    }
+    assert!(cluster.servers[1].map.is_current(member));
+}

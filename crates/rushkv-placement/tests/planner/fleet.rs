@@ -79,6 +79,7 @@ impl Fleet {
     pub fn compute_plan(&self) -> Plan {
         plan_moves(PlanInput {
             failed_stores: &Default::default(),
+            lost_links: &Default::default(),
             map: &self.map,
             availability: &self.availability,
             disks: &self.disks,

@@ -74,3 +74,13 @@ fn moves_end_with_any_capacities_and_sizes() {
         assert!(fleet.run_until_settled().copy_count > 0, "seed {seed}");
     }
 }
+
+#[test]
+fn a_full_disk_gives_away_partitions_whose_estimated_size_is_zero() {
+    let mut fleet = Fleet::new(1, 6, 256, 1, 1);
+    fleet.loads.iter_mut().for_each(|load| load.size_bytes = 0);
+    let disk = DiskSpace { level: SpaceLevel::Full, capacity_bytes: Some(1 << 20), ..DiskSpace::default() };
+    fleet.disks.insert(fleet.stores[0], disk);
+    fleet.run_until_settled();
+    assert_eq!(list_replica_counts(&fleet)[0], 0);
+}

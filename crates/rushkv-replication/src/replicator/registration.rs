@@ -4,15 +4,18 @@
 //! only once its map shows that incarnation, so its map is at least as new as anything that its previous
 //! run can have seen.
 
+use std::collections::BTreeSet;
+
 use rushkv_types::control::{
     FromManager, Heartbeat, LogDetails, ManagerReply, ManagerRequest, PrimaryReport, ReplicaPosition,
     StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
-use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState, Version};
+use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreId, StoreState, Version};
 
 use crate::clock::RunTime;
 use crate::cluster::manager_link::compute_rate;
+use crate::health::classifier::Health;
 use crate::protocol::context::Context;
 
 use crate::protocol::lease::{MAX_LEASE, add_max_drift};
@@ -25,6 +28,11 @@ impl Replicator {
     /// Returns the cluster that the store has joined.
     pub fn get_cluster(&self) -> Option<ClusterId> {
         self.context.checkpoint.cluster
+    }
+
+    /// Returns [`LogDetails::has_dropped_tail`].
+    pub fn has_dropped_tail(&self) -> bool {
+        self.dropped_tail.is_present
     }
 
     pub(crate) fn is_registered(&self) -> bool {
@@ -157,6 +165,7 @@ impl Replicator {
         else {
             return;
         };
+        self.dropped_tail.remove_unneeded_marker(&mut self.context);
         let collected = self.collect_positions();
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
@@ -170,6 +179,7 @@ impl Replicator {
             unsynced_partitions,
             min_revision: self.promise.min_revision,
             log_details: self.describe_logs(),
+            unreachable_learners: self.list_unreachable_learners(),
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
@@ -238,11 +248,26 @@ impl Replicator {
         }
     }
 
+    /// Lists the learners that do not answer. It also keeps them probed, since an idle learner would never appear here.
+    fn list_unreachable_learners(&mut self) -> Vec<StoreId> {
+        let followers =
+            self.replicas.iter().filter_map(Replica::as_primary).flat_map(|primary| &primary.followers);
+        let mut stores = BTreeSet::new();
+        for learner in followers.filter(|follower| !follower.is_required()) {
+            self.context.watch_peer(learner.peer);
+            if learner.get_health(&self.context) == Health::Unreachable {
+                stores.insert(self.context.peers[learner.peer].member.store);
+            }
+        }
+        stores.into_iter().collect()
+    }
+
     fn describe_logs(&self) -> LogDetails {
         let replicas = self.replicas.iter().map(|replica| &replica.state);
         let log_replicas = replicas.filter(|replica| replica.log_start.is_some());
         LogDetails {
             log_bases: log_replicas.map(|replica| (replica.partition, replica.log.get_base())).collect(),
+            has_dropped_tail: self.has_dropped_tail(),
         }
     }
 

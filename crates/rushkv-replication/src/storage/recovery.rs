@@ -49,6 +49,8 @@ pub struct RecoveredStore {
     pub cluster: Option<ClusterId>,
     /// Earlier incarnations have lost synced log data, and may lack entries that they acknowledged.
     pub(crate) first_intact_incarnation: u64,
+    /// See [`rushkv_log::Replay::has_dropped_tail`].
+    pub(crate) has_dropped_tail: bool,
     pub(crate) log_position: Option<LogPosition>,
     pub(crate) replicas: BTreeMap<PartitionId, RecoveredReplica>,
     pub(crate) retired: Vec<ReplicaId>,
@@ -181,6 +183,7 @@ pub fn read_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
         }
     })?;
     result?;
+    recovered.has_dropped_tail = replay.has_dropped_tail;
     recovered.first_intact_incarnation =
         if replay.is_damaged { UNKNOWN_INCARNATION } else { record.first_intact_incarnation };
     Ok(recovered)

@@ -190,7 +190,19 @@ impl Injector {
             0 => false,
             // The log of a single restarted member needs an operator.
             1 => has_verified_member && (are_all_available || has_second_store),
-            _ => true,
+            // So do logs that have all dropped their last batch, while the remaining member is unavailable.
+            _ => {
+                let has_dropped_tail = |&machine: &Endpoint| {
+                    cluster.get_replicator(machine).is_some_and(|run| run.has_dropped_tail())
+                };
+                let stores = configuration
+                    .iter_members()
+                    .filter_map(|member| cluster.map.get_current_member(member.store));
+                let mut machines = stores.filter_map(|member| cluster.find_store(world, member.store));
+                has_verified_member
+                    || !intact_machines.iter().all(has_dropped_tail)
+                    || machines.all(|machine| is_available(&machine))
+            }
         }
     }
 }

@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_sim::driver::{Endpoint, LinkEffect};
-use rushkv_sim::plan::FaultKind;
+use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::frame::{FrameKind, split_frame};
 
 use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script, use_lease};
@@ -212,5 +213,29 @@ fn two_members_that_cannot_reach_each_other_exchange_the_role_slowly() {
         script.run_for(1_500);
         let failover_count = script.count_probe("replication_failover_proposed");
         assert!(failover_count <= 8, "{failover_count} failovers");
+    });
+}
+
+#[test]
+fn target_that_only_the_managers_reach_is_replaced() {
+    let add_spare_server = |plan: &mut Plan| {
+        (plan.topology.server_count, plan.tuning.replacement_timeout_ms) = (4, 4_000);
+    };
+    run_adjusted_script(add_spare_server, |script| {
+        let [_, _, isolated] = script.get_members();
+        let peers: Vec<_> =
+            script.simulation.cluster.get_servers().filter(|&server| server != isolated).collect();
+        script.cut_link(&[isolated], &peers, 20_000);
+        script.execute_command("SET {s}:key 1");
+        script.run_for(2_000);
+        let AdminReply::Status(status) = script.execute_admin_request(&AdminRequest::Status) else {
+            panic!("no status")
+        };
+        let problem = status.partitions[0].problem.as_ref().expect("the partition has a problem");
+        assert!(problem.contains("the primary does not reach"), "{problem}");
+        script.wait_until(|script| script.list_members().len() == 3);
+        script.assert_throughout(5_000, |script| {
+            script.list_members().len() == 3 && script.get_configuration().targets.len() == 3
+        });
     });
 }

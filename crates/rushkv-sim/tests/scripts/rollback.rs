@@ -116,3 +116,39 @@ fn status_names_the_command_and_its_risk_while_one_restarted_member_waits() {
         assert_eq!(preview_recovery(script).primary, get_address(script, restarted));
     });
 }
+
+/// Inverts one bit of `value` in the log of the stopped server on `machine`.
+fn damage_value(script: &Script, machine: Endpoint, value: &str) {
+    let disk = script.simulation.world.machines[machine].device.get_storage().disk;
+    for (name, _) in disk.list_files().unwrap() {
+        let bytes = disk.read_file(&name).unwrap();
+        if let Some(offset) = bytes.windows(value.len()).position(|window| window == value.as_bytes()) {
+            disk.write_at(&name, offset as u64, &[bytes[offset] ^ 1]).unwrap();
+            return disk.sync_file(&name).unwrap();
+        }
+    }
+    panic!("no file of machine {machine} has {value}");
+}
+
+#[test]
+fn two_logs_with_a_damaged_last_batch_wait_for_the_third() {
+    run_script(|script| {
+        let [first, second, third] = script.get_members();
+        script.execute_command("SET {s}:k acknowledged");
+        script.inject_fault(&[first, second], CRASH, 10);
+        script.inject_fault(&[third], CRASH, 9_000);
+        for machine in [first, second] {
+            damage_value(script, machine, "acknowledged");
+            script.simulation.cluster.lineages[machine].first_intact_incarnation = u64::MAX;
+        }
+        script.run_for(500);
+        // The second start finds a valid log.
+        script.inject_fault(&[first, second], POWER_LOSS, 10);
+        let problem = expect_refusal(script);
+        assert!(problem.contains("truncated after an invalid last batch"), "{problem}");
+        assert_eq!(script.execute_command("GET {s}:k"), "acknowledged");
+        script.wait_until(|script| {
+            !script.simulation.cluster.get_replicator(first).unwrap().has_dropped_tail()
+        });
+    });
+}

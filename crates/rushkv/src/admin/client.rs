@@ -9,6 +9,7 @@ use anyhow::{Context, bail};
 use rushkv_client::{ClientConfig, Connection, ConnectionPool, race_attempts};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_resp::Reply;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 /// It covers several elections, and the time after which managers without a leader say so.
@@ -71,6 +72,23 @@ impl AdminClient {
         }
     }
 
+    /// Returns a client that sends through the configured server with the newest map, if any server has one. New managers
+    /// learn the other servers only from that map.
+    pub async fn select_newest_map(&self) -> Self {
+        let mut queries = JoinSet::new();
+        for address in self.config.settings.addresses.clone() {
+            let pool = self.pool.clone();
+            queries.spawn(async move { Some((fetch_map_epoch(&pool, &address).await?, address)) });
+        }
+        let mut config = self.config.clone();
+        if let Some((_, address)) =
+            queries.join_all().await.into_iter().flatten().filter(|(epoch, _)| *epoch > 0).max()
+        {
+            config.settings.addresses = vec![address];
+        }
+        Self::new(config)
+    }
+
     /// Returns the state of the cluster.
     pub async fn fetch_status(&self) -> anyhow::Result<ClusterStatus> {
         self.fetch_status_within(STATUS_TIMEOUT).await
@@ -118,6 +136,17 @@ impl AdminClient {
             reply => bail!("unexpected reply to a status request: {reply:?}"),
         }
     }
+}
+
+/// Returns the `cluster_current_epoch` of the server at `address`, which is 0 if it has no map.
+async fn fetch_map_epoch(pool: &ConnectionPool, address: &str) -> Option<u64> {
+    let reply =
+        timeout(STATUS_TIMEOUT, pool.execute_on_server(address, &["CLUSTER", "INFO"])).await.ok()?.ok()?;
+    let Reply::Bulk(text) = reply else { return None };
+    str::from_utf8(&text)
+        .ok()?
+        .lines()
+        .find_map(|line| line.strip_prefix("cluster_current_epoch:")?.parse().ok())
 }
 
 fn decode_reply(reply: Reply<'_>) -> anyhow::Result<AdminReply> {

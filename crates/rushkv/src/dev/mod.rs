@@ -144,7 +144,7 @@ async fn run_cluster(options: &DevOptions, directory: &Path, cluster_path: &Path
     };
     tokio::select! {
         result = wait_for_service => result?,
-        description = wait_for_exit(&mut children, &nodes) => bail!("{description}"),
+        description = wait_for_failure(&mut children, &nodes) => bail!("{description}"),
     }
     let cluster = ClusterFile {
         managers: layout.list_managers(),
@@ -185,6 +185,17 @@ async fn wait_for_exit(children: &mut Children, nodes: &[NodeDescription]) -> St
             return description;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits for the exit of a node other than a server that `admin remove` has retired, which exits at every start.
+async fn wait_for_failure(children: &mut Children, nodes: &[NodeDescription]) -> String {
+    loop {
+        let description = wait_for_exit(children, nodes).await;
+        if !description.contains("was removed from the cluster") {
+            return description;
+        }
+        eprintln!("{description}");
     }
 }
 

@@ -8,7 +8,11 @@
 //! - A change adds or removes one voter. A leader proposes one only after it has applied the previous change and an
 //!   entry of its own term.
 //!
-//! The caller makes [`RaftLog::take_record`] durable before it sends the messages of a follower or candidate.
+//! A sync may take longer than the election timeout, so a candidate that times out asks again in the same term, while it
+//! also asks for pre-votes for the next. Each such round counts only its own votes.
+//!
+//! The caller makes [`RaftLog::take_record`] durable before it sends the messages of a follower or candidate. Only a vote
+//! request may precede that, because the winner sends nothing else until its term is durable.
 
 mod log;
 mod messages;
@@ -27,13 +31,13 @@ use replication::Leadership;
 
 /// The number of ticks in the election timeout.
 pub const ELECTION_TICKS: u32 = 10;
-/// No follower waits longer for its leader, and no candidacy lasts longer.
+/// No follower waits longer for its leader, and no candidate keeps a vote for longer.
 pub const MAX_ELECTION_TICKS: u32 = 17;
 
 enum Role {
     Follower { leader: Option<(ManagerId, Instant)> },
     PreCandidate { votes: BTreeSet<ManagerId> },
-    Candidate { votes: BTreeSet<ManagerId> },
+    Candidate { votes: BTreeSet<ManagerId>, pre_votes: BTreeSet<ManagerId>, round_started_at: Instant },
     Leader(Leadership),
 }
 
@@ -89,12 +93,19 @@ impl Raft {
             self.run_leader_timers(now);
         } else if now >= self.get_deadline() {
             let has_started = self.election_deadline.is_some();
-            self.step_down(self.get_term(), now);
+            let is_candidate = matches!(self.role, Role::Candidate { .. });
+            if is_candidate {
+                self.request_votes(false, now);
+            } else {
+                self.step_down(self.get_term(), now);
+            }
             if may_campaign && has_started && self.is_own_voter() {
-                self.role = Role::PreCandidate { votes: BTreeSet::new() };
+                if !is_candidate {
+                    self.role = Role::PreCandidate { votes: BTreeSet::new() };
+                }
                 let last_entry = self.log.get_last();
                 self.send_to_voters(self.get_term() + 1, || Content::PreVoteRequest { last_entry });
-                self.count_vote(self.log.get_id(), now);
+                self.count_pre_vote(self.log.get_id(), now);
             }
         }
     }
@@ -111,14 +122,25 @@ impl Raft {
     /// Starts an election without a pre-vote.
     pub fn start_election(&mut self, is_transfer: bool, now: Instant) {
         self.log.set_vote(self.get_term() + 1, self.log.get_id());
-        self.role = Role::Candidate { votes: BTreeSet::new() };
+        self.request_votes(is_transfer, now);
+    }
+
+    /// Returns whether a vote that was sent at `sent_at` or later belongs to the current round of this candidate.
+    pub fn is_in_current_round(&self, sent_at: Instant) -> bool {
+        matches!(self.role, Role::Candidate { round_started_at, .. } if sent_at >= round_started_at)
+    }
+
+    /// Starts a round of the election in the current term.
+    fn request_votes(&mut self, is_transfer: bool, now: Instant) {
+        self.role =
+            Role::Candidate { votes: BTreeSet::new(), pre_votes: BTreeSet::new(), round_started_at: now };
         self.reset_election_deadline(now);
         let last_entry = self.log.get_last();
         self.send_to_voters(self.get_term(), || Content::VoteRequest { last_entry, is_transfer });
         self.count_vote(self.log.get_id(), now);
     }
 
-    /// Processes a valid message from `sender`. The caller has run the timers, so an expired candidacy has ended.
+    /// Processes a valid message from `sender`. The caller has run the timers, so an expired round has ended.
     pub fn handle_message(&mut self, sender: ManagerId, message: Message, now: Instant) {
         let Message { term, content, .. } = message;
         match content {
@@ -131,8 +153,8 @@ impl Raft {
             }
             Content::PreVoteRequest { .. } => self.send_message(sender, Content::TermOutdated),
             Content::PreVoteGranted => {
-                if matches!(self.role, Role::PreCandidate { .. }) && term == self.get_term() + 1 {
-                    self.count_vote(sender, now);
+                if term == self.get_term() + 1 {
+                    self.count_pre_vote(sender, now);
                 }
             }
             Content::Append { .. } | Content::Snapshot { .. } | Content::TermCheck { .. }
@@ -156,8 +178,11 @@ impl Raft {
                 if [0, sender].contains(&self.log.get_hard_state().vote)
                     && last_entry >= self.log.get_last() =>
             {
-                self.step_down(self.get_term(), now);
-                self.log.set_vote(self.get_term(), sender);
+                // A repeated request needs no sync, and must not delay this manager's own election for ever.
+                if self.log.get_hard_state().vote != sender {
+                    self.step_down(self.get_term(), now);
+                    self.log.set_vote(self.get_term(), sender);
+                }
                 self.send_message(sender, Content::VoteGranted);
             }
             (Content::VoteGranted, Role::Candidate { .. }) => self.count_vote(sender, now),
@@ -194,14 +219,21 @@ impl Raft {
     }
 
     fn count_vote(&mut self, voter: ManagerId, now: Instant) {
-        let (Role::PreCandidate { votes } | Role::Candidate { votes }) = &mut self.role else { return };
+        let Role::Candidate { votes, .. } = &mut self.role else { return };
         votes.insert(voter);
-        if !compute_quorum_value(&self.log, |id| votes.contains(&id)) {
-            return;
+        if compute_quorum_value(&self.log, |id| votes.contains(&id)) {
+            self.become_leader(now);
         }
-        match self.role {
-            Role::PreCandidate { .. } => self.start_election(false, now),
-            _ => self.become_leader(now),
+    }
+
+    fn count_pre_vote(&mut self, voter: ManagerId, now: Instant) {
+        let (Role::PreCandidate { votes } | Role::Candidate { pre_votes: votes, .. }) = &mut self.role else {
+            return;
+        };
+        votes.insert(voter);
+        // A candidate asks for pre-votes, and grants its own, only after a round has failed.
+        if votes.contains(&self.log.get_id()) && compute_quorum_value(&self.log, |id| votes.contains(&id)) {
+            self.start_election(false, now);
         }
     }
 

@@ -25,6 +25,8 @@ struct Progress {
     /// No further entries are sent once `sent_index` has reached this index.
     window_end: u64,
     heard_at: Instant,
+    /// When the follower last said that it follows. Unlike its replies, that does not wait for its disk.
+    announced_at: Instant,
     next_snapshot_at: Instant,
     /// The latest check of the term that the follower has confirmed.
     confirmed_check: u64,
@@ -39,6 +41,7 @@ impl Progress {
             is_probing: false,
             window_end,
             heard_at: now,
+            announced_at: now,
             next_snapshot_at: now,
             confirmed_check: 0,
         }
@@ -98,10 +101,20 @@ impl Raft {
         }
     }
 
-    /// Returns the index up to which the follower `id` has synced this leader's log.
+    /// Returns the index up to which the manager `id` has synced this leader's log.
     pub fn get_matched_index(&self, id: ManagerId) -> u64 {
         let Role::Leader(leadership) = &self.role else { return 0 };
-        leadership.followers.get(&id).map_or(0, |progress| progress.matched_index)
+        match id == self.log.get_id() {
+            true => leadership.synced_index,
+            false => leadership.followers.get(&id).map_or(0, |progress| progress.matched_index),
+        }
+    }
+
+    /// Records that `id` follows this leader. That keeps the leader in its role, but confirms no entry and no read.
+    pub fn record_announcement(&mut self, id: ManagerId, now: Instant) {
+        if let Some(progress) = self.find_progress(id) {
+            progress.announced_at = now;
+        }
     }
 
     /// Forgets what `id` has acknowledged, because its disk may be older now.
@@ -167,7 +180,9 @@ impl Raft {
         }
         leadership.next_heartbeat_at = now + self.tick * HEARTBEAT_TICKS;
         leadership.transfer.take_if(|(_, deadline)| now >= *deadline);
-        let get_heard_at = |id| leadership.followers.get(&id).map_or(now, |progress| progress.heard_at);
+        let get_heard_at = |id| {
+            leadership.followers.get(&id).map_or(now, |progress| progress.heard_at.max(progress.announced_at))
+        };
         if now - compute_quorum_value(&self.log, get_heard_at) >= self.tick * QUORUM_TIMEOUT_TICKS {
             return self.step_down(self.get_term(), now);
         }
@@ -264,11 +279,7 @@ impl Raft {
     }
 
     fn advance_commit(&mut self) {
-        let Role::Leader(leadership) = &self.role else { return };
-        let index = compute_quorum_value(&self.log, |id| match id == self.log.get_id() {
-            true => leadership.synced_index,
-            false => self.get_matched_index(id),
-        });
+        let index = compute_quorum_value(&self.log, |id| self.get_matched_index(id));
         // An entry of an earlier term commits only together with one of this term.
         if self.log.find_point(index).is_some_and(|point| point.term == self.get_term()) {
             self.log.commit_entries(index);
