@@ -7,7 +7,7 @@ majority failed after 300 ms. An election needed two syncs in sequence, and a ca
 
 **Fix.**
 
-- The leader yields only if the others have committed the entry without it, and it has waited three times as long as they needed.
+- The leader yields only if the others have committed the entry without it, and it has waited three times as long as they needed, or after 3 s in any case.
 - A follower's hello, which waits for no sync, satisfies the check for a majority. It confirms no entry and no read.
 - A candidate asks for votes while its own write is in progress. It sends nothing as the leader before its term is durable, as before.
 - A candidate that times out asks again in the same term, and asks for pre-votes for the next. A voter answers in order, so a slow vote
@@ -19,5 +19,5 @@ quarantine of 640 ms. A vote therefore counts only if the stamp that it echoes p
 
 **Test.** `managers_with_slow_disks_keep_their_leader_and_elect_another`, with 250, 400 and 700 ms.
 
-**Cost.** A candidate whose disk has just stalled can win, and then delays the next election by one timeout. A leader keeps its role while a
-majority of disks is stalled, and the status shows those managers as `stalled`.
+**Cost.** A candidate whose disk has just stalled can win, and then delays the next election by one timeout. A leader keeps its role while the
+other disks are stalled, and the status shows those managers as `stalled`.

@@ -8,6 +8,7 @@ use rushkv_replication::{DAMAGED_MARKER, Quarantine, ReplicationSettings, Replic
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::driver::Node;
 use rushkv_types::storage::{Storage, StorageResult};
+use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterMap, Duration, Member, PartitionId, StoreId, StoreInfo};
 
 use crate::driver::{Endpoint, Padding, World};
@@ -151,7 +152,13 @@ impl Cluster {
     pub fn find_intact_member(&self, world: &World, member: Member) -> Option<Endpoint> {
         self.find_store(world, member.store).filter(|&machine| {
             let lineage = self.lineages[machine];
-            lineage.store == Some(member.store) && member.incarnation >= lineage.first_intact_incarnation
+            // A rebuild lists all earlier incarnations under one number.
+            let incarnation = if member.incarnation.is_multiple_of(LOST_HISTORY_INCREMENT) {
+                0
+            } else {
+                member.incarnation
+            };
+            lineage.store == Some(member.store) && incarnation >= lineage.first_intact_incarnation
         })
     }
 

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, ClusterMap, EntryId, Epoch, PartitionId, StoreInfo};
 
+/// Exceeds the number of changes in any lost part of the Raft log. Only a rebuilt map has such a revision.
+pub const LOST_HISTORY_INCREMENT: u64 = 1 << 30;
+
 /// Asks a server what it knows. The manager repeats it until it has a [`SurveyReport`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SurveyRequest {

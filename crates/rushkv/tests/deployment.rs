@@ -243,6 +243,17 @@ fn secured_cluster_serves_only_its_users() {
     }
 }
 
+/// Stops the `dev` process of `cluster`, and waits until it has released its directory.
+fn stop_dev(cluster: &TestCluster) {
+    let directory = cluster.get_directory();
+    let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_node("server-0").pid)).unwrap();
+    let supervisor_pid =
+        status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().parse().unwrap();
+    // SAFETY: `kill` has no memory effects, and the process is the `dev` that this test started.
+    assert_eq!(unsafe { libc::kill(supervisor_pid, libc::SIGTERM) }, 0);
+    wait_until(TIMEOUT, || rushkv_runtime::DataDirectory::open(directory, "dev")).unwrap();
+}
+
 #[test]
 fn dev_holds_its_directory_and_reopens_it_with_the_same_layout() {
     let cluster = TestCluster::start(3);
@@ -251,12 +262,7 @@ fn dev_holds_its_directory_and_reopens_it_with_the_same_layout() {
     let directory = cluster.get_directory();
     assert_refused(directory, "dev --data-dir .", "in use by another process");
 
-    let status = fs::read_to_string(format!("/proc/{}/status", cluster.get_node("server-0").pid)).unwrap();
-    let supervisor_pid =
-        status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap().trim().parse().unwrap();
-    // SAFETY: `kill` has no memory effects, and the process is the `dev` that this test started.
-    assert_eq!(unsafe { libc::kill(supervisor_pid, libc::SIGTERM) }, 0);
-    wait_until(TIMEOUT, || rushkv_runtime::DataDirectory::open(directory, "dev")).unwrap();
+    stop_dev(&cluster);
     assert!(std::net::TcpStream::connect(&address).is_err(), "a child outlived `dev`");
     assert_refused(directory, "dev --data-dir . --partitions 64", "holds a cluster with --partitions 32");
     let mut supervisor = Command::new(BINARY).args(["dev", "--data-dir"]).arg(directory).spawn().unwrap();
@@ -270,4 +276,21 @@ fn dev_holds_its_directory_and_reopens_it_with_the_same_layout() {
         std::net::TcpStream::connect(&address).err().ok_or(anyhow::anyhow!("a child outlived `dev`"))
     })
     .unwrap();
+}
+
+#[test]
+fn dev_starts_again_after_the_removal_of_a_server() {
+    let cluster = TestCluster::start(4);
+    let (address, directory) = (cluster.get_node("server-3").address.clone(), cluster.get_directory());
+    cluster.run_admin(&["drain", &address]).unwrap();
+    cluster.run_admin(&["remove", &address]).unwrap();
+    stop_dev(&cluster);
+    fs::remove_file(directory.join("cluster.json")).unwrap();
+    let mut supervisor = Command::new(BINARY).args(["dev", "--data-dir"]).arg(directory).spawn().unwrap();
+    let exit_status = wait_until(TIMEOUT, || match supervisor.try_wait()? {
+        None => Ok(fs::metadata(directory.join("cluster.json")).map(|_| None)?),
+        status => Ok(status),
+    });
+    supervisor.kill().and_then(|()| supervisor.wait()).unwrap();
+    assert_eq!(exit_status.unwrap(), None);
 }

@@ -148,3 +148,47 @@ fn manager_is_replaced_at_a_new_address_although_another_has_restarted() {
     run_rebuild(&cluster, &[]).unwrap();
     check_cluster(&mut cluster);
 }
+
+#[test]
+fn rebuild_at_new_addresses_uses_a_server_that_has_a_map() {
+    let (mut cluster, managers) = start_cluster_with_keys();
+    cluster.kill_nodes(&managers).unwrap();
+    cluster.kill_nodes(&["server-0"]).unwrap();
+    managers.iter().for_each(|name| drop(move_manager(&mut cluster, name)));
+    cluster.restart_nodes(&managers).unwrap();
+    cluster.restart_nodes(&["server-0"]).unwrap();
+    let addresses: Vec<_> = managers.iter().map(|name| cluster.get_node(name).address.clone()).collect();
+    // The restarted server is the first of `--address`.
+    wait_until(TIMEOUT, || Ok(std::net::TcpStream::connect(&cluster.list_addresses()[0])?)).unwrap();
+    wait_until(TIMEOUT, || run_rebuild(&cluster, &[&addresses.join(",")])).unwrap();
+    check_cluster(&mut cluster);
+}
+
+#[test]
+fn refused_rebuild_leaves_the_servers_their_learned_managers() {
+    let (mut cluster, managers) = start_cluster_with_keys();
+    for name in &managers {
+        run_health_loop(&cluster);
+        cluster.stop_node(name).unwrap();
+        let old_address = move_manager(&mut cluster, name);
+        cluster.restart_nodes(&[name]).unwrap();
+        wait_until(TIMEOUT, || cluster.run_admin(&["remove", &old_address])).unwrap();
+    }
+    let leader = cluster.find_node(&cluster.fetch_status().unwrap().manager_leader).unwrap();
+    let leader_address = cluster.get_node(&leader).address.clone();
+    cluster.kill_nodes(&[&leader]).unwrap();
+    wait_until(TIMEOUT, || cluster.fetch_status()).unwrap();
+    let new_leader = cluster.find_node(&cluster.fetch_status().unwrap().manager_leader).unwrap();
+    cluster.kill_nodes(&[&new_leader]).unwrap();
+    // Every server forwards a request that names only a stopped manager, and is interrupted.
+    let run_request = |address: &String| {
+        let mut command = Command::new("timeout");
+        command.args(["1", BINARY, "admin", "--address", address, "recover", "--managers", &leader_address]);
+        assert!(!command.output().unwrap().status.success());
+    };
+    cluster.list_addresses().iter().for_each(run_request);
+    let follower = managers.iter().find(|name| ![&leader, &new_leader].contains(name)).unwrap();
+    let follower_address = cluster.get_node(follower).address.clone();
+    let error = cluster.fetch_status().unwrap_err().to_string();
+    assert!(error.contains("the managers have no leader"), "{follower_address} was not asked: {error}");
+}

@@ -7,6 +7,7 @@ use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{ClusterId, Duration, Instant};
 
+use super::managers::describe_stalled_disk;
 use super::{AdminReply, AdminRequest, RebuildOptions, encode_reply_frame, parse_request};
 use crate::ManagerSettings;
 use crate::consensus::Consensus;
@@ -84,6 +85,12 @@ impl LeaderlessHandler {
             Ok(AdminRequest::Init { .. }) if is_forming || is_stuck => AdminReply::Pending {
                 message: "waiting for the managers to elect a leader and join it".to_owned(),
             },
+            // This manager may be the one that runs the survey, and could not store its result.
+            Ok(AdminRequest::RecoverManagers(_))
+                if consensus.is_disk_stalled(now) && !consensus.is_following() =>
+            {
+                AdminReply::Error { message: describe_stalled_disk(&settings.address) }
+            }
             Ok(AdminRequest::RecoverManagers(_)) if !may_rebuild => return,
             Ok(AdminRequest::RecoverManagers(options)) => {
                 match self.rebuild_state(host, consensus, settings, message, (request_id, options), now) {

@@ -125,6 +125,19 @@ fn check_former_majority(remaining_count: usize, managers: &[ManagerStatus]) -> 
     }
 }
 
+/// Says why a leader refuses a rebuild. It keeps its role although the disks of its followers are stalled.
+pub fn describe_rebuild_refusal(managers: &[ManagerStatus]) -> String {
+    let stalled = managers.iter().filter(|manager| manager.state == "stalled");
+    let advice: String =
+        stalled.map(|manager| format!("; {}", describe_stalled_disk(&manager.address))).collect();
+    format!("the managers have a leader; nothing was changed{advice}")
+}
+
+/// Says how to rebuild the state although the manager at `address` cannot write.
+pub fn describe_stalled_disk(address: &str) -> String {
+    format!("the disk of manager {address} is stalled, so repair or stop it, and run the command again")
+}
+
 fn get_min_voter_count(state: &ClusterState) -> usize {
     state.initial_size.manager_count.min(MIN_VOTER_COUNT) as usize
 }

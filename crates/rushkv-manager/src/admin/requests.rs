@@ -6,7 +6,7 @@ use rushkv_types::control::ManagerReply;
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::{Address, Duration, Instant, PartitionId, REPLICA_COUNT, StoreRecord, StoreState};
 
-use super::managers::{confirm_manager_removal, plan_manager_removal};
+use super::managers::{confirm_manager_removal, describe_rebuild_refusal, plan_manager_removal};
 use super::status::{build_plan, build_status};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
@@ -91,6 +91,7 @@ impl Leader {
                     let status = build_status(view, address.clone(), managers);
                     Ok(Decision::Reply(AdminReply::Status(Box::new(status))))
                 }
+                AdminRequest::RecoverManagers(_) => Err(describe_rebuild_refusal(&managers)),
                 AdminRequest::Remove { server }
                     if managers.iter().any(|manager| manager.address == server) =>
                 {
@@ -190,10 +191,12 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
         }
         AdminRequest::PlanBalance => Decision::Reply(build_plan(view)),
         AdminRequest::RecoverManagers(_) => {
-            return Err("the managers have a leader; nothing was changed".to_owned());
+            unreachable!("the caller answers rebuild requests")
         }
         AdminRequest::Activate { server } => {
-            set_state(find_server(&view.state, &server)?, StoreState::Active)
+            let record = find_server(&view.state, &server)?;
+            check_activation(&view.state, record)?;
+            set_state(record, StoreState::Active)
         }
         _ if !view.is_complete => Decision::Postpone,
         AdminRequest::Drain { server } => {
@@ -240,6 +243,20 @@ fn decide_init(view: &ClusterView, partition_count: u32, server_count: u32) -> R
     Ok(Decision::Reply(AdminReply::Done {
         message: format!("the cluster is initialized with {existing_count} partitions"),
     }))
+}
+
+/// Fails for one of several stores that a rebuild has left out. They may share entries that the cluster has abandoned.
+fn check_activation(state: &ClusterState, record: &StoreRecord) -> Result<(), String> {
+    let generation = state.group.map_or(0, |group| group.generation);
+    let is_left_out =
+        |record: &StoreRecord| record.state == StoreState::Removed && record.member.incarnation == generation;
+    if is_left_out(record) && state.map.stores.values().filter(|other| is_left_out(other)).count() > 1 {
+        let address = &record.info.client_address;
+        return Err(format!(
+            "the managers were rebuilt without server {address}; start it with an empty data directory"
+        ));
+    }
+    Ok(())
 }
 
 fn check_drain(view: &ClusterView, record: &StoreRecord) -> Result<(), String> {

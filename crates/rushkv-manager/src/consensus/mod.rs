@@ -40,6 +40,8 @@ const _: () = assert!(MAX_ELECTION_TICKS < MESSAGE_LIFETIME_TICKS);
 
 /// A write may wait for the previous one, so an equally fast disk can take twice as long.
 const SLOW_DISK_FACTOR: u32 = 3;
+/// A leader whose write takes this long steps down, however slow the others are. Its jobs may hang too.
+const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Raft messages are dropped while this much output waits for the disk.
 const MAX_HELD_MESSAGE_COUNT: usize = 4096;
@@ -137,6 +139,11 @@ impl Consensus {
         is_voter(&self.get_state().managers, self.get_id())
             && self.has_caught_up()
             && !self.is_durable_log_damaged
+    }
+
+    /// Returns whether a write has been waiting for [`DISK_TIMEOUT`].
+    pub fn is_disk_stalled(&self, now: Instant) -> bool {
+        self.pending_writes.front().is_some_and(|write| now - write.created_at >= DISK_TIMEOUT)
     }
 
     /// Returns the index of the last applied entry.
@@ -319,6 +326,10 @@ impl Consensus {
     /// Passes the leadership on when a write has been waiting for an election timeout, and much longer than the others
     /// needed to commit it. A successor whose disk is as slow would gain nothing.
     fn check_disk_progress(&mut self, host: &mut dyn Host, now: Instant) {
+        if self.is_disk_stalled(now) && self.choose_successor(now).is_some() {
+            host.count_event("manager_leader_disk_stalled");
+            return self.raft.step_down(self.raft.get_term(), now);
+        }
         let Some(oldest) = self.pending_writes.front_mut() else { return };
         if self.log.is_synced(oldest.batch)
             || self.raft.log.get_hard_state().commit_index < oldest.last_entry.index

@@ -13,16 +13,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use rushkv_types::survey::{ReplicaSummary, SurveyReport};
+use rushkv_types::survey::{LOST_HISTORY_INCREMENT, ReplicaSummary, SurveyReport};
 use rushkv_types::{
     ClusterMap, Configuration, EntryId, Epoch, Member, REPLICA_COUNT, SLOT_COUNT, StoreId, StoreInfo,
     StoreRecord, StoreState,
 };
 
 use crate::admin::RebuildOptions;
-
-/// Exceeds the number of changes in any lost part of the Raft log.
-const LOST_HISTORY_INCREMENT: u64 = 1 << 30;
 
 /// The latest report of one store.
 pub struct ServerReport {

@@ -269,7 +269,7 @@ impl Cluster {
         let request_ids: Vec<u64> = requests.iter().map(|_| self.random.draw_u64()).collect();
         let server =
             self.servers.iter().position(|server| !server.is_stopped && !server.is_receive_blocked).unwrap();
-        for _ in 0..100 {
+        for _ in 0..160 {
             for (&request_id, request) in request_ids.iter().zip(requests) {
                 if !self.admin_replies.contains_key(&request_id) {
                     let body = serde_json::to_string(request).unwrap();

@@ -1,6 +1,6 @@
 //! Managers whose disks are replaced or damaged, and the status on which an operator's script relies.
 
-use rushkv_manager::admin::{AdminReply, AdminRequest};
+use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_types::{Epoch, PartitionId};
 
 use crate::disk::MemoryDisk;
@@ -255,4 +255,22 @@ fn copy_that_advertises_the_address_of_its_running_original_does_not_register() 
         cluster.run_for(100);
     }
     assert!(cluster.servers[1].map.is_current(member));
+}
+
+#[test]
+fn rebuild_names_a_manager_whose_disk_is_stalled() {
+    for is_leader_restarted in [false, true] {
+        let mut cluster = Cluster::create(12, 3, 3, 4);
+        let leader = cluster.find_leader().unwrap();
+        cluster.managers[(leader + 1) % 3].manager = None;
+        if is_leader_restarted {
+            cluster.managers[(leader + 2) % 3].manager = None;
+            cluster.start_manager(leader);
+        }
+        cluster.managers[leader].is_disk_stalled = true;
+        cluster.run_for(2_000);
+        let body = AdminRequest::RecoverManagers(RebuildOptions::default());
+        let reply = cluster.run_admin(&body);
+        assert_error(reply, &format!("the disk of manager manager-{leader} is stalled"));
+    }
 }

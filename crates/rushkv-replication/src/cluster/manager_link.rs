@@ -42,6 +42,8 @@ pub(crate) struct ManagerLink {
     leader: Option<Address>,
     /// Managers that the settings do not list.
     pub learned_addresses: Vec<Address>,
+    /// Further managers that a rebuild has named. It may yet be refused.
+    pub proposed_addresses: Vec<Address>,
     /// The leader has asked that all managers receive every message.
     pub needs_broadcast: bool,
     /// The round trips of heartbeats.
@@ -224,6 +226,7 @@ impl ManagerLink {
             for address in managers
                 .iter()
                 .chain(&self.learned_addresses)
+                .chain(&self.proposed_addresses)
                 .filter(|&address| Some(address) != self.leader.as_ref())
             {
                 host.send_frame(address, FrameLane::Control, &frame);

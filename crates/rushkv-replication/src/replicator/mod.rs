@@ -18,7 +18,7 @@ use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId, Wall
 use smallvec::SmallVec;
 
 use crate::clock::RunTime;
-use crate::cluster::dropped_tail::DroppedTail;
+use crate::cluster::log_markers::LogMarkers;
 use crate::cluster::map_relay::MapRelay;
 use crate::cluster::promise::Promise;
 use crate::health::classifier::Health;
@@ -49,7 +49,7 @@ pub struct Replicator {
     pub(crate) boot_id: u64,
     pub(crate) map_relay: MapRelay,
     pub(crate) promise: Promise,
-    dropped_tail: DroppedTail,
+    log_markers: LogMarkers,
     pub(crate) ticked_at: Instant,
 
     pub(crate) next_tick_at: Instant,
@@ -85,7 +85,7 @@ impl Replicator {
         if recovered.first_intact_incarnation == UNKNOWN_INCARNATION {
             tracing::warn!("the log is damaged; replicas will be repaired from other members");
         }
-        let dropped_tail = DroppedTail::open_marker(storage.disk, recovered.has_dropped_tail)?;
+        let log_markers = LogMarkers::open_markers(storage.disk, &recovered)?;
         let (log, log_position) =
             Log::create(storage.disk, settings.log, random.draw_u64(), recovered.log_position)?;
         let member = Member { store: recovered.store.unwrap_or(StoreId(random.draw_u64())), incarnation: 0 };
@@ -95,7 +95,7 @@ impl Replicator {
             replicas: Replicas::default(),
             map_relay: MapRelay::default(),
             promise: Promise::read_from(storage.disk)?,
-            dropped_tail,
+            log_markers,
             apply_payloads,
             ticked_at: Instant::ZERO,
 

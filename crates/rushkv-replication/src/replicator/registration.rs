@@ -11,6 +11,7 @@ use rushkv_types::control::{
     StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
+use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreId, StoreState, Version};
 
 use crate::clock::RunTime;
@@ -32,11 +33,15 @@ impl Replicator {
 
     /// Returns [`LogDetails::has_dropped_tail`].
     pub fn has_dropped_tail(&self) -> bool {
-        self.dropped_tail.is_present
+        self.log_markers.has_dropped_tail
     }
 
     pub(crate) fn is_registered(&self) -> bool {
         self.context.member.incarnation != 0
+    }
+
+    fn has_history(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.state.log.get_last().version > Version::NONE)
     }
 
     pub(crate) fn handle_manager_message(&mut self, host: &mut dyn Host, message: FromManager) {
@@ -62,7 +67,10 @@ impl Replicator {
         }
         match message.reply {
             ManagerReply::Heartbeat { sent_at, suspects, wall_time, group, .. } if is_answer => {
-                self.set_manager_addresses(group.addresses);
+                let mut addresses = group.addresses;
+                addresses.retain(|address| !self.context.settings.managers.contains(address));
+                (self.context.manager.learned_addresses, self.context.manager.proposed_addresses) =
+                    (addresses, Vec::new());
                 self.context.manager.needs_broadcast = group.needs_broadcast;
                 for store in suspects {
                     self.context.peers.find_link(store).inspect(|&peer| self.context.watch_peer(peer));
@@ -106,6 +114,7 @@ impl Replicator {
         if delta.revision < self.promise.min_revision {
             return host.count_event("replication_map_of_former_managers_ignored");
         }
+        let has_history = !self.is_registered() && self.has_history();
         let context = &mut self.context;
         let has_store_changes = !delta.stores.is_empty();
         if delta.base_revision > context.map.revision {
@@ -134,6 +143,13 @@ impl Replicator {
                     context.checkpoint.is_requested = true;
                     context.count_event("replication_damaged_log_registered");
                 }
+            }
+            // Its entries may contradict those that the cluster has committed without it.
+            None if has_history && context.map.revision >= LOST_HISTORY_INCREMENT => {
+                host.stop_node(Err(format!(
+                    "store {store} was removed from the cluster by a rebuild of the managers, in which it took no part; \
+                     start with an empty data directory"
+                )));
             }
             _ if was_registered => {
                 host.stop_node(Err(format!(
@@ -165,7 +181,7 @@ impl Replicator {
         else {
             return;
         };
-        self.dropped_tail.remove_unneeded_marker(&mut self.context);
+        self.log_markers.remove_unneeded_markers(&mut self.context);
         let collected = self.collect_positions();
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
@@ -183,7 +199,13 @@ impl Replicator {
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
-        if !self.is_registered() && context.checkpoint.stored_cluster.is_some() {
+        // A store with a history has registered before, and its map shows whether the managers still know it.
+        if !self.is_registered()
+            && context.checkpoint.stored_cluster.is_some()
+            && (context.map.stores.contains_key(&context.member.store)
+                || !self.has_history()
+                || (1..LOST_HISTORY_INCREMENT).contains(&context.map.revision))
+        {
             let record = context.map.stores.get(&context.member.store);
             let request = ManagerRequest::Register {
                 info: context.settings.info.clone(),
@@ -298,7 +320,10 @@ impl Replicator {
             } else if earlier_run.is_some() || last_entry.version > Version::NONE {
                 let is_damaged = replica.is_obsolete(context)
                     || earlier_run.is_some_and(|member| {
+                        // A rebuild lists every earlier incarnation under the revision that it was promised.
                         member.incarnation < context.checkpoint.first_intact_incarnation
+                            || self.log_markers.has_lost_records
+                                && member.incarnation == self.promise.min_revision
                     });
                 positions.push(ReplicaPosition {
                     partition: replica.partition,

@@ -13,6 +13,7 @@ use rushkv_types::survey::{ReplicaSummary, SurveyReport, SurveyRequest};
 use super::Replicator;
 use crate::cluster::promise::MARKER_PREFIX;
 use crate::jobs::Completion;
+use crate::protocol::context::Context;
 use crate::storage::catalog::UNKNOWN_INCARNATION;
 
 impl Replicator {
@@ -73,9 +74,12 @@ impl Replicator {
         }
     }
 
-    /// Makes this server send to `addresses` as well as to the managers of its settings, until it learns others.
+    /// Makes this server send to `addresses` as well as to the managers that it knows, until a leader answers.
     pub fn set_manager_addresses(&mut self, mut addresses: Vec<String>) {
-        addresses.retain(|address| !self.context.settings.managers.contains(address));
-        self.context.manager.learned_addresses = addresses;
+        let Context { settings, manager, .. } = &mut self.context;
+        addresses.retain(|address| {
+            !settings.managers.contains(address) && !manager.learned_addresses.contains(address)
+        });
+        manager.proposed_addresses = addresses;
     }
 }

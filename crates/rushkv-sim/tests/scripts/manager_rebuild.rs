@@ -2,13 +2,14 @@
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_sim::Simulation;
-use rushkv_sim::driver::{Device, Endpoint, LinkEffect};
+use rushkv_sim::driver::{Device, Endpoint, LinkEffect, SECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::Random;
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::frame::{FrameKind, split_frame, take_value};
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
+use crate::rollback::{damage_value, expect_refusal};
 
 fn use_four_servers(plan: &mut Plan) {
     plan.topology.server_count = 4;
@@ -230,6 +231,37 @@ fn managers_that_do_not_reach_each_other_rebuild_at_most_one_group() {
             request_rebuild(script, gateway, RebuildOptions::default()).unwrap();
         }
     });
+}
+
+#[test]
+fn logs_that_were_known_to_be_damaged_are_no_witnesses_after_a_rebuild() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, first, second] = script.get_members();
+    script.execute_command("SET {s}:key acknowledged");
+    script.execute_command("SET {s}:later 1");
+    script.inject_fault(&[primary], CRASH, 60_000);
+    script.inject_fault(&[first, second], CRASH, 10);
+    [first, second].into_iter().for_each(|machine| damage_value(&mut script, machine, "acknowledged"));
+    script.run_for(2_000);
+    erase_managers(&mut script);
+    let options = declare_gone(&script, &[primary]);
+    request_rebuild(&mut script, first, options).unwrap();
+    let problem = expect_refusal(&mut script);
+    assert!(problem.contains("are damaged"), "{problem}");
+}
+
+#[test]
+fn store_that_a_rebuild_has_left_out_does_not_register() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let [gone, gateway, _] = script.get_members();
+    script.inject_fault(&[gone], POWER_LOSS, 8_000);
+    erase_managers(&mut script);
+    restart_all_servers(&mut script);
+    let options =
+        RebuildOptions { gone_servers: declare_gone(&script, &[gone]).gone_servers, ..declare_size(4, 1) };
+    request_rebuild(&mut script, gateway, options).unwrap();
+    let violation = script.simulation.run_until(script.simulation.world.now + 10 * SECOND).unwrap_err();
+    assert!(violation.to_string().contains("in which it took no part"), "{violation}");
 }
 
 /// Draws a fault that ends within 1.5 s.

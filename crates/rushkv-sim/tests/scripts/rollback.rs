@@ -15,7 +15,7 @@ fn get_address(script: &Script, machine: Endpoint) -> String {
 }
 
 /// Requires the partition not to serve for 5 s, and returns the problem that `admin status` then reports.
-fn expect_refusal(script: &mut Script) -> String {
+pub fn expect_refusal(script: &mut Script) -> String {
     script.assert_throughout(5_000, |script| !script.is_serving());
     let AdminReply::Status(mut status) = script.execute_admin_request(&AdminRequest::Status) else {
         panic!("expected a status");
@@ -118,7 +118,8 @@ fn status_names_the_command_and_its_risk_while_one_restarted_member_waits() {
 }
 
 /// Inverts one bit of `value` in the log of the stopped server on `machine`.
-fn damage_value(script: &Script, machine: Endpoint, value: &str) {
+pub fn damage_value(script: &mut Script, machine: Endpoint, value: &str) {
+    script.simulation.cluster.lineages[machine].first_intact_incarnation = u64::MAX;
     let disk = script.simulation.world.machines[machine].device.get_storage().disk;
     for (name, _) in disk.list_files().unwrap() {
         let bytes = disk.read_file(&name).unwrap();
@@ -137,10 +138,7 @@ fn two_logs_with_a_damaged_last_batch_wait_for_the_third() {
         script.execute_command("SET {s}:k acknowledged");
         script.inject_fault(&[first, second], CRASH, 10);
         script.inject_fault(&[third], CRASH, 9_000);
-        for machine in [first, second] {
-            damage_value(script, machine, "acknowledged");
-            script.simulation.cluster.lineages[machine].first_intact_incarnation = u64::MAX;
-        }
+        [first, second].into_iter().for_each(|machine| damage_value(script, machine, "acknowledged"));
         script.run_for(500);
         // The second start finds a valid log.
         script.inject_fault(&[first, second], POWER_LOSS, 10);
