@@ -4,6 +4,7 @@ mod backup_reads;
 mod checkpoints;
 mod completions;
 mod configurations;
+mod log_markers;
 mod map_relay;
 mod registration;
 mod requests;
@@ -17,8 +18,8 @@ use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult}
 use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId, WallTime};
 use smallvec::SmallVec;
 
+use self::log_markers::LogMarkers;
 use crate::clock::RunTime;
-use crate::cluster::log_markers::LogMarkers;
 use crate::cluster::map_relay::MapRelay;
 use crate::cluster::promise::Promise;
 use crate::health::classifier::Health;
