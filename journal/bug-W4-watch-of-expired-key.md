@@ -7,5 +7,6 @@
 - **Fix:** `WATCH` reads `RKV.VERSION key WATCH`. That deletes an expired key at once, and for an absent key returns the version of its last
   deletion with the highest bit set, so each watch carries its own bound in the existing encoding. Taking the partition's version after the
   read would be simpler, but misses a key that is set with a TTL just before that, and expires before `EXEC`.
-- **Tests:** `watch_of_an_expired_or_deleted_key_detects_only_later_changes`, `watch_ignores_an_earlier_expiry_or_deletion`.
+- **Tests:** `watch_of_an_expired_or_deleted_key_detects_only_later_changes`, `watch_ignores_an_earlier_expiry_or_deletion`,
+  `watch_ignores_a_deletion_earlier_in_its_pipeline`.
 - **Cost:** a `WATCH` of an expired key always logs its deletion. A new proxy needs new servers for `WATCH`.

@@ -107,7 +107,7 @@ impl SessionSlot {
             ));
         }
         // No command deletes a record. The client answers this code with a deadline that counts from `now`.
-        if expires_at - now > MAX_ENVELOPE_LIFETIME_MS {
+        if expires_at.saturating_sub(now) > MAX_ENVELOPE_LIFETIME_MS {
             let message = format!(
                 "EXPIRED deadline {expires_at} is more than {MAX_ENVELOPE_LIFETIME_MS} ms ahead at time {now}"
             );

@@ -108,3 +108,20 @@ fn half_closed_connection_loses_no_command_or_reply() {
     }
     assert_eq!(client.read_reply(), None);
 }
+
+#[test]
+fn watch_ignores_a_deletion_earlier_in_its_pipeline() {
+    let cluster = TestCluster::start(3);
+    cluster.run_admin(&["balance", "pause"]).unwrap();
+    let proxy = Proxy::start(&cluster, &[]);
+    let commands = [
+        "SET {u}:lock 1",
+        "WATCH {u}:other",
+        "DEL {u}:lock",
+        "WATCH {u}:lock",
+        "MULTI",
+        "INCR {u}:lock",
+        "EXEC",
+    ];
+    assert_eq!(proxy.connect().execute_pipeline(&commands), ["OK", "OK", "1", "OK", "OK", "QUEUED", "[1]"]);
+}
