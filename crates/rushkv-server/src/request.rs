@@ -158,6 +158,7 @@ pub(crate) struct ParkedRequest {
     /// See [`Self::yield_to_lighter_connections`].
     yield_duration: Duration,
     pub is_write: bool,
+    pub has_script: bool,
     /// The position among the blocked requests, once the request has blocked.
     pub blocking_order: Option<u64>,
     /// See [`Request::compute_index_bytes`].
@@ -181,6 +182,7 @@ impl ParkedRequest {
             output_ready_at: request.header.received_at,
             yield_duration: Duration::ZERO,
             is_write: request.is_write(),
+            has_script: request.commands.iter().any(|command| command.get_script_command().is_some()),
             blocking_order: None,
             index_bytes: request.compute_index_bytes(),
             watch_bytes: request.watches.len(),

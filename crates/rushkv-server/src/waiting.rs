@@ -19,6 +19,7 @@ use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::blocking::BlockedRequests;
+use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::connection::Barrier;
 use crate::long_requests::NATIVE_QUEUE_TIMEOUT;
 use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
@@ -125,6 +126,15 @@ impl WaitingRequests {
     /// Returns whether any request waits for a load.
     pub(crate) fn has_pending_load(&self) -> bool {
         !self.loading.is_empty()
+    }
+
+    /// Returns whether a job runs a script in `partition`, or its result is being logged.
+    fn has_running_script(&self, partition: PartitionId) -> bool {
+        self.loading.values().any(|request| {
+            request.has_script
+                && request.header.has_passed_long_queue
+                && request.header.partition == partition
+        })
     }
 
     /// Returns the time since the arrival of the request that waits for `ticket`, if there is one.
@@ -398,7 +408,12 @@ impl Server {
             Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
             _ => false,
         };
-        if is_held && connection.is_hold_queue_full(limits, request.frames.len()) {
+        // Large writes occupy their partition in turn, and are paced best by a pause. Only a script takes seconds.
+        let waits_for_job = || {
+            self.store.is_partition_occupied(partition)
+                && (request.frames.len() < LARGE_TRANSFER_BYTES || self.waiting.has_running_script(partition))
+        };
+        if connection.is_hold_queue_full(limits, request.frames.len()) && (is_held || waits_for_job()) {
             host.count_event("server_hold_queue_full");
             return self.refuse_request(host, origin, partition, wait.describe_reason());
         }

@@ -2,10 +2,13 @@
 
 mod common;
 
-use rushkv_client::{Client, ClientConfig, Error, Reply, Transaction};
+use std::io::Write;
+
+use rushkv_client::{Client, ClientConfig, Error, Reply, Request, Transaction};
+use rushkv_types::{compute_slot, get_partition};
 use tokio::task::JoinSet;
 
-use self::common::{ClusterSettings, Role, TIMEOUT, TestCluster, wait_until};
+use self::common::{ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
 
 #[tokio::test]
 async fn commands_and_transactions_report_versions_and_errors() {
@@ -141,4 +144,54 @@ async fn backup_answers_reads_of_a_frozen_primary_that_is_not_replaced() {
     };
     assert_eq!(result.unwrap().reply.as_bytes(), Some(&b"value"[..]));
     assert!(client.get_counters().backup_reply_count > 0);
+}
+
+#[tokio::test]
+async fn writes_behind_a_long_script_do_not_pause_the_connection_of_other_partitions() {
+    // Both partitions must keep their primary.
+    let extra_arguments =
+        ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=60000")).to_vec();
+    let settings = ClusterSettings { server_count: 3, extra_arguments, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_with_settings(settings);
+    cluster.run_admin(&["balance", "pause"]).unwrap();
+    let partitions = cluster.fetch_status().unwrap().partitions;
+    let find_partition =
+        |key: &str| get_partition(compute_slot(key.as_bytes()), partitions.len() as u32).to_index();
+    let (busy_partition, mut keys) = (find_partition("busy"), (0..).map(|index: u32| index.to_string()));
+    let address = &partitions[busy_partition].primary;
+    let idle_key = keys
+        .find(|key| {
+            find_partition(key) != busy_partition && partitions[find_partition(key)].primary == *address
+        })
+        .unwrap();
+    let source = "local a = ('x'):rep(999):rep(4000) local b = a .. 'y' while a < b do end";
+    for value_bytes in [200_000, 300_000] {
+        let (client, value) =
+            (Client::new(ClientConfig::new(cluster.list_addresses())), "x".repeat(value_bytes));
+        client.execute_command(&["INCR", &idle_key]).await.unwrap();
+        let (mut busy, mut commands) = (PlainClient::connect(address), Vec::new());
+        write!(busy.stream, "EVAL \"{source}\" 1 busy\r\n").unwrap();
+        wait_until(TIMEOUT, || {
+            let info = PlainClient::connect(address).execute_command("INFO");
+            anyhow::ensure!(!info.contains("parked_requests:0\r"), "the script has not started");
+            Ok(())
+        })
+        .unwrap();
+        rushkv_resp::encode_request(&mut commands, &["SET", "busy", &value]);
+        let request = Request {
+            slot: compute_slot(b"busy"),
+            is_write: true,
+            commands: &commands,
+            ..Request::default()
+        };
+        // A connection pauses at 16 MiB of parked calls.
+        let writes: Vec<_> = (0..18_000_000 / value_bytes).map(|_| client.submit_request(request)).collect();
+        // This call is as large as those, so it does not pass them in the client.
+        client.execute_command(&["SET", &format!("{{{idle_key}}}:text"), &value]).await.unwrap();
+        busy.stream.set_nonblocking(true).unwrap();
+        assert_eq!(busy.read_reply(), None, "the script has ended before the other partition's write");
+        for write in writes {
+            assert_eq!(write.await.unwrap().bytes, b"+OK\r\n");
+        }
+    }
 }

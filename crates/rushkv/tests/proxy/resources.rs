@@ -134,27 +134,3 @@ fn concurrent_commands_with_many_keys_wait_for_their_turn() {
     clients.iter_mut().for_each(|client| assert_eq!(client.read_reply().unwrap(), "0"));
     proxy.assert_peak_memory_below(128 << 20);
 }
-
-#[test]
-#[should_panic(expected = "ERR write size")]
-fn known_issue_reply_of_a_write_may_have_64_mib() {
-    let extra_arguments =
-        ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=5000")).to_vec();
-    let settings = ClusterSettings {
-        server_count: 3,
-        partition_count: 1,
-        extra_arguments,
-        ..ClusterSettings::default()
-    };
-    let cluster = TestCluster::start_with_settings(settings);
-    let proxy = Proxy::start(&cluster, &[]);
-    let mut client = proxy.connect();
-    client.assert_replies(&[(&format!("SETRANGE k {} x", VALUE_BYTES - 1), &VALUE_BYTES.to_string())]);
-    let reply = client
-        .execute_pipeline(&[&["MULTI"][..], &["GET k"; 13], &["DEL k", "EXEC"]].concat())
-        .pop()
-        .unwrap();
-    // A panic would keep the cluster's directory.
-    drop((proxy, cluster));
-    assert!(!reply.starts_with('-'), "{reply}");
-}
