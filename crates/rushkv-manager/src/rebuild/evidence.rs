@@ -155,10 +155,21 @@ impl Evidence {
         let replica_points = logs.iter().map(|(_, replica)| (replica.recovery_epoch, replica.committed));
         let old_point = old.map(|configuration| (configuration.recovery_epoch, configuration.committed));
         let (recovery_epoch, committed) = replica_points.chain(old_point).max().unwrap_or_default();
+        // If a server is gone, a store that the map shows as evicted must not confirm a member's disk, which may be old.
+        let is_evicted = |store: StoreId, last_entry: EntryId| {
+            !self.options.gone_servers.is_empty()
+                && old.is_some_and(|old| {
+                    let is_as_recent = |(member, replica): &(StoreId, ReplicaSummary)| {
+                        old.contains_store(*member) && replica.last_entry >= last_entry
+                    };
+                    !old.contains_store(store) && !has_later_log(old, logs) && logs.iter().any(is_as_recent)
+                })
+        };
         // Recovery accepts any two witnesses, so all but one must equal the latest log. A log that lacks a committed
         // entry was no member's, and incarnation 0 keeps it from being a witness. No process has the incarnation `floor`.
         let create_member = |(rank, &(store, replica)): (usize, &(StoreId, ReplicaSummary))| {
             let is_witness = (rank < 2 || replica.last_entry == logs[0].1.last_entry)
+                && !is_evicted(store, replica.last_entry)
                 && replica.recovery_epoch == recovery_epoch
                 && replica.last_entry >= committed
                 && replica.last_entry != EntryId::default();

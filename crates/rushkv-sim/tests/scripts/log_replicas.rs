@@ -206,6 +206,22 @@ fn status_names_the_loss_of_a_log_that_no_full_copy_reaches() {
 }
 
 #[test]
+#[should_panic(expected = "the recovery lacks acknowledged writes")]
+fn known_issue_log_replica_alone_keeps_no_write() {
+    let mut script = Script::start_cluster(1, adjust_plan);
+    restart_log_replica_alone(&mut script, 20_000);
+    let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+    let AdminReply::Recovery { partitions, .. } = script.execute_admin_request(&preview) else {
+        panic!("no preview")
+    };
+    let recovery = &partitions[0];
+    assert!(
+        recovery.last_version >= recovery.known_committed_version,
+        "the recovery lacks acknowledged writes"
+    );
+}
+
+#[test]
 fn forced_recovery_joins_a_log_replica_and_a_full_copy() {
     run_adjusted_script(adjust_plan, |script| {
         restart_log_replica_alone(script, 3_000);

@@ -3,7 +3,7 @@
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_sim::Simulation;
 use rushkv_sim::driver::{Device, Endpoint, LinkEffect, SECOND};
-use rushkv_sim::plan::{FaultKind, Plan};
+use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
 use rushkv_types::Random;
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::frame::{FrameKind, split_frame, take_value};
@@ -248,6 +248,25 @@ fn logs_that_were_known_to_be_damaged_are_no_witnesses_after_a_rebuild() {
     request_rebuild(&mut script, first, options).unwrap();
     let problem = expect_refusal(&mut script);
     assert!(problem.contains("are damaged"), "{problem}");
+}
+
+#[test]
+fn evicted_backup_does_not_confirm_an_old_disk_after_a_rebuild() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, restored, evicted] = script.get_members();
+    script.inject_fault(&[restored], FaultKind::SaveDiskImage, 0);
+    script.cut_link(&[evicted], &[primary, restored], 2_000);
+    script.execute_command("SET {s}:key acknowledged");
+    script.run_for(500);
+    erase_managers(&mut script);
+    script.inject_fault(&[primary], CRASH, 60_000);
+    script.inject_fault(&[restored], FaultKind::LoseData(DataLoss::OldDisk), 10);
+    assert_eq!(script.count_probe("sim_old_disk"), 1);
+    script.run_for(2_000);
+    let options = declare_gone(&script, &[primary]);
+    request_rebuild(&mut script, evicted, options).unwrap();
+    let problem = expect_refusal(&mut script);
+    assert!(problem.contains("--accept-data-loss"), "{problem}");
 }
 
 #[test]

@@ -192,7 +192,7 @@ fn render_managers(status: &ClusterStatus) -> Markup {
 fn render_state(state: &str) -> Markup {
     let class = match state {
         "up" | "leader" | "follower" => "good",
-        "down" | "unfit" => "bad",
+        "down" | "unfit" | "stalled" => "bad",
         _ => "warning",
     };
     html! { span class={ "badge " (class) } { (state) } }

@@ -226,3 +226,20 @@ fn entry_of_an_earlier_term_commits_only_with_one_of_the_current_term() {
         assert_eq!(leader.log.get_hard_state().commit_index, expected_index);
     }
 }
+
+#[test]
+fn candidate_counts_only_the_votes_of_its_current_round() {
+    let mut group = Group::create(5);
+    let (candidate, started_at) = (group.nodes.get_mut(&2).unwrap(), group.now);
+    candidate.start_election(false, started_at);
+    let term = candidate.get_term();
+    let build_vote = || Message { receiver: 2, term, content: Content::VoteGranted };
+    candidate.handle_message(3, build_vote(), started_at);
+    let now = started_at + TICK * super::MAX_ELECTION_TICKS;
+    candidate.run_timers(true, now);
+    assert!(!candidate.is_in_current_round(started_at) && candidate.is_in_current_round(now));
+    candidate.handle_message(4, build_vote(), now);
+    assert!(!candidate.is_leader());
+    candidate.handle_message(3, build_vote(), now);
+    assert!(candidate.is_leader() && candidate.get_term() == term);
+}
