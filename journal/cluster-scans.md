@@ -42,6 +42,8 @@ A count cannot overlap, and a forwarded flush that the network duplicates would 
 because redis-rs repeats a retryable one on that server alone. The error for an outdated map is `CLUSTERDOWN`, after which redis-py reloads the map and starts again on
 all servers. A library that only repeats it on the same server still misses the unknown one. `DBSIZE` through the proxy has no such gap.
 
+`bug-W3-scans-miss-keys.md` replaced the revision in the cursor by a saved plan, and covers servers that leave the slot map.
+
 ## A partition that a scan has begun
 
 Swarm seed 514462 ended a scan in the middle of a partition. The server covered that partition only because it had lost it to a server

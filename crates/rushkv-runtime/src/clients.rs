@@ -38,6 +38,7 @@ enum State {
 
 struct Client {
     stream: Stream,
+    listener_index: usize,
     state: State,
     is_queued: bool,
     /// A write was short, so the node expects [`Event::ClientWritable`].
@@ -104,6 +105,10 @@ impl Clients {
         self.clients.len()
     }
 
+    pub fn find_listener_index(&self, id: ConnectionId) -> Option<usize> {
+        self.clients.get(&id).map(|client| client.listener_index)
+    }
+
     pub fn get_ready_count(&self) -> usize {
         self.ready_queue.len()
     }
@@ -119,7 +124,10 @@ impl Clients {
 
     /// Accepts one connection. Returns `None` if none is waiting or it was refused.
     pub fn accept_client(&mut self, counters: &mut Counters) -> Option<(ConnectionId, String)> {
-        let (mut socket, address) = self.listeners.iter_mut().find_map(Listener::accept_connection)?;
+        let accept_connection =
+            |(index, listener): (usize, &mut Listener)| Some((index, listener.accept_connection()?));
+        let (listener_index, (mut socket, address)) =
+            self.listeners.iter_mut().enumerate().find_map(accept_connection)?;
         if self.clients.len() >= self.max_clients {
             counters.count_event("runtime_client_refused");
             socket.write_all(CLIENT_LIMIT_REPLY).ok();
@@ -139,6 +147,7 @@ impl Clients {
             id,
             Client {
                 stream,
+                listener_index,
                 state: State::Open,
                 is_queued: false,
                 is_write_blocked: false,

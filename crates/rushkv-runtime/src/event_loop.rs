@@ -50,7 +50,7 @@ pub struct DriverSettings {
     pub peer_listener: TcpListener,
     /// The address by which other nodes know this node.
     pub peer_address: String,
-    /// The socket for clients, if the node serves any.
+    /// The socket for clients, if the node serves any, and then that of its replica port.
     pub client_listeners: Vec<TcpListener>,
     /// The largest number of client connections.
     pub max_clients: usize,
@@ -171,6 +171,10 @@ impl Host for RuntimeHost {
         let written_bytes = self.clients.write_client(connection, bytes);
         self.large_output_duration += started_at.map_or(Duration::ZERO, |time| read_clock() - time);
         written_bytes
+    }
+
+    fn is_replica_port(&mut self, connection: ConnectionId) -> bool {
+        self.clients.find_listener_index(connection) == Some(1)
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {

@@ -4,6 +4,9 @@
 //! to a server which the client has passed, or does not know, would be missed. So a scan also covers the partitions that
 //! this server has *lost*, and [`crate::forwarded_scans`] fetches their keys. That returns some keys twice, which `SCAN`
 //! permits. A count or a flush cannot be repeated harmlessly, so they fail instead. See `journal/cluster-scans.md`.
+//!
+//! A server that loses its last partition leaves the slot map, so a client with a current list never asks it. The partitions
+//! that it has lost are then *orphaned*, and every other server covers them for a while.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,13 +14,10 @@ use rushkv_types::{ClusterMap, Duration, Instant, Member, PartitionId, StoreId};
 
 /// A scan covers the partitions that were lost this long before it started, even if its connection is newer.
 const SCAN_WINDOW: Duration = Duration::from_secs(600);
+/// The longest time that a client is assumed to need from the end of one server's scan to the start of the next.
+const ORPHAN_WINDOW: Duration = Duration::from_secs(60);
 /// The longest time that a client is assumed to need for `DBSIZE` or `FLUSHALL` on all servers.
 pub(crate) const BROADCAST_WINDOW: Duration = Duration::from_secs(2);
-
-/// A `SCAN` cursor is a position, in this many bits, and above it the scan's start revision.
-const POSITION_BITS: u32 = 46;
-/// The start revision is stored as 1 plus its remainder by this. 0 stands for the oldest revision.
-const REVISION_MODULUS: u64 = (1 << 17) - 1;
 
 /// What the client of a connection is known to have seen, as revisions of the map.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,31 +28,44 @@ pub(crate) struct ClientRevisions {
     pub scan: u64,
     /// The revision at which the connection was last told that its slot map is outdated.
     pub warning: u64,
+    /// Whether the connection has requested the slot map. Otherwise the client's map can be older than `topology`.
+    pub has_requested_topology: bool,
+    /// Whether the connection has requested `CLUSTER INFO`, as a client does that tracks this server's slots during a scan.
+    pub has_requested_epoch: bool,
 }
 
 #[derive(Clone, Copy)]
-struct Loss {
+struct Change {
     revision: u64,
     time: Instant,
 }
 
-/// The history of this server's primaries.
+/// The history of the cluster's primaries.
 #[derive(Default)]
 pub(crate) struct ScanCoverage {
     led_partitions: BTreeSet<PartitionId>,
     /// The partitions that an earlier process may have led. They count as lost at the registration of this one.
     inherited_partitions: Option<BTreeSet<PartitionId>>,
-    /// The latest loss of each partition.
-    losses: BTreeMap<PartitionId, Loss>,
+    /// The latest loss of each partition by this server.
+    losses: BTreeMap<PartitionId, Change>,
     /// For each store that leads a partition, the revision since which it has been in the slot map, or 0 if that is unknown.
     join_revisions: BTreeMap<StoreId, u64>,
+    /// The first entry of each store into the slot map, or `None` if the first map of this process lists the store.
+    additions: BTreeMap<StoreId, Option<Change>>,
+    /// The primary of each partition in the last map.
+    primaries: Vec<StoreId>,
+    /// The partitions that each other store has lost since it last entered the slot map.
+    foreign_losses: BTreeMap<StoreId, BTreeSet<PartitionId>>,
+    /// The latest departure from the slot map of a store that had lost the partition.
+    orphans: BTreeMap<PartitionId, Change>,
+    gain_revision: u64,
     changed_at: Option<Instant>,
 }
 
 impl ScanCoverage {
-    /// Starts the history of a process that has found replicas of `stored_partitions`.
-    pub(crate) fn new(stored_partitions: impl Iterator<Item = PartitionId>) -> Self {
-        Self { inherited_partitions: Some(stored_partitions.collect()), ..Self::default() }
+    /// Starts the history of a process whose predecessor may have led `inherited_partitions`.
+    pub(crate) fn new(inherited_partitions: impl Iterator<Item = PartitionId>) -> Self {
+        Self { inherited_partitions: Some(inherited_partitions.collect()), ..Self::default() }
     }
 
     /// Returns whether [`Self::record_map`] needs every map, and not only those in which a primary has changed.
@@ -68,18 +81,11 @@ impl ScanCoverage {
         own_address: &str,
         now: Instant,
     ) {
-        let is_first_map = self.join_revisions.is_empty();
-        let mut join_revisions = BTreeMap::new();
-        let mut led_partitions = BTreeSet::new();
-        for (partition, configuration) in map.partitions.iter().enumerate() {
-            let store = configuration.primary.store;
-            let revision = if is_first_map { 0 } else { map.revision };
-            join_revisions
-                .entry(store)
-                .or_insert_with(|| *self.join_revisions.get(&store).unwrap_or(&revision));
-            led_partitions.extend((store == own_member.store).then_some(PartitionId::from_index(partition)));
-        }
-        self.join_revisions = join_revisions;
+        let (is_first_map, change) =
+            (self.primaries.is_empty(), Change { revision: map.revision, time: now });
+        self.record_primaries(map, own_member.store, change);
+        let is_led = |&partition: &PartitionId| self.primaries[partition] == own_member.store;
+        let mut led_partitions: BTreeSet<_> = map.iter_partition_ids().filter(is_led).collect();
         if let Some(inherited_partitions) = &mut self.inherited_partitions {
             // The replicas of the store that this one has replaced are unknown.
             let mut records = map.stores.values().filter(|record| record.member.store != own_member.store);
@@ -88,42 +94,120 @@ impl ScanCoverage {
             {
                 inherited_partitions.extend(map.iter_partition_ids());
             }
+            if !map.partitions.is_empty() {
+                inherited_partitions.retain(|partition| partition.0 < map.get_partition_count());
+            }
+            self.gain_revision = map.revision;
             match map.is_current(own_member) {
                 true => self.led_partitions.extend(self.inherited_partitions.take().into_iter().flatten()),
                 false => led_partitions.extend(inherited_partitions.iter()),
             }
         }
-        let loss = Loss { revision: map.revision, time: now };
         self.losses
-            .extend(self.led_partitions.difference(&led_partitions).map(|&partition| (partition, loss)));
+            .extend(self.led_partitions.difference(&led_partitions).map(|&partition| (partition, change)));
+        if !led_partitions.is_subset(&self.led_partitions) {
+            self.gain_revision = map.revision;
+        }
         if !is_first_map && led_partitions != self.led_partitions {
             self.changed_at = Some(now);
         }
         self.led_partitions = led_partitions;
     }
 
-    /// Returns the *start revision* of a scan that starts now. It covers every partition that was lost at or after it.
-    pub(crate) fn compute_start_revision(&self, client: ClientRevisions, now: Instant) -> u64 {
-        let recent_losses = self.losses.values().filter(|loss| now - loss.time < SCAN_WINDOW);
-        recent_losses.map(|loss| loss.revision).fold(client.scan + 1, u64::min)
+    /// Records the stores that enter and leave the slot map.
+    fn record_primaries(&mut self, map: &ClusterMap, own_store: StoreId, change: Change) {
+        let is_first_map = self.primaries.is_empty();
+        if is_first_map {
+            self.additions = map.stores.keys().map(|&store| (store, None)).collect();
+        }
+        let primaries: Vec<_> =
+            map.partitions.iter().map(|configuration| configuration.primary.store).collect();
+        for (partition, (&former, &current)) in
+            map.iter_partition_ids().zip(self.primaries.iter().zip(&primaries))
+        {
+            if former != current && former != own_store {
+                self.foreign_losses.entry(former).or_default().insert(partition);
+            }
+        }
+        let mut join_revisions = BTreeMap::new();
+        for &store in &primaries {
+            join_revisions.entry(store).or_insert_with(|| {
+                self.additions.entry(store).or_insert(Some(change));
+                *self.join_revisions.get(&store).unwrap_or(if is_first_map { &0 } else { &change.revision })
+            });
+        }
+        for (_, partitions) in
+            self.foreign_losses.extract_if(.., |store, _| !join_revisions.contains_key(store))
+        {
+            self.orphans.extend(partitions.into_iter().map(|partition| (partition, change)));
+        }
+        (self.primaries, self.join_revisions) = (primaries, join_revisions);
     }
 
-    /// Returns whether a scan with `start_revision` covers `partition`.
-    pub(crate) fn is_covered(
+    /// Returns the revision at which this server last gained a partition, or started.
+    pub(crate) fn get_gain_revision(&self) -> u64 {
+        self.gain_revision
+    }
+
+    /// Yields the partitions that this server leads, or has lost within [`SCAN_WINDOW`].
+    pub(crate) fn iter_recent_partitions(&self, now: Instant) -> impl Iterator<Item = PartitionId> {
+        let recent_losses = self.losses.iter().filter(move |(_, loss)| now - loss.time < SCAN_WINDOW);
+        self.led_partitions.iter().chain(recent_losses.map(|(partition, _)| partition)).copied()
+    }
+
+    /// Yields the partitions that this server leads, or has ever lost.
+    pub(crate) fn iter_known_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.led_partitions.iter().chain(self.losses.keys()).copied()
+    }
+
+    /// Yields the partitions that `client` may expect from this server in a scan that starts now.
+    pub(crate) fn iter_expected_partitions(
         &self,
         map: &ClusterMap,
-        partition: PartitionId,
-        start_revision: u64,
         client: ClientRevisions,
-    ) -> bool {
-        self.led_partitions.contains(&partition)
-            || self.losses.get(&partition).is_some_and(|loss| loss.revision >= start_revision)
-            || self.is_lost_to_unknown_server(map, partition, client.topology)
+        now: Instant,
+    ) -> impl Iterator<Item = PartitionId> {
+        let unseen_losses = self.losses.iter().filter(move |&(&partition, loss)| {
+            loss.revision > client.scan || self.is_lost_to_unknown_server(map, partition, client.topology)
+        });
+        self.iter_recent_partitions(now).chain(unseen_losses.map(|(&partition, _)| partition))
     }
 
-    /// Returns whether this server has lost a partition to one that the slot map of `revision` lacks.
-    pub(crate) fn has_loss_to_unknown_server(&self, map: &ClusterMap, revision: u64) -> bool {
-        self.losses.keys().any(|&partition| self.is_lost_to_unknown_server(map, partition, revision))
+    /// Yields the partitions that were orphaned within [`ORPHAN_WINDOW`].
+    pub(crate) fn iter_recent_orphans(&self, now: Instant) -> impl Iterator<Item = PartitionId> {
+        let orphans = self.orphans.iter().filter(move |(_, departure)| now - departure.time < ORPHAN_WINDOW);
+        orphans.map(|(&partition, _)| partition)
+    }
+
+    /// Yields the partitions that were orphaned after `revision`.
+    pub(crate) fn iter_orphans_after(&self, revision: u64) -> impl Iterator<Item = PartitionId> {
+        let orphans = self.orphans.iter().filter(move |(_, departure)| departure.revision > revision);
+        orphans.map(|(&partition, _)| partition)
+    }
+
+    /// Returns whether this server has lost a partition to one that the slot map of `client` may lack, since its last warning.
+    pub(crate) fn has_loss_to_unknown_server(
+        &self,
+        map: &ClusterMap,
+        client: ClientRevisions,
+        now: Instant,
+    ) -> bool {
+        // A client can keep its slot map while it replaces its connections.
+        let is_recent_addition = |addition: &Option<Change>| {
+            addition.is_some_and(|addition| {
+                now - addition.time < SCAN_WINDOW && addition.revision > client.warning
+            })
+        };
+        self.losses.keys().any(|&partition| {
+            self.is_lost_to_unknown_server(map, partition, client.topology.max(client.warning))
+                || (!client.has_requested_topology
+                    && !self.led_partitions.contains(&partition)
+                    && self
+                        .primaries
+                        .get(partition.to_index())
+                        .and_then(|store| self.additions.get(store))
+                        .is_some_and(is_recent_addition))
+        })
     }
 
     /// Returns whether this server has gained or lost a partition within [`BROADCAST_WINDOW`].
@@ -137,44 +221,5 @@ impl ScanCoverage {
             && map.find_configuration(partition).is_some_and(|configuration| {
                 self.join_revisions.get(&configuration.primary.store).is_none_or(|&joined| joined > revision)
             })
-    }
-}
-
-/// Returns the cursor for `position`, which is not 0, when the map is at `map_revision`.
-pub(crate) fn encode_cursor(position: u64, start_revision: u64, map_revision: u64) -> u64 {
-    let is_representable = map_revision.saturating_sub(start_revision) < REVISION_MODULUS / 2;
-    let tag = if is_representable { 1 + start_revision % REVISION_MODULUS } else { 0 };
-    position | (tag << POSITION_BITS)
-}
-
-/// Returns the position and the start revision in `cursor`, or `None` if no scan returns it.
-pub(crate) fn decode_cursor(cursor: u64, map_revision: u64) -> Option<(u64, u64)> {
-    let start_revision = match cursor >> POSITION_BITS {
-        0 => 0,
-        tag @ ..=REVISION_MODULUS => {
-            let latest_revision = map_revision + 1;
-            let age = (latest_revision % REVISION_MODULUS + REVISION_MODULUS + 1 - tag) % REVISION_MODULUS;
-            latest_revision.saturating_sub(age)
-        }
-        _ => return None,
-    };
-    Some((cursor % (1 << POSITION_BITS), start_revision))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn cursor_keeps_its_start_revision_or_an_older_one() {
-        let position = (1 << POSITION_BITS) - 1;
-        for start_revision in [0, 1, REVISION_MODULUS - 1, REVISION_MODULUS, 5 * REVISION_MODULUS + 7] {
-            for (age, expected) in [(0, start_revision), (60_000, start_revision), (70_000, 0)] {
-                let cursor = encode_cursor(position, start_revision, start_revision + age);
-                assert!(i64::try_from(cursor).is_ok());
-                assert_eq!(decode_cursor(cursor, start_revision + age + 60_000), Some((position, expected)));
-            }
-        }
-        assert_eq!(decode_cursor(encode_cursor(5, 8, 7), 7), Some((5, 8)));
     }
 }

@@ -19,8 +19,10 @@ use crate::hot_keys::HotKeySampler;
 use crate::late_writes::ArrivalClock;
 use crate::local::CommandResult;
 use crate::monitoring::Monitor;
+use crate::recent_primaries::{PrimariesWritten, RecentPrimaries};
 use crate::request::Origin;
 use crate::scan_coverage::ScanCoverage;
+use crate::scan_cursors::ScanCursors;
 use crate::slow_log::SlowLog;
 use crate::topology::Topology;
 use crate::waiting::{Wait, WaitingRequests};
@@ -70,6 +72,8 @@ pub struct Server {
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) topology: Topology,
     pub(crate) scan_coverage: ScanCoverage,
+    pub(crate) scan_cursors: ScanCursors,
+    pub(crate) recent_primaries: RecentPrimaries,
     pub(crate) forwarded_scans: ForwardedScans,
     pub(crate) departures: Departures,
     /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
@@ -106,8 +110,12 @@ impl Server {
         let mut random = Random::new(seed);
         let replicator =
             Replicator::open(settings.replication.clone(), apply_payloads, storage, random.draw_u64())?;
+        let recent_primaries = RecentPrimaries::read_from(storage.disk)?;
+        let inherited_partitions =
+            replicator.iter_partitions().chain(recent_primaries.partitions.iter().copied());
         Ok(Self {
-            scan_coverage: ScanCoverage::new(replicator.iter_partitions()),
+            scan_coverage: ScanCoverage::new(inherited_partitions),
+            recent_primaries,
             replicator,
             store: Store::new(settings.store.clone(), random.draw_u64()),
             clients: Clients::new(&settings, random.draw_u64()),
@@ -122,6 +130,7 @@ impl Server {
             exports: Exports::default(),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
+            scan_cursors: ScanCursors::new(random.fork_stream()),
             slow_log: SlowLog::default(),
             monitor: Monitor::default(),
             scripts: ScriptEngine::default(),
@@ -310,6 +319,7 @@ impl Server {
                 self.monitor.reconfigurations.record_map(&self.replicator, &partitions, self.now);
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
                 self.publish_routes();
+                self.save_recent_primaries(host);
                 if !partitions.is_empty() {
                     self.publish_members(self.clients.subscribers.clone(), partitions.iter().copied());
                 }
@@ -336,9 +346,14 @@ impl Server {
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
         let foreign_output = self.replicator.handle_job(host, output);
         let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
-        if let Some(output) = foreign_output {
-            let completion = output.downcast::<ExportCompletion>().expect("every job output has an owner");
-            self.handle_export_completion(host, *completion);
+        match foreign_output.map(|output| output.downcast::<PrimariesWritten>()) {
+            Some(Ok(result)) => self.handle_primaries_written(host, *result),
+            Some(Err(output)) => {
+                let completion =
+                    output.downcast::<ExportCompletion>().expect("every job output has an owner");
+                self.handle_export_completion(host, *completion);
+            }
+            None => {}
         }
     }
 

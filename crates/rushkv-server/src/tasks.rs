@@ -25,7 +25,8 @@ use crate::connection::Barrier;
 use crate::execution::Submission;
 use crate::local::{CommandResult, Invocation};
 use crate::request::{Destination, Operation, Origin, Request, visit_commands};
-use crate::scan_coverage::{BROADCAST_WINDOW, decode_cursor, encode_cursor};
+use crate::scan_coverage::BROADCAST_WINDOW;
+use crate::scan_cursors::{ScanPlan, get_position, is_later_pass};
 
 /// The position of the slot in a SCAN cursor.
 pub(crate) const CURSOR_SLOT_SHIFT: u32 = 32;
@@ -58,7 +59,9 @@ pub(crate) struct Scan {
     frame: Vec<u8>,
     /// SCAN's COUNT, or `None` for KEYS, which continues to the end.
     sufficient_key_count: Option<usize>,
-    start_revision: u64,
+    /// The client's cursor.
+    cursor: u64,
+    plan: ScanPlan,
     /// The arrival of the command. One confirmation of it by each peer covers all pages.
     arrival: Arrival,
     /// The partition and the position of the page in progress.
@@ -76,7 +79,9 @@ impl Task {
         match &self.kind {
             TaskKind::Watch(keys) => keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
             TaskKind::Broadcast { .. } => 0,
-            TaskKind::Scan(scan) => scan.frame.len() + scan.encoded_keys.capacity(),
+            TaskKind::Scan(scan) => {
+                scan.frame.len() + scan.encoded_keys.capacity() + scan.plan.get_memory_bytes()
+            }
         }
     }
 }
@@ -100,11 +105,13 @@ fn broadcast_operation(
     operation: Operation,
 ) -> CommandResult {
     server.get_partition_count()?;
+    if call.host.is_replica_port(call.connection) {
+        return Err(
+            "ERR a replica port stands for several primaries; send this command to each primary".into()
+        );
+    }
     let (revisions, map_revision) = (server.get_caller(call).revisions, server.replicator.get_map().revision);
-    if server
-        .scan_coverage
-        .has_loss_to_unknown_server(server.replicator.get_map(), revisions.topology.max(revisions.warning))
-    {
+    if server.scan_coverage.has_loss_to_unknown_server(server.replicator.get_map(), revisions, server.now) {
         server.get_caller(call).revisions.warning = map_revision;
         // After this code, redis-py reloads the slot map and starts again on all servers.
         return Err("CLUSTERDOWN the slot map of this client may lack a server; reload it, and repeat the command on all servers".into());
@@ -143,18 +150,21 @@ fn begin_scan(
     random_key_search: Option<RandomKeySearch>,
 ) -> CommandResult {
     server.get_partition_count()?;
-    let revisions = server.get_caller(call).revisions;
-    let (position, start_revision) = match cursor {
-        _ if random_key_search.is_some() => (cursor, u64::MAX),
-        0 => (0, server.scan_coverage.compute_start_revision(revisions, server.now)),
-        _ => decode_cursor(cursor, server.replicator.get_map().revision).unwrap_or((u64::MAX, 0)),
+    let (position, plan) = match random_key_search {
+        Some(_) => (cursor, ScanPlan::new(server.iter_led_partitions(PartitionId::FIRST), None)),
+        None => {
+            let identity = server.get_identity(call.connection);
+            let position = server.unmask_position(identity, get_position(cursor));
+            (position, choose_scan_plan(server, call, cursor, sufficient_key_count.is_some()))
+        }
     };
     let mut frame = Vec::new();
     encode_request(&mut frame, arguments);
     let scan = Scan {
         frame,
         sufficient_key_count,
-        start_revision,
+        cursor,
+        plan,
         arrival: server.replicator.get_arrival(server.now),
         partition: PartitionId::FIRST,
         position,
@@ -166,6 +176,34 @@ fn begin_scan(
     let origin = server.defer_reply(Origin::new_ordered(call.connection));
     server.continue_scan(call.host, origin, scan);
     Ok(())
+}
+
+/// Returns the partitions for the scan at `cursor`. Only a client that requests pages can change its list of servers meanwhile.
+fn choose_scan_plan(
+    server: &mut Server,
+    call: &mut Invocation<'_>,
+    cursor: u64,
+    has_pages: bool,
+) -> ScanPlan {
+    let revisions = server.get_caller(call).revisions;
+    let (map, coverage) = (server.replicator.get_map(), &server.scan_coverage);
+    if let Some(plan) = server.scan_cursors.find_plan(cursor) {
+        plan
+    } else if is_later_pass(cursor) {
+        ScanPlan::default()
+    } else if call.host.is_replica_port(call.connection) && !revisions.has_requested_epoch {
+        // The client may take this port for a replica of any primary.
+        ScanPlan::new(map.iter_partition_ids(), None)
+    } else if cursor != 0 {
+        // The scan finishes the partition that it has begun, and anything else that its plan may have had.
+        let (slot, partition_count) = (get_position(cursor) >> CURSOR_SLOT_SHIFT, map.get_partition_count());
+        let begun_partition = get_partition(slot as Slot, partition_count);
+        ScanPlan::new(coverage.iter_known_partitions().chain([begun_partition]), None)
+    } else {
+        let orphans = coverage.iter_recent_orphans(server.now).filter(|_| has_pages);
+        let partitions = coverage.iter_expected_partitions(map, revisions, server.now).chain(orphans);
+        ScanPlan::new(partitions, has_pages.then_some(map.revision))
+    }
 }
 
 /// Returns an error that no client retries by itself. A retry on this server alone would hide the change.
@@ -290,45 +328,50 @@ impl Server {
         let is_sufficient = scan.sufficient_key_count.is_some_and(|key_count| {
             page_cursor != 0 || scan.key_count >= key_count || scan.page_count >= MAX_PARTITIONS_PER_SCAN
         });
-        if is_sufficient && self.find_scan_partition(origin.connection, &scan).is_some() {
-            let cursor =
-                encode_cursor(scan.position, scan.start_revision, self.replicator.get_map().revision);
-            return self.finish_scan(host, origin, &scan, cursor);
+        if is_sufficient && self.find_scan_partition(&scan).is_some() {
+            return self.finish_scan(host, origin, scan, false);
         }
         self.continue_scan(host, origin, scan);
     }
 
-    /// Returns the first partition at or after the position of `scan` that it covers and that may have keys.
-    fn find_scan_partition(&self, id: ConnectionId, scan: &Scan) -> Option<PartitionId> {
-        let (map, revisions) = (self.replicator.get_map(), self.clients.get_connection(id)?.revisions);
+    /// Returns the first partition at or after the position of `scan` that its pass covers and that may have keys.
+    fn find_scan_partition(&self, scan: &Scan) -> Option<PartitionId> {
         let slot = Some(scan.position >> CURSOR_SLOT_SHIFT).filter(|&slot| slot < SLOT_COUNT.into())?;
-        let partition_count = map.get_partition_count();
-        let first_partition = get_partition(slot as Slot, partition_count);
-        // The coverage can shrink between pages, but a scan finishes each partition that it has begun.
-        let first_position =
-            u64::from(get_slot_range(first_partition, partition_count).start) << CURSOR_SLOT_SHIFT;
-        let has_begun = scan.position > first_position && scan.random_key_search.is_none();
-        (first_partition.0..partition_count).map(PartitionId).find(|&partition| {
-            let is_empty = || {
-                self.store.get_key_count(partition) == Some(0)
-                    && self.replicator.has_lease(partition, scan.arrival.time)
-            };
-            (self.is_map_primary(partition)
-                || (has_begun && partition == first_partition)
-                || self.scan_coverage.is_covered(map, partition, scan.start_revision, revisions))
-                && !is_empty()
+        let first_partition = get_partition(slot as Slot, self.replicator.get_map().get_partition_count());
+        let first_index = scan.plan.partitions.partition_point(|&partition| partition < first_partition);
+        scan.plan.partitions[first_index..].iter().copied().find(|&partition| {
+            self.store.get_key_count(partition) != Some(0)
+                || !self.replicator.has_lease(partition, scan.arrival.time)
         })
     }
 
-    fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
-        let Some(partition) = self.find_scan_partition(origin.connection, &scan) else {
-            if scan.random_key_search.is_some() {
-                return self.continue_random_key_search(host, origin, scan, &[], 0);
+    /// Starts another pass if partitions have been orphaned during this one, and otherwise ends the scan.
+    fn finish_scan_pass(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
+        let map_revision = self.replicator.get_map().revision;
+        let has_later_pass = scan.plan.revision.map_or(Ok(false), |revision| {
+            scan.plan.start_later_pass(self.scan_coverage.iter_orphans_after(revision), map_revision)
+        });
+        match has_later_pass {
+            Ok(true) => {
+                host.count_event("server_key_scan_extended");
+                self.finish_scan(host, origin, Scan { position: 0, ..scan }, false)
             }
-            let connection =
-                self.clients.modify_connection(origin.connection).expect("the task has a connection");
-            connection.revisions.scan = self.replicator.get_map().revision;
-            return self.finish_scan(host, origin, &scan, 0);
+            Ok(false) => {
+                let connection =
+                    self.clients.modify_connection(origin.connection).expect("the task has a connection");
+                connection.revisions.scan = map_revision;
+                self.finish_scan(host, origin, scan, true)
+            }
+            Err(message) => self.send_error(host, origin, message),
+        }
+    }
+
+    fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
+        let Some(partition) = self.find_scan_partition(&scan) else {
+            return match scan.random_key_search {
+                Some(_) => self.continue_random_key_search(host, origin, scan, &[], 0),
+                None => self.finish_scan_pass(host, origin, scan),
+            };
         };
         scan.partition = partition;
         let (frame, position) = (scan.frame.clone(), scan.position);
@@ -366,7 +409,10 @@ impl Server {
         }
     }
 
-    fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: &Scan, cursor: u64) {
+    fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: Scan, is_complete: bool) {
+        self.scan_cursors.remove_cursor(scan.cursor);
+        let position = self.mask_position(self.get_identity(origin.connection), scan.position);
+        let cursor = if is_complete { 0 } else { self.scan_cursors.save_plan(scan.plan, position, self.now) };
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         if scan.sufficient_key_count.is_some() {
@@ -388,7 +434,11 @@ impl Server {
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         writer.write_array_header(2);
-        writer.write_bulk(page.next_cursor.unwrap_or(0).to_string());
+        let position = page.next_cursor.unwrap_or(0);
+        let is_internal = request.header.origin.destination == Destination::Task;
+        writer.write_bulk(
+            if is_internal { position } else { self.mask_position(identity, position) }.to_string(),
+        );
         writer.write_array_header(page.keys.len());
         page.keys.iter().for_each(|(key, _)| writer.write_bulk(key));
         reply
@@ -421,7 +471,10 @@ impl Server {
         let operation = match command.spec.name {
             "dbsize" => Operation::CountKeys,
             "flushall" | "flushdb" => Operation::Clear,
-            "scan" => Operation::ScanKeys(ScanOptions::parse_key_scan(command.arguments)?.cursor),
+            "scan" => {
+                let cursor = ScanOptions::parse_key_scan(command.arguments)?.cursor;
+                Operation::ScanKeys(self.unmask_position(self.get_identity(origin.connection), cursor))
+            }
             name => return Err(format!("ERR '{name}' cannot run inside 'rkv.partition'").into()),
         };
         let mut frame = Vec::new();

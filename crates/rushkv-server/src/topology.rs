@@ -109,12 +109,13 @@ impl Topology {
     }
 
     /// Writes the reply of the given kind. `map` must be the one last passed to [`Self::update_routes`].
+    /// `own_epoch` must change whenever this server gains a partition, because GLIDE then repeats its scan of this server.
     pub(crate) fn write_reply(
         &mut self,
         writer: &mut ReplyWriter<'_>,
         kind: TopologyReply,
         map: &ClusterMap,
-        own_store: StoreId,
+        (own_store, own_epoch): (StoreId, u64),
     ) {
         let (protocol, health) = (writer.protocol, self.health.as_ref());
         let is_down = |store| {
@@ -129,9 +130,12 @@ impl Topology {
                 TopologyReply::Slots => write_slots(writer, map, self.replica_port_offset),
                 TopologyReply::Shards => write_shards(writer, map, is_down),
                 TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store, is_down)),
-                TopologyReply::Info => writer
-                    .write_verbatim(format_info(map, health.map_or(0, |health| health.failed_slot_count))),
-                TopologyReply::FailedInfo => writer.write_verbatim(format_info(map, SLOT_COUNT)),
+                TopologyReply::Info => writer.write_verbatim(format_info(
+                    map,
+                    own_epoch,
+                    health.map_or(0, |health| health.failed_slot_count),
+                )),
+                TopologyReply::FailedInfo => writer.write_verbatim(format_info(map, own_epoch, SLOT_COUNT)),
             }
             reply
         });
@@ -293,7 +297,7 @@ fn format_nodes(map: &ClusterMap, own_store: StoreId, is_down: impl Fn(StoreId) 
 }
 
 /// The state is `ok` while any partition serves, because at `fail` stock clients refuse all keys.
-fn format_info(map: &ClusterMap, failed_slot_count: u32) -> String {
+fn format_info(map: &ClusterMap, own_epoch: u64, failed_slot_count: u32) -> String {
     let groups = group_slot_ranges(map);
     let slot_count = if map.partitions.is_empty() { 0 } else { SLOT_COUNT };
     let failed_count = failed_slot_count.min(slot_count);
@@ -303,7 +307,7 @@ fn format_info(map: &ClusterMap, failed_slot_count: u32) -> String {
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{slot_count}\r\ncluster_slots_ok:{serving_count}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:{failed_count}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
-         cluster_current_epoch:{current_epoch}\r\ncluster_my_epoch:0\r\n",
+         cluster_current_epoch:{current_epoch}\r\ncluster_my_epoch:{own_epoch}\r\n",
         groups.len(),
         groups.values().filter(|ranges| !ranges.is_empty()).count(),
     )
@@ -369,7 +373,7 @@ mod tests {
                 &mut ReplyWriter::new(&mut bytes, Protocol::Resp2),
                 TopologyReply::Slots,
                 map,
-                StoreId(1),
+                (StoreId(1), 0),
             );
             let (reply, _) = parse_reply(&bytes).unwrap().unwrap();
             let get_port = |node: &Reply<'_>| node.as_array().unwrap()[1].as_integer().unwrap();
@@ -391,7 +395,7 @@ mod tests {
         assert_eq!(topology.update_routes(&map), [0, 1, 2, 3].map(PartitionId));
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
-        topology.write_reply(&mut writer, TopologyReply::Slots, &map, StoreId(1));
+        topology.write_reply(&mut writer, TopologyReply::Slots, &map, (StoreId(1), 0));
 
         (map.revision, map.partitions[1].epoch) = (2, Epoch(2));
         assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![], 1));

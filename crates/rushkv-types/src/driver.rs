@@ -130,6 +130,11 @@ pub trait Host {
     /// [`Event::ClientWritable`] or [`Event::ClientClosed`].
     fn write_client(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize;
 
+    /// Returns whether `connection` was accepted at the server's second client port.
+    fn is_replica_port(&mut self, _connection: ConnectionId) -> bool {
+        false
+    }
+
     /// Stops or resumes the delivery of [`Event::ClientData`] for `connection`.
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool);
 

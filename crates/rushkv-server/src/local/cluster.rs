@@ -19,12 +19,16 @@ const MAX_ADMIN_REQUEST_BYTES: usize = 1 << 20;
 
 pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     let own_store = server.replicator.get_member().store;
-    if matches!(&*call.get_subcommand(), "slots" | "shards" | "nodes") {
-        server.get_caller(call).revisions.topology = server.replicator.get_map().revision;
+    let (map_revision, subcommand) = (server.replicator.get_map().revision, call.get_subcommand());
+    if matches!(&*subcommand, "slots" | "shards" | "nodes") {
+        let revisions = &mut server.get_caller(call).revisions;
+        (revisions.topology, revisions.has_requested_topology) = (map_revision, true);
     }
-    let information_kind = choose_information_reply(server);
+    server.get_caller(call).revisions.has_requested_epoch |= &*subcommand == "info";
+    let (information_kind, own_epoch) =
+        (choose_information_reply(server), server.scan_coverage.get_gain_revision());
     let mut write_topology = |writer: &mut ReplyWriter<'_>, kind| {
-        server.topology.write_reply(writer, kind, server.replicator.get_map(), own_store)
+        server.topology.write_reply(writer, kind, server.replicator.get_map(), (own_store, own_epoch))
     };
     match (&*call.get_subcommand(), &call.arguments[2..]) {
         ("slots", []) => write_topology(&mut call.writer, TopologyReply::Slots),

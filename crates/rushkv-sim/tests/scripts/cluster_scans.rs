@@ -7,7 +7,7 @@ use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
 use rushkv_sim::plan::{DataLoss, FaultKind};
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{CRASH, Script, run_script};
+use crate::harness::{CRASH, Script, run_adjusted_script, run_script};
 
 const KEY_COUNT: usize = 20;
 
@@ -29,6 +29,10 @@ fn scan_page(script: &mut Script, session: ConnectionId, cursor: &str, keys: &mu
     let reply = script.read_session_reply(session);
     let Reply::Array(parts) = &reply else { panic!("the reply is {reply}, expected a page") };
     let [Reply::Text(next_cursor), page] = &parts[..] else { panic!("{reply} is no page") };
+    assert!(
+        next_cursor.parse::<u64>().unwrap() < 1 << f64::MANTISSA_DIGITS,
+        "{next_cursor} does not fit a double"
+    );
     keys.extend(list_texts(page));
     next_cursor.clone()
 }
@@ -91,6 +95,82 @@ fn scan_continues_on_another_connection_after_its_partition_has_moved() {
 }
 
 #[test]
+fn every_server_briefly_covers_the_partitions_of_one_that_has_left_the_slot_map() {
+    let mut script = Script::start_cluster(1, |_| {});
+    write_keys(&mut script);
+    let [_, first, second] = script.get_members();
+    let fetch_epochs = |script: &mut Script| {
+        [first, second].map(|server| {
+            let session = script.open_session(server);
+            script.execute_in_session(session, "CLUSTER INFO").split_once("my_epoch").unwrap().1.to_owned()
+        })
+    };
+    let former_epochs = fetch_epochs(&mut script);
+    replace_primary(&mut script, CRASH);
+    let (epochs, backup_index) = (fetch_epochs(&mut script), usize::from(script.get_primary() == first));
+    assert_eq!(epochs[backup_index], former_epochs[backup_index]);
+    assert_ne!(epochs[1 - backup_index], former_epochs[1 - backup_index]);
+
+    let session = script.open_session([first, second][backup_index]);
+    assert_eq!(count_scanned_keys(&mut script, session), KEY_COUNT);
+    script.run_for(61_000);
+    assert_eq!(count_scanned_keys(&mut script, session), 0);
+}
+
+#[test]
+fn scan_in_progress_adds_the_partitions_of_servers_that_leave_the_slot_map() {
+    run_adjusted_script(
+        |plan| plan.topology.partition_count = 3,
+        |script| {
+            let mut key_counts = Vec::new();
+            for server in script.get_members() {
+                let session = script.open_session(server);
+                let is_written = |index: &usize| {
+                    script.execute_in_session(session, &format!("SET scanned:{index} 1")) == "OK"
+                };
+                key_counts.push((0..3 * KEY_COUNT).filter(is_written).count());
+            }
+            let ([departing_server, first, second], mut scans) = (script.get_members(), Vec::new());
+            for server in [first, second] {
+                let (session, mut keys) = (script.open_session(server), Vec::new());
+                let mut cursor = "0".to_owned();
+                while keys.is_empty() {
+                    cursor = scan_page(script, session, &cursor, &mut keys);
+                }
+                assert_ne!(cursor, "0");
+                scans.push((session, cursor, keys));
+            }
+            script.inject_fault(&[departing_server], CRASH, 5_000);
+            script.run_for(3_000);
+            for (index, (session, cursor, keys)) in scans.into_iter().enumerate() {
+                assert_eq!(
+                    scan_to_end(script, session, &cursor, keys),
+                    key_counts[0] + key_counts[1 + index]
+                );
+            }
+        },
+    );
+}
+
+#[test]
+fn restarted_server_covers_a_lost_partition_that_it_no_longer_stores() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            write_keys(script);
+            let former_primary = script.get_primary();
+            script.inject_fault(&[former_primary], FaultKind::Drain, 60_000);
+            script.wait_until(|script| script.find_replica(former_primary).is_none());
+            script.run_for(25_000);
+            script.inject_fault(&[former_primary], CRASH, 100);
+            script.run_for(3_000);
+            let session = script.open_session(former_primary);
+            assert_eq!(count_scanned_keys(script, session), KEY_COUNT);
+        },
+    );
+}
+
+#[test]
 fn old_move_is_covered_only_for_clients_that_may_have_missed_it() {
     let mut script = Script::start_cluster(1, |_| {});
     write_keys(&mut script);
@@ -137,4 +217,15 @@ fn one_confirmation_covers_all_partitions_of_a_scan() {
     assert_eq!(script.execute_in_session(session, "KEYS absent:*"), "[]");
     let round_trip_count = (script.simulation.world.now - start_time) / (10 * MILLISECOND);
     assert!(round_trip_count <= 3, "KEYS took {round_trip_count} round trips");
+}
+
+#[test]
+#[should_panic(expected = "the client misses the partition")]
+fn known_issue_count_with_an_outdated_slot_map_on_a_new_connection_misses_a_partition() {
+    let mut script = Script::start_cluster(1, |_| {});
+    // A client that loads the slot map now knows only this server.
+    let former_primary = replace_primary(&mut script, FaultKind::Freeze);
+    script.run_for(3_000);
+    let session = script.open_session(former_primary);
+    assert_ne!(script.execute_in_session(session, "DBSIZE"), "0", "the client misses the partition");
 }

@@ -10,12 +10,13 @@ use rushkv_client::{Client, Request};
 use rushkv_commands::{Command, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, SYNTAX_ERROR, ScanOptions};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
-use rushkv_types::{PartitionId, Slot, Version, get_partition, get_slot_range};
+use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 
-/// A cursor is the partition, followed by this many bits of that partition's own cursor.
-const PARTITION_CURSOR_BITS: u32 = 48;
+/// A cursor is a slot, followed by this many bits of a hash. It fits a double, in which some clients keep it.
+const CURSOR_HASH_BITS: u32 = 32;
+const CURSOR_COUNT: u64 = (SLOT_COUNT as u64) << CURSOR_HASH_BITS;
 /// One `SCAN` returns after this many calls, even if it has found fewer keys than `COUNT`.
 const MAX_CALLS_PER_SCAN: usize = 64;
 const PARALLEL_PARTITION_COUNT: usize = 64;
@@ -138,8 +139,9 @@ impl<'a> Keyspace<'a> {
         count: usize,
         options: &[&[u8]],
     ) -> CommandResult<(u64, Vec<Vec<u8>>)> {
-        let (mut partition, mut position) =
-            (cursor >> PARTITION_CURSOR_BITS, cursor % (1 << PARTITION_CURSOR_BITS));
+        let mut position = cursor % CURSOR_COUNT;
+        let mut partition =
+            u64::from(get_partition((position >> CURSOR_HASH_BITS) as Slot, self.partition_count).0);
         let mut keys = Vec::new();
         let (first_partition, mut calls) = (partition, VecDeque::new());
         for call_count in 0..MAX_CALLS_PER_SCAN {
@@ -163,23 +165,18 @@ impl<'a> Keyspace<'a> {
             position = parse_scan_reply(&reply, &mut keys).ok_or(UNEXPECTED_REPLY)?;
             partition += u64::from(position == 0);
         }
-        let is_finished = partition >= u64::from(self.partition_count);
-        Ok((if is_finished { 0 } else { partition << PARTITION_CURSOR_BITS | position }, keys))
+        if position == 0 && partition < u64::from(self.partition_count) {
+            let first_slot = get_slot_range(PartitionId(partition as u32), self.partition_count).start;
+            position = u64::from(first_slot) << CURSOR_HASH_BITS;
+        }
+        Ok((position, keys))
     }
 
     async fn draw_key(&self) -> CommandResult<Option<Vec<u8>>> {
         let (mut search, mut cursor) =
             RandomKeySearch::start(u64::from_le_bytes(rushkv_runtime::generate_random_bytes()));
         loop {
-            let partition = get_partition((cursor >> 32) as Slot, self.partition_count);
-            let scan_cursor = u64::from(partition.0) << PARTITION_CURSOR_BITS | cursor;
-            let (scan_cursor, keys) =
-                self.scan_keys(scan_cursor, 1, &[b"COUNT", RANDOM_KEY_PAGE_SIZE]).await?;
-            let next_partition = PartitionId((scan_cursor >> PARTITION_CURSOR_BITS) as u32);
-            let next_cursor = match scan_cursor % (1 << PARTITION_CURSOR_BITS) {
-                0 => u64::from(get_slot_range(next_partition, self.partition_count).start) << 32,
-                position => position,
-            };
+            let (next_cursor, keys) = self.scan_keys(cursor, 1, &[b"COUNT", RANDOM_KEY_PAGE_SIZE]).await?;
             match search.add_page(&keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), next_cursor) {
                 ControlFlow::Continue(next_cursor) => cursor = next_cursor,
                 ControlFlow::Break(key) => return Ok(key),
@@ -235,11 +232,7 @@ impl ParallelScan<'_> {
 fn parse_scan_reply(reply: &Reply<'_>, keys: &mut Vec<Vec<u8>>) -> Option<u64> {
     let [cursor, page] = reply.as_array()? else { return None };
     keys.extend(page.as_array()?.iter().filter_map(Reply::as_bytes).map(<[u8]>::to_vec));
-    str::from_utf8(cursor.as_bytes()?)
-        .ok()?
-        .parse()
-        .ok()
-        .filter(|&cursor| cursor < 1 << PARTITION_CURSOR_BITS)
+    str::from_utf8(cursor.as_bytes()?).ok()?.parse().ok().filter(|&cursor| cursor < CURSOR_COUNT)
 }
 
 fn write_keys(keys: &[Vec<u8>], writer: &mut ReplyWriter<'_>) {

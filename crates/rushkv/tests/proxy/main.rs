@@ -205,7 +205,9 @@ fn scan_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
     let reply = client.execute_command(&format!("SCAN {cursor} MATCH key:* COUNT 7")).replace(['[', ']'], "");
     assert!(!reply.starts_with('-'), "{reply}");
     let mut words = reply.split_whitespace().map(str::to_owned);
-    (words.next().unwrap(), words.collect())
+    let cursor = words.next().unwrap();
+    assert!(cursor.parse::<u64>().unwrap() < 1 << 46, "the cursor {cursor} has more bits than a position");
+    (cursor, words.collect())
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod disk_space;
 mod limits;
 mod protocol;
 mod reconfiguration;
+mod scans;
 mod scripts;
 mod users;
 

@@ -16,6 +16,20 @@ fn create_credentials(directory: &str) {
     }
 }
 
+/// Requires that a restricted user's cursor differs from the position of the second of two keys, and continues there.
+fn assert_cursors_are_masked(connect_user: impl Fn(&str) -> PlainClient) {
+    for command in ["SCAN 0 COUNT 1", "RKV.PARTITION 0 SCAN 0 COUNT 1"] {
+        let [restricted_cursor, position] = ["inbox", "admin"].map(|user| {
+            let reply = connect_user(user).execute_command(command);
+            reply[1..].split(' ').next().unwrap().parse::<u64>().unwrap()
+        });
+        assert!(position != 0 && restricted_cursor as u32 != position as u32, "{command}");
+        let next_command = command.replace("SCAN 0", &format!("SCAN {restricted_cursor}"));
+        let replies = connect_user("inbox").execute_pipeline(&[command, &next_command]).concat();
+        assert_eq!(replies.matches("{u}:inbox").count(), 1, "{replies}");
+    }
+}
+
 #[test]
 fn users_get_only_their_role_and_their_keys() {
     let temporary_directory = tempfile::tempdir().unwrap();
@@ -76,6 +90,7 @@ fn users_get_only_their_role_and_their_keys() {
         ("GET {u}:secret", "-NOPERM"),
         ("EXEC", "-EXECABORT"),
     ]);
+    assert_cursors_are_masked(|user| connect_user(primary, user));
     let admin_commands = [
         "FLUSHALL",
         "RKV.PARTITION 0 FLUSHALL",
