@@ -16,7 +16,7 @@ const WRITE_BATCH_LIMITS: (usize, usize) = (128, 128 << 10);
 const READ_BATCH_LIMITS: (usize, usize) = (1024, 2 << 20);
 /// A batch of several steps stays below the size at which clients and servers let other calls pass it.
 const MAX_BATCH_BYTES: usize = 128 << 10;
-const MAX_SENT_BATCH_COUNT: usize = 32;
+const MAX_SENT_BATCH_COUNT: u8 = 32;
 
 /// Pairs a result with its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +64,8 @@ pub(super) struct SlotQueue {
     pub write_end_index: StepIndex,
     /// Follows the number of steps that the server has recently executed at once.
     max_step_count: u32,
+    /// The limit of `sent_batches`. It drops to 1 when a batch overtakes its predecessor, and grows with each complete one.
+    max_sent_count: u8,
     /// The size that the server has reported for the reply of the first unsent step.
     pub required_reply_bytes: u32,
 }
@@ -76,6 +78,7 @@ impl SlotQueue {
             last_index,
             write_end_index: 0,
             max_step_count: READ_BATCH_LIMITS.0 as u32,
+            max_sent_count: MAX_SENT_BATCH_COUNT,
             required_reply_bytes: 0,
         }
     }
@@ -93,7 +96,7 @@ impl SlotQueue {
             None => None,
             // Reads that no write follows wait, because logging them would gain only one round trip.
             Some(_) if self.write_end_index <= first_index => return None,
-            Some(_) if self.sent_batches.len() >= MAX_SENT_BATCH_COUNT => return None,
+            Some(_) if self.sent_batches.len() >= usize::from(self.max_sent_count) => return None,
             Some(batch) => Some(batch.identity?),
         };
         let mut plan =
@@ -151,6 +154,8 @@ impl SlotQueue {
         reply: Vec<u8>,
     ) {
         let (mut next_index, mut largest_bytes) = (Some(batch.first_index), 0);
+        // The batch ran while its predecessor waited, for example for a load. That says nothing about its size.
+        let has_overtaken = reply == b"*0\r\n";
         let executed_count = match parse_batch_reply(&reply, batch.step_count) {
             Some(BatchReply::Executed(lengths)) => {
                 largest_bytes = lengths.iter().copied().max().unwrap_or(0);
@@ -180,9 +185,15 @@ impl SlotQueue {
         if executed_count == batch.step_count {
             self.max_step_count =
                 (self.max_step_count + self.max_step_count / 32 + 1).min(READ_BATCH_LIMITS.0 as u32);
+            self.max_sent_count = (self.max_sent_count + 1).min(MAX_SENT_BATCH_COUNT);
             return;
         }
-        (self.unsent_index, self.max_step_count) = (next_index, (executed_count * 3 / 4).max(1));
+        self.unsent_index = next_index;
+        if has_overtaken {
+            self.max_sent_count = 1;
+        } else {
+            self.max_step_count = (executed_count * 3 / 4).max(1);
+        }
         for successor in self.sent_batches.drain(..) {
             reservations.reserved_bytes -= successor.reserved_bytes as usize;
         }

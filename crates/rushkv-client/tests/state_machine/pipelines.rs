@@ -227,6 +227,19 @@ fn unknown_reply_sizes_stay_within_the_allowance() {
 }
 
 #[test]
+fn batches_that_overtake_their_predecessors_do_not_shrink_the_next_ones() {
+    let mut caller = Caller::new(Cluster::start_connected(), 8 << 20);
+    caller.cluster.servers.iter_mut().for_each(|server| server.reverses_frames = true);
+    caller.cluster.partitions.iter_mut().for_each(|partition| partition.store.version = Version(130));
+    (0..1_000).for_each(|_| caller.push_step("a", true));
+    caller.push_step("a", false);
+    caller.advance_time(2_000);
+    caller.check_results();
+    let call_count: usize = caller.cluster.servers.iter().map(|server| server.call_count).sum();
+    assert!(call_count < 100, "1,000 steps took {call_count} calls");
+}
+
+#[test]
 fn sent_steps_behind_a_failed_one_fail_too() {
     let mut caller = Caller::new(Cluster::start_connected(), 8 << 20);
     let partition = rushkv_types::get_partition(compute_slot(b"a"), crate::PARTITION_COUNT);
