@@ -9,6 +9,7 @@
 | N-tools-3: A refused rebuild left the servers without the managers' addresses | The proposed list replaced the learned one | Servers keep both until a leader answers | `refused_rebuild_leaves_the_servers_their_learned_managers` |
 | N-tools-4: With one manager's disk stalled, the rebuild timed out without a cause | That manager had the latest log, ran every survey, and could not store the result | The error names it, and says to stop it | `rebuild_names_a_manager_whose_disk_is_stalled` |
 | A tester's lead, confirmed in the simulator: with the primary gone, an evicted backup confirmed the other backup's old disk, and a write was lost | Any second log counted as a witness | If a server is gone, a store that the map does not list counts only if its log is later than every member's | `evicted_backup_does_not_confirm_an_old_disk_after_a_rebuild` |
+| A tester's lead, from reading: a copied directory could answer the survey for its running original | Reports were kept by store id alone | The survey fails if one store sends from two addresses | `rebuild_refuses_a_store_that_runs_twice` |
 
 A tester proposed a new `recovery_epoch` for every partition after a rebuild without two servers. That would make every replica obsolete, and copy
 all data again. Keeping the left-out stores out costs nothing, but one that runs during a *second* rebuild still answers its survey.

@@ -90,7 +90,12 @@ impl Survey {
         {
             return;
         }
-        self.addresses.insert(store, message.reply_address.clone());
+        let address = &message.reply_address;
+        if let Some(other) = self.addresses.insert(store, address.clone()).filter(|other| other != address) {
+            self.round = Round::Failed(format!(
+                "store {store} runs at both {other} and {address}; stop the one whose directory is a copy"
+            ));
+        }
         let ManagerRequest::SurveyReport(report) = &message.request else { return };
         if report.survey_id != self.request_id || self.is_answered(store) {
             return;

@@ -274,3 +274,15 @@ fn rebuild_names_a_manager_whose_disk_is_stalled() {
         assert_error(reply, &format!("the disk of manager manager-{leader} is stalled"));
     }
 }
+
+#[test]
+fn rebuild_refuses_a_store_that_runs_twice() {
+    let mut cluster = Cluster::create(13, 3, 4, 4);
+    (0..3).for_each(|index| cluster.start_manager_with_disk(index, MemoryDisk::default()));
+    cluster.servers[3].member.store = cluster.servers[2].member.store;
+    cluster.restart_server(3);
+    assert_error(
+        cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default())),
+        "runs at both",
+    );
+}
