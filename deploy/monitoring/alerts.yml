@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: No manager leads, so no partition can fail over
           runbook: docs/alerts.md#rushkvnomanagerleader
+      - alert: RushKVDiskFull
+        expr: rushkv_disk_space_level == 2
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has a full disk, so its partitions refuse new data"
+          runbook: docs/alerts.md#rushkvdiskfull
       - alert: RushKVPartitionsDegraded
         expr: max by (job) (rushkv_cluster_degraded_partitions) > 0
         for: 15m
@@ -111,7 +118,10 @@ groups:
   - name: rushkv-maintenance
     rules:
       - alert: RushKVDiskSpaceLow
-        expr: rushkv_disk_free_bytes / rushkv_disk_size_bytes < 0.15
+        # On a small volume, the server's working space exceeds that share.
+        expr: |
+          rushkv_disk_free_bytes / rushkv_disk_size_bytes < 0.15
+            or (rushkv_disk_free_bytes / rushkv_disk_size_bytes and rushkv_disk_space_level > 0)
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -24,6 +24,7 @@ YEAR_2100_MS = 4_102_444_800_000
 READ_COMMANDS = {
     "string": "GET {}",
     "hash": "HGETALL {}",
+    "list": "LRANGE {} 0 -1",
     "set": "SMEMBERS {}",
     "zset": "ZRANGE {} 0 -1 WITHSCORES",
 }
@@ -74,6 +75,7 @@ def write_keys(client: Any, prefix: str) -> list[list[str]]:
         members = [f"member{index}" for index in range(member_count)]
         client.set(f"{name}:string", bytes(range(256)) * member_count)
         client.hset(f"{name}:hash", mapping={member: member.upper() for member in members})
+        client.rpush(f"{name}:list", *members)
         client.sadd(f"{name}:set", *members)
         client.zadd(f"{name}:zset", {member: index / 4 - 1 for index, member in enumerate(members)})
     for key_type in READ_COMMANDS:
@@ -95,6 +97,9 @@ def change_keys(client: Any, prefix: str) -> None:
     """Changes and deletes some keys of `write_keys`."""
     client.append(f"{prefix}:300:string", "suffix")
     client.hdel(f"{prefix}:300:hash", "member7")
+    client.lrem(f"{prefix}:3000:list", 1, "member7")
+    client.linsert(f"{prefix}:300:list", "AFTER", "member7", "inserted")
+    client.lpop(f"{prefix}:5:list")
     client.srem(f"{prefix}:3000:set", "member7")
     client.zincrby(f"{prefix}:3000:zset", 0.1, "member7")
     client.persist(f"{prefix}:5:hash")
@@ -113,7 +118,17 @@ def populate_cluster(cluster: FixtureCluster) -> dict[str, Any]:
     once_commands = write_keys(client, "table")
     backup_contents = read_contents(client)
     cluster.run_admin("backup", cluster.directory.with_name("backup"))
+    # Each backup forces a checkpoint, so the engine gets overlapping tables.
+    for index in range(12):
+        for key_index in range(20):
+            client.set(f"run:{index + key_index}", index)
+        with tempfile.TemporaryDirectory() as name:
+            cluster.run_admin("backup", name)
     time.sleep(22)  # The longest checkpoint interval is 20 s.
+    # The first write after such a pause starts a checkpoint at once.
+    for index in range(50):
+        client.set(f"run:{index}", "last")
+    time.sleep(2)
     tables = list_tables()
     assert len({table.parent for table in tables}) == cluster.server_count, "a server has no table"
     once_commands += write_keys(client, "log")

@@ -18,13 +18,14 @@ from redis import RedisCluster
 from redis.exceptions import NoPermissionError
 
 SOURCE_DIRECTORY = Path(__file__).parent
-FIXTURE_PATH = SOURCE_DIRECTORY / "e7d3e26.tar.xz"
 
 
 class StoredDataTest(unittest.TestCase):
+    release = "e7d3e26"
+
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-test-")))
-        with tarfile.open(FIXTURE_PATH) as archive:
+        with tarfile.open(SOURCE_DIRECTORY / f"{self.release}.tar.xz") as archive:
             archive.extraction_filter = getattr(tarfile, "data_filter", None)
             archive.extractall(self.directory)
         self.expected = json.loads((self.directory / "expected.json").read_text())
@@ -72,6 +73,12 @@ class StoredDataTest(unittest.TestCase):
         host, port = cluster.servers[0].address.split(":")
         with RedisCluster(host, int(port), protocol=2) as client:
             self.assert_contents(client, self.expected["backup_contents"], ["type", "value", "expires_at"])
+
+
+class StoredListsTest(StoredDataTest):
+    """This release added lists, tiered tables, catalog 3 and manager state 2."""
+
+    release = "5d6e683"
 
 
 if __name__ == "__main__":

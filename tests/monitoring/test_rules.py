@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
 from typing import Any
@@ -41,6 +42,7 @@ HEALTHY_SERIES: dict[str, int | str] = {
     "rushkv_pause_seconds_sum": "0+0.1x400",
     "rushkv_disk_free_bytes": 16,
     "rushkv_disk_size_bytes": 100,
+    "rushkv_disk_space_level": 0,
     "rushkv_compaction_debt_bytes": 10 << 30,
     "rushkv_engine_bytes": 30 << 30,
     "rushkv_cluster_copies": 2,
@@ -77,6 +79,8 @@ CASES: list[tuple[dict[str, int | str], int, str]] = [
     ({SHORT_OUTAGES: "0 1 1+1x400"}, 4, "LongOutage"),
     ({"rushkv_pause_seconds_sum": "0+1x400"}, 16, "FrequentPauses"),
     ({"rushkv_disk_free_bytes": 14}, 6, "DiskSpaceLow"),
+    ({"rushkv_disk_space_level": 1, "rushkv_disk_free_bytes": 50}, 6, "DiskSpaceLow"),
+    ({"rushkv_disk_space_level": 2, "rushkv_disk_free_bytes": 44}, 1, "DiskFull"),
     ({"rushkv_compaction_debt_bytes": 16 << 30}, 16, "CompactionBehind"),
     ({"rushkv_cluster_copy_sent_bytes": 1000}, 8, "CopiesStalled"),
     ({"rushkv_cluster_copy_sent_bytes": 0, "rushkv_cluster_copies": 0}, 8, ""),
@@ -126,6 +130,14 @@ class RulesTest(unittest.TestCase):
         self.assertEqual(headings, ALERT_NAMES)
         anchors = re.findall(r"runbook: docs/alerts.md#(\w+)", RULES_PATH.read_text())
         self.assertEqual(anchors, [name.lower() for name in ALERT_NAMES])
+
+    def test_example_nodes_listen_where_prometheus_scrapes(self) -> None:
+        targets = RULES_PATH.with_name("prometheus.yml").read_text()
+        for role in ("server", "manager"):
+            settings = tomllib.loads((REPOSITORY / f"deploy/{role}.toml").read_text())
+            host, port = settings["metrics-listen"].split(":")
+            self.assertEqual(host, "0.0.0.0")
+            self.assertIn(f"{role}-1.example.com:{port}", targets)
 
     def test_dashboard_queries_parse(self) -> None:
         queries = [query.replace("$__rate_interval", "1m") for query in list_dashboard_queries()]

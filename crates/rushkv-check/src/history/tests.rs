@@ -214,6 +214,12 @@ fn detects_repeated_once_command() {
 }
 
 #[test]
+fn write_refused_on_a_full_disk_must_have_no_effect() {
+    let script = "0 1 SET k 1 -> {\"error\": \"OOM the request was not applied\"} \n 2 3 GET k -> ?";
+    assert_nonlinearizable(script, "null", "\"1\"");
+}
+
+#[test]
 fn unknown_command_and_malformed_reply_fail() {
     assert_nonlinearizable("0 1 ? k -> 0", "STRLEN", "PFCOUNT");
     let mut history = parse_script("0 1 GET k -> null");
