@@ -187,3 +187,13 @@ pub struct ReplicaStatus {
     /// The latest arrival time of a read that it has answered otherwise, and the last entry that the answer considered.
     pub last_backup_read: Option<(Instant, EntryId)>,
 }
+
+/// Delays a planned change of primary for a moment, until it is dropped. See [`crate::Replicator::begin_transaction`].
+#[derive(Clone, Debug, Default)]
+pub struct TransactionToken(std::sync::Arc<()>);
+
+impl TransactionToken {
+    pub(crate) fn has_clones(&self) -> bool {
+        std::sync::Arc::strong_count(&self.0) > 1
+    }
+}

@@ -32,8 +32,8 @@ mod storage;
 mod wall_clock;
 
 pub use api::{
-    Arrival, BackupRoute, CommittedEntries, Notification, ReplicaRole, ReplicaStatus, Route, Verification,
-    WriteOutcome,
+    Arrival, BackupRoute, CommittedEntries, Notification, ReplicaRole, ReplicaStatus, Route,
+    TransactionToken, Verification, WriteOutcome,
 };
 pub use protocol::digest::COMPARISON_TIMEOUT;
 pub use protocol::lease::MAX_LEASE;

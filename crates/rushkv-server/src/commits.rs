@@ -9,12 +9,15 @@ use std::collections::{BTreeMap, VecDeque};
 use rushkv_metrics::history::DelayCause;
 use rushkv_replication::WriteOutcome;
 use rushkv_types::driver::Host;
-use rushkv_types::{EntryId, Instant, PartitionId, Slot, Version};
+use rushkv_types::{Duration, EntryId, Instant, PartitionId, Slot, Version};
 
 use crate::reply_queue::ReplyBytes;
-use crate::request::{Origin, Request};
+use crate::request::{Operation, Origin, Request, RequestHeader};
 use crate::slow_log::RequestSummary;
 use crate::{HashMap, Server, create_hash_map};
+
+/// A partition whose oldest reply has waited this long for its commit is stalled.
+const COMMIT_STALL_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What a reply waits for.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +43,10 @@ struct UncommittedReply {
     slot: Slot,
     /// Whether the client can repeat the request without applying it twice.
     is_exactly_once: bool,
+    /// Whether the request itself changes nothing, so that its entry only deletes expired keys.
+    is_read: bool,
+    /// Whether the reply counts toward [`crate::connection::Connection::stalled_reply_bytes`].
+    is_stalled: bool,
     /// The version that a native reply carries.
     reported_version: Version,
     executed_at: Instant,
@@ -87,6 +94,8 @@ impl Server {
             origin: self.defer_reply(header.origin).begin_delay(DelayCause::Commit, self.now),
             slot: header.slot,
             is_exactly_once: header.envelope.is_some(),
+            is_read: header.envelope.is_none() && header.operation != Operation::Clear && !request.is_write(),
+            is_stalled: false,
             reported_version,
             executed_at: self.now,
             summary: self.summarize_request(request),
@@ -165,6 +174,39 @@ impl Server {
         }
     }
 
+    /// Stops counting the replies of stalled partitions toward the output limit of native connections, which many
+    /// partitions share.
+    pub(crate) fn mark_stalled_replies(&mut self) {
+        if !self.clients.has_spare_memory() {
+            return;
+        }
+        let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
+        for queue in queues.values_mut().chain(orphans.values_mut()) {
+            let replies =
+                queue.iter_mut().take_while(|reply| self.now - reply.executed_at >= COMMIT_STALL_TIMEOUT);
+            for reply in replies.filter(|reply| !reply.is_stalled && !reply.origin.is_ordered()) {
+                reply.is_stalled = true;
+                if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
+                    connection.stalled_reply_bytes += reply.get_memory_bytes();
+                    if std::mem::take(&mut connection.has_output_waiters) {
+                        self.waiting.wake_output_waiters(reply.origin.connection, self.now);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the write of `header` must wait, because its partition is stalled and its connection has many
+    /// stalled replies.
+    #[inline]
+    pub(crate) fn must_hold_write(&self, header: &RequestHeader) -> bool {
+        let oldest = self.uncommitted.queues.get(&header.partition).and_then(VecDeque::front);
+        oldest.is_some_and(|reply| self.now - reply.executed_at >= COMMIT_STALL_TIMEOUT)
+            && !header.has_long_work()
+            && (self.clients.get_connection(header.origin.connection))
+                .is_some_and(|connection| connection.stalled_reply_bytes >= self.clients.limits.output_bytes)
+    }
+
     /// Gives up on the replies that have waited for `write_timeout` at the time `now`.
     pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
         let mut expired_replies = Vec::new();
@@ -207,15 +249,15 @@ impl Server {
         self.log_committed_request(reply.origin.connection, &reply.summary);
         let Some(connection) = self.clients.modify_connection(reply.origin.connection) else { return };
         connection.uncommitted_reply_bytes -= reply.get_memory_bytes();
-        match (outcome, reply.dependency) {
-            (WriteOutcome::Committed, _) => {
+        connection.stalled_reply_bytes -= if reply.is_stalled { reply.get_memory_bytes() } else { 0 };
+        let may_be_applied = matches!(reply.dependency, Dependency::OwnEntry(_)) && !reply.is_read;
+        match outcome {
+            WriteOutcome::Committed => {
                 self.send_reply(host, reply.origin, reply.reported_version, &reply.bytes)
             }
-            (WriteOutcome::Discarded, _) => self.redirect_request(host, reply.origin, partition, reply.slot),
-            (_, Dependency::OtherEntry(_)) => {
-                self.refuse_request(host, reply.origin, partition, "is not committing")
-            }
-            (_, Dependency::OwnEntry(_)) => {
+            WriteOutcome::Discarded => self.redirect_request(host, reply.origin, partition, reply.slot),
+            _ if !may_be_applied => self.refuse_request(host, reply.origin, partition, "is not committing"),
+            _ => {
                 self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);
                 let message = format!(
                     "UNCERTAIN partition {partition} did not confirm the write; it may or may not be applied"

@@ -105,6 +105,8 @@ pub(crate) struct Connection {
     pub parked_bytes: usize,
     /// The memory of the replies that wait for a commit.
     pub uncommitted_reply_bytes: usize,
+    /// The part of it in stalled partitions, on a native connection. It holds only the writes of those partitions.
+    pub stalled_reply_bytes: usize,
     /// Whether a parked request waits for this connection's output to drain.
     pub has_output_waiters: bool,
     /// Whether the driver refused bytes and has not yet reported the connection as writable.
@@ -169,10 +171,11 @@ impl Connection {
         self.is_native && (self.parked_count >= limits.waiting_requests || self.parked_bytes >= max_bytes)
     }
 
-    /// Returns the size of all replies that exist and have not been sent.
+    /// Returns the size of all replies that exist and have not been sent, without [`Self::stalled_reply_bytes`].
     #[inline]
     pub(crate) fn get_reply_bytes(&self) -> usize {
         self.output.get_sendable_bytes() + self.output.get_delayed_bytes() + self.uncommitted_reply_bytes
+            - self.stalled_reply_bytes
     }
 
     /// Returns the memory that the connection holds or has been granted.

@@ -217,6 +217,7 @@ impl Server {
         }
         match route {
             Route::Serve if self.refuse_new_data(host, request) => return None,
+            Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
@@ -305,7 +306,8 @@ impl Server {
         let full_disk_error = self.describe_full_disk(original);
         let commit_dependency = loop {
             if needs_version {
-                call.next_version = self.get_next_version(partition);
+                call.next_version =
+                    self.get_next_version(partition).filter(|_| !self.must_hold_write(header));
                 if call.next_version.is_none() {
                     return Some(Wait::WriteCapacity(partition));
                 }

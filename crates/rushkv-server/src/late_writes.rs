@@ -156,7 +156,7 @@ impl Server {
                 self.arrival_clock.adjust_time(self.now) - time < self.settings.late_write_timeout
             });
         // A long request starts with its first attempt after the queue.
-        if header.has_passed_long_queue && header.ticket.is_some() || is_reading {
+        if header.has_long_work() || is_reading {
             Continue(())
         } else if connection.has_input_ended {
             host.count_event("server_abandoned_write_refused");

@@ -114,6 +114,14 @@ pub(crate) struct RequestHeader {
     pub has_precedence: bool,
 }
 
+impl RequestHeader {
+    /// Returns whether the request is long, and continues an attempt whose work a wait for anything else would discard.
+    #[inline]
+    pub(crate) fn has_long_work(&self) -> bool {
+        self.has_passed_long_queue && self.ticket.is_some()
+    }
+}
+
 /// A validated and authorized request.
 pub(crate) struct Request<'a> {
     pub header: RequestHeader,

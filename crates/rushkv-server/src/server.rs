@@ -78,6 +78,8 @@ pub struct Server {
     pub(crate) departures: Departures,
     /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
     pub(crate) promoted_partitions: BTreeSet<PartitionId>,
+    /// The latest time at which `promoted_partitions` stopped being empty.
+    pub(crate) first_promoted_at: Instant,
     pub(crate) admin_requests: HashMap<u64, Origin>,
     pub(crate) verifications: BTreeMap<PartitionId, Vec<Origin>>,
     pub(crate) exports: Exports,
@@ -125,6 +127,7 @@ impl Server {
             topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
             promoted_partitions: BTreeSet::new(),
+            first_promoted_at: Instant::ZERO,
             admin_requests: create_hash_map(random.draw_u64()),
             verifications: BTreeMap::new(),
             exports: Exports::default(),
@@ -286,6 +289,9 @@ impl Server {
             }
             Notification::Promoted(entries @ CommittedEntries { partition, .. }) => {
                 self.store.promote_partition(host, partition, create_unapplied_entries(entries));
+                if self.promoted_partitions.is_empty() {
+                    self.first_promoted_at = self.now;
+                }
                 self.promoted_partitions.insert(partition);
                 self.monitor.reconfigurations.record_promotion(partition, self.now);
                 self.waiting.wake_partition(partition);
@@ -405,6 +411,7 @@ impl Server {
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
+        self.mark_stalled_replies();
         self.cancel_abandoned_admin_requests(host);
         self.retransmit_page_requests(host);
         self.clients.detect_stalls(self.arrival_clock.adjust_time(self.now));

@@ -3,18 +3,26 @@
 //! Commands are validated and stored until EXEC submits them as one request. WATCH reads the versions of
 //! its keys, and EXEC carries them as conditions, so no write has to look for connections that watch it.
 
+use std::ops::ControlFlow::{self, Break, Continue};
+
 use rushkv_commands::Command;
+use rushkv_replication::TransactionToken;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{PartitionId, Version, compute_slot, get_partition};
+use rushkv_types::{Duration, PartitionId, Version, compute_slot, get_partition};
 
 use crate::Server;
 use crate::execution::Submission;
 use crate::local::{CommandResult, Invocation};
-use crate::request::{Destination, Operation, Origin, WatchRole, visit_commands};
+use crate::request::{Destination, Operation, Origin, RequestHeader, WatchRole, visit_commands};
 use crate::tasks::TaskKind;
+use crate::waiting::Wait;
+
+/// The time in which all servers learn that this one has become a primary. A library that loads a slot map without this
+/// server closes its connection, and continues the transaction on another one.
+const MAP_PROPAGATION_DELAY: Duration = Duration::from_millis(100);
 
 /// The watches and the queued commands of one connection.
 #[derive(Default)]
@@ -25,6 +33,8 @@ pub(crate) struct Transaction {
     partition_version: Option<Version>,
     /// The partition of the first WATCH, until a command for it has been refused.
     guarded_partition: Option<PartitionId>,
+    /// Present from the first WATCH on.
+    token: Option<TransactionToken>,
     /// The queued commands, present after MULTI.
     frames: Option<Vec<u8>>,
     /// Whether a command was refused after MULTI.
@@ -96,6 +106,32 @@ impl Server {
             }
             _ => WatchRole::None,
         }
+    }
+
+    /// Decides whether the request of `header` may run, if it is the first WATCH of a transaction. That waits while the
+    /// client's library may be about to leave the connection. Returns the reason to wait, or `None` after a refusal.
+    #[inline]
+    pub(crate) fn admit_watch(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+    ) -> ControlFlow<Option<Wait>> {
+        let RequestHeader { origin, operation, partition, received_at, .. } = *header;
+        if origin.destination != Destination::Task || !matches!(operation, Operation::Transaction(_)) {
+            return Continue(());
+        }
+        let listed_at = self.first_promoted_at + MAP_PROPAGATION_DELAY;
+        let connection = self.clients.get_connection(origin.connection).expect("a task has a connection");
+        if received_at < listed_at && connection.has_input_ended && !connection.has_backlog {
+            self.refuse_request(host, origin, partition, "was not ready before the input ended");
+            return Break(None);
+        }
+        let token = self.replicator.begin_transaction(partition).filter(|_| self.now >= listed_at);
+        let transaction = self.get_transaction(origin.connection);
+        if transaction.watches.is_empty() {
+            transaction.token = token;
+        }
+        if transaction.token.is_some() { Continue(()) } else { Break(Some(Wait::Route(partition))) }
     }
 
     /// Refuses a request that has had no effect, if it has a [`WatchRole`]. Returns whether it has. `reason` completes

@@ -511,7 +511,8 @@ impl Server {
             Destination::Tag(_) => connection.get_reply_bytes(),
             _ => connection.output.get_sendable_bytes(),
         };
-        let wait = if reply_bytes >= limits.output_bytes {
+        // The reply of a finished job is already in memory.
+        let wait = if reply_bytes >= limits.output_bytes && !request.header.has_long_work() {
             connection.has_output_waiters = true;
             Some(Wait::Output(origin.connection))
         } else {

@@ -10,8 +10,8 @@ use super::messages::Message;
 use super::peers::PeerIndex;
 use super::progress::{CommitRole, Progress};
 use super::state::ReplicaState;
-use crate::Notification;
 use crate::clock::RunTime;
+use crate::{Notification, TransactionToken};
 
 /// Bounds on the uncommitted entries of one partition.
 const MAX_UNCOMMITTED_ENTRIES: u64 = 16_384;
@@ -26,6 +26,8 @@ pub(crate) struct Successor {
     pub is_ready: bool,
     /// The empty entry whose commit shows that the disks of all members work.
     pub barrier_version: Option<Version>,
+    /// The time since which the change waits only for open transactions, and for the manager.
+    pub draining_since: Option<RunTime>,
 }
 
 /// A member that has lacked `version` since all other members had it.
@@ -69,6 +71,8 @@ pub(crate) struct Primary {
     pub recent_commit_version: Version,
     pub comparison: Option<Box<Comparison>>,
     pub successor: Option<Successor>,
+    /// Each open transaction of a client holds a clone.
+    pub transaction_token: TransactionToken,
     pub has_digest_mismatch: bool,
     /// The replica's `read_count` at the previous report.
     pub reported_read_count: u64,

@@ -3,6 +3,9 @@
 //! Before a planned change, the primary sends its successor a hint, which only the servers understand, and waits
 //! until the successor has filled its cache. None of this affects
 //! safety: after a lost message or a timeout, the change proceeds with a cold cache.
+//!
+//! It then lets the open transactions of its clients finish, and begins no new one. A client library that learns the new
+//! primary in the middle of a transaction would continue it there without its watches.
 
 use rushkv_types::Duration;
 use rushkv_types::control::ChangeReason;
@@ -13,14 +16,18 @@ use super::follower::Follower;
 use super::peers::PeerIndex;
 use super::primary::{Primary, Successor};
 use super::state::ReplicaState;
-use crate::Notification;
 use crate::clock::RunTime;
 use crate::health::policy::Change;
+use crate::{Notification, TransactionToken};
 
 /// How long a role swap waits for its successor.
 const SWAP_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a stopping server, which must hand over all its partitions within a few seconds.
 const HANDOVER_PREPARATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a planned change waits for open transactions.
+const TRANSACTION_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long it keeps new transactions waiting, which includes the manager's decision.
+const TRANSACTION_PAUSE_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Primary {
     /// Returns whether `change` should be proposed now. Only a planned change of primary has to wait.
@@ -39,12 +46,30 @@ impl Primary {
         }
         let successor = context.peers.find_peer(change.primary).expect("the successor is a follower");
         if !is_swap {
-            return self.prepare_successor(state, context, successor, HANDOVER_PREPARATION_TIMEOUT);
+            return self.prepare_successor(state, context, successor, HANDOVER_PREPARATION_TIMEOUT)
+                && self.drain_transactions(context);
         }
         self.is_serving
             && context.is_manager_responsive()
             && self.prepare_successor(state, context, successor, SWAP_PREPARATION_TIMEOUT)
             && self.pass_barrier(state, context)
+            && self.drain_transactions(context)
+    }
+
+    /// Returns whether no transaction is open, or the change has waited long enough for them.
+    fn drain_transactions(&mut self, context: &Context) -> bool {
+        let Some(successor) = &mut self.successor else { return true };
+        let now = context.get_run_time();
+        now - *successor.draining_since.get_or_insert(now) >= TRANSACTION_DRAIN_TIMEOUT
+            || !self.transaction_token.has_clones()
+    }
+
+    /// Returns the token of a new transaction, or `None` while that must wait for a planned change.
+    pub fn begin_transaction(&self, context: &Context) -> Option<TransactionToken> {
+        let draining_since = self.successor.and_then(|successor| successor.draining_since);
+        let is_paused =
+            draining_since.is_some_and(|time| context.get_run_time() - time < TRANSACTION_PAUSE_TIMEOUT);
+        (!is_paused).then(|| self.transaction_token.clone())
     }
 
     /// Holds new writes while the manager decides about a successor, which would discard those that it has not received.
@@ -73,8 +98,13 @@ impl Primary {
                 return true;
             }
             None if context.swap_pacer.acquire_start() => {
-                self.successor =
-                    Some(Successor { peer, asked_at: now, is_ready: false, barrier_version: None });
+                self.successor = Some(Successor {
+                    peer,
+                    asked_at: now,
+                    is_ready: false,
+                    barrier_version: None,
+                    draining_since: None,
+                });
                 context.record_activity(peer);
                 context.notify_server(Notification::SuccessorChosen(state.partition));
             }

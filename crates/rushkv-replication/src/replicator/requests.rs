@@ -267,6 +267,12 @@ impl Replicator {
         })
     }
 
+    /// Begins a transaction of several requests in a served partition. Returns `None` if a planned change of primary is
+    /// imminent; the caller then tries again after [`Notification::Demoted`], or periodically.
+    pub fn begin_transaction(&self, partition: PartitionId) -> Option<crate::TransactionToken> {
+        self.replicas.get(partition).and_then(Replica::as_primary)?.begin_transaction(&self.context)
+    }
+
     /// Answers [`Notification::SuccessorChosen`]. The successor gets `hint` in [`Notification::PromotionExpected`].
     pub fn send_succession_hint(&mut self, partition: PartitionId, hint: &[u8]) {
         if let Some((Primary { successor: Some(successor), .. }, state)) =

@@ -213,3 +213,17 @@ fn delayed_lease_grant_confirms_only_the_reads_that_preceded_its_end() {
         assert!(script.read_session_text(late).contains("MOVED"));
     });
 }
+
+#[test]
+fn read_whose_expiry_cannot_commit_gets_the_error_of_a_read() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "SET {x} 1 PX 200"), "OK");
+        script.inject_fault(&[first, second], FaultKind::Freeze, 12_000);
+        script.run_for(500);
+        script.send_lines(session, "GET {x}");
+        script.run_for(1_000);
+        assert_eq!(script.read_session_text(session), "TRYAGAIN");
+    });
+}

@@ -1,7 +1,5 @@
 //! The order of blocked clients, and their effect on other requests.
 
-use rushkv_resp::encode_request;
-use rushkv_resp::native::{Call, PROTOCOL_VERSION, write_call};
 use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
@@ -103,7 +101,7 @@ fn idle_blocked_clients_delay_no_long_request() {
     run_adjusted_script(
         |plan| plan.tuning.page_elements = 2,
         |script| {
-            delay_members(script, 8_000);
+            delay_members(script, 12_000);
             let sessions = [(); 40].map(|()| {
                 script.run_for(25);
                 block_session(script, "BLPOP {q} 0")
@@ -161,25 +159,15 @@ fn index_of_blocked_keys_counts_as_client_memory() {
 
 #[test]
 fn blocked_calls_never_stop_a_native_connection() {
-    for command in [[&b"BLPOP"[..], b"{q}", b"0"], [b"RKV.AWAIT", b"{q}", b"0"]] {
+    for command in ["BLPOP {q} 0", "RKV.AWAIT {q} 0"] {
         run_adjusted_script(
             |plan| plan.tuning.max_waiting_requests = 8,
             |script| {
                 let session = script.open_session(script.get_primary());
-                script.execute_in_session(session, &format!("RKV.NATIVE {PROTOCOL_VERSION}"));
-                let mut frames = Vec::new();
-                for tag in 0..=40 {
-                    let mut commands = Vec::new();
-                    encode_request(
-                        &mut commands,
-                        if tag < 40 { &command } else { &[b"ECHO", b"last reply"] },
-                    );
-                    write_call(&mut frames, &Call { tag, commands: &commands, ..Call::default() });
-                }
-                script.simulation.world.write_to_server(session, &frames);
-                script.wait_until(|script| {
-                    script.simulation.operator.sessions[&session].0.ends_with(b"last reply\r\n")
-                });
+                script.switch_to_native_protocol(session);
+                (0..40).for_each(|tag| script.send_call(session, tag, command));
+                script.send_call(session, 40, "PING");
+                script.wait_until(|script| script.find_call_reply(session, 40).is_some());
                 script.simulation.world.close_client_end(session);
             },
         );

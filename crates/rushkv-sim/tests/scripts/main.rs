@@ -28,5 +28,6 @@ mod reconciliation;
 mod restart;
 mod rollback;
 mod sessions;
+mod shared_connections;
 mod stalls;
 mod watches;

@@ -1,7 +1,8 @@
 //! Plain RESP connections for scripts. Their commands are not part of the history.
 
 use rushkv_check::history::Reply;
-use rushkv_resp::parse_reply;
+use rushkv_resp::native::{Call, PROTOCOL_VERSION, ServerFrame, Tag, parse_server_frame, write_call};
+use rushkv_resp::{encode_request, parse_reply};
 use rushkv_sim::driver::Endpoint;
 use rushkv_types::driver::ConnectionId;
 
@@ -45,6 +46,29 @@ impl Script {
     pub fn execute_in_session(&mut self, session: ConnectionId, command: &str) -> String {
         self.send_lines(session, command);
         self.read_session_text(session)
+    }
+
+    pub fn switch_to_native_protocol(&mut self, session: ConnectionId) {
+        self.execute_in_session(session, &format!("RKV.NATIVE {PROTOCOL_VERSION}")).parse::<u64>().unwrap();
+    }
+
+    /// Sends the inline `command` as a native call.
+    pub fn send_call(&mut self, session: ConnectionId, tag: Tag, command: &str) {
+        let (mut commands, mut frame) = (Vec::new(), Vec::new());
+        encode_request(&mut commands, &command.split(' ').map(str::as_bytes).collect::<Vec<_>>());
+        write_call(&mut frame, &Call { tag, commands: &commands, ..Call::default() });
+        self.simulation.world.write_to_server(session, &frame);
+    }
+
+    /// Returns the reply to the native call `expected_tag`, if it has arrived.
+    pub fn find_call_reply(&self, session: ConnectionId, expected_tag: Tag) -> Option<&[u8]> {
+        let mut input = &self.simulation.operator.sessions[&session].0[..];
+        loop {
+            match parse_server_frame(input).unwrap()? {
+                (ServerFrame::Reply { tag, reply, .. }, _) if tag == expected_tag => return Some(reply),
+                (_, length) => input = &input[length..],
+            }
+        }
     }
 
     /// Waits until the server has closed the connection, and requires that no reply is unread.
