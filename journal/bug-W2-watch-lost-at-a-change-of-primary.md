@@ -4,7 +4,10 @@
 - **Cause:** a watch lives in one connection. After `MOVED` or `TRYAGAIN`, these libraries continue on another connection, where nothing is watched.
 - **Fix:** an `EXEC` with watches replies with null instead. Null alone is not enough, because a redirect of the `GET` between `WATCH` and `MULTI` moves the
   library too. So the former primary answers that read as a backup, and a command that it cannot answer gets `TIMEDOUT` once.
-- **Limit:** a library that reloads its slot map between `WATCH` and `EXEC`, or reconnects, sends a plain `MULTI` to the new primary. That server sees the same
+- **Two more paths:** the script still lost 1 of 6,934 increments. A periodic reload of the slot map also moves the library, so a planned change now waits for the open
+  transactions and holds new ones. Then one of six runs lost 3 increments. A trace showed that ioredis had loaded a map that still lacked the new primary, and had closed its watching connection.
+  A server that has just entered the map therefore holds `WATCH` for 100 ms, and refuses it if the input ends meanwhile.
+- **Limit:** after a failover, or in a transaction of over 100 ms, a library that reloads its slot map or reconnects before `EXEC` sends a plain `MULTI` to the new primary. That server sees the same
   bytes as for a transaction without a watch, so no reply can fix it. `docs/clients.md` names the safe alternatives.
 - **Tests:** `crates/rushkv-sim/tests/scripts/watches.rs`.
-- **Cost:** one table lookup per RESP command. Libraries that handle `MOVED` under `WATCH` correctly can now see that one error.
+- **Cost:** one table lookup per RESP command. A planned change takes up to 100 ms longer, and `WATCH` can wait for 250 ms. Libraries that handle `MOVED` under `WATCH` correctly can now see that one error.

@@ -25,8 +25,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The memory of one key in the index, without its name: a node of a `BTreeSet`, and its share of a `BTreeMap`.
 const INDEX_ENTRY_BYTES: usize = 320;
 
-/// Identifies a blocked request. It is lower for a request that blocked earlier.
-type BlockingOrder = u64;
+/// Identifies a blocked request. It is lower for a request that arrived earlier.
+pub(crate) type BlockingOrder = (Instant, u64);
 
 struct BlockedRequest {
     request: ParkedRequest,
@@ -58,7 +58,7 @@ pub(crate) struct BlockedRequests {
     requests: BTreeMap<BlockingOrder, BlockedRequest>,
     slots: BTreeMap<Slot, BlockedSlot>,
     by_due_time: BTreeSet<(Instant, BlockingOrder)>,
-    last_order: BlockingOrder,
+    insertion_count: u64,
 }
 
 /// Returns the time at which a command with `timeout` replies with null.
@@ -89,8 +89,8 @@ impl Request<'_> {
 impl BlockedRequests {
     /// Adds a request that has blocked. One that has blocked before keeps its position.
     pub(crate) fn insert_request(&mut self, mut request: ParkedRequest) {
-        self.last_order += 1;
-        let order = *request.blocking_order.get_or_insert(self.last_order);
+        self.insertion_count += 1;
+        let order = *request.blocking_order.get_or_insert((request.header.received_at, self.insertion_count));
         let by_key = &mut self.slots.entry(request.header.slot).or_default().by_key;
         let deadline =
             visit_awaited_keys(&request, |key| _ = by_key.entry(key.to_vec()).or_default().insert(order));

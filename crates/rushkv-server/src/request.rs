@@ -11,6 +11,7 @@ use rushkv_store::Ticket;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
+use crate::blocking::BlockingOrder;
 use crate::local::CommandResult;
 use crate::monitoring::RequestTiming;
 use crate::reply_queue::ReplyIndex;
@@ -168,7 +169,7 @@ pub(crate) struct ParkedRequest {
     pub is_write: bool,
     pub has_script: bool,
     /// The position among the blocked requests, once the request has blocked.
-    pub blocking_order: Option<u64>,
+    pub blocking_order: Option<BlockingOrder>,
     /// See [`Request::compute_index_bytes`].
     index_bytes: Option<usize>,
     watch_bytes: usize,

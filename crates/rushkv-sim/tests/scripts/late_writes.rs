@@ -177,7 +177,10 @@ fn held_blocking_pop_does_not_start_after_its_input_has_ended() {
 fn write_does_not_start_from_the_long_queue_after_its_input_has_ended() {
     // Each of these writes needs a job and four fragments, and the slow disks commit few entries per second.
     run_adjusted_script(
-        |plan| plan.tuning.page_elements = 2,
+        |plan| {
+            plan.tuning.page_elements = 2;
+            (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+        },
         |script| {
             let members = script.get_members();
             let sessions = [(); 16].map(|()| script.open_session(members[0]));

@@ -32,7 +32,7 @@ fn lease_grows_with_round_trips_that_exceed_it() {
 
 #[test]
 fn primary_on_a_lossy_link_leaves_its_configuration_until_the_link_recovers() {
-    run_script(|script| {
+    run_adjusted_script(use_lease, |script| {
         let (primary, machines) = (script.get_primary(), list_machines(script));
         script.impair_link(&[primary], &machines, LinkEffect::LosePercent(60), 12_000);
         script.impair_link(&machines, &[primary], LinkEffect::LosePercent(60), 12_000);
