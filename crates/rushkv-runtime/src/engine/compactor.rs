@@ -71,6 +71,12 @@ impl State {
     fn sum_table_bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.byte_count).sum()
     }
+
+    fn balance_shards(&mut self, shard_bytes: u64) {
+        let old_boundaries = self.boundaries.clone();
+        self.boundaries.balance_shards(&self.tables, shard_bytes);
+        self.garbage.move_to_shards(&old_boundaries, &self.boundaries);
+    }
 }
 
 struct Tree {
@@ -153,6 +159,10 @@ impl Compactor {
         self.tree.start_job(&mut state)
     }
 
+    pub fn balance_shards(&self, shard_bytes: u64) {
+        lock_mutex(&self.tree.state).balance_shards(shard_bytes);
+    }
+
     pub fn run_job(&self, job: &Job) -> Result<u64, rust_rocksdb::Error> {
         self.tree.run_compaction(job)
     }
@@ -190,11 +200,7 @@ impl Tree {
             Ok(tables) => state.tables = tables,
             Err(error) => tracing::warn!(%error, "cannot list the tables"),
         }
-        let old_boundaries = state.boundaries.clone();
-        state
-            .boundaries
-            .balance_shards(&state.tables, self.settings.compute_shard_bytes(state.sum_table_bytes()));
-        state.garbage.move_to_shards(&old_boundaries, &state.boundaries);
+        state.balance_shards(self.settings.compute_shard_bytes(state.sum_table_bytes()));
     }
 
     fn compute_limits(&self, state: &State) -> PickerLimits {

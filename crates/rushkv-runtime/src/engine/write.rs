@@ -56,7 +56,11 @@ impl RocksEngine {
         options.set_move_files(true);
         // A failed ingestion can be removed only from the `MANIFEST` that the marker names.
         lock_mutex(&self.marker).record_commits(&self.database)?;
+        // Without an open snapshot, a table that overlaps nothing gets the sequence number 0. A snapshot that is opened
+        // meanwhile would then see a part of the write, and compactions mistake a snapshot at 0 for none.
+        let snapshot = self.database.snapshot();
         let result = self.database.ingest_external_file_opts(&options, paths.iter().collect());
+        drop(snapshot);
         self.tables.refresh_tables();
         result.map_err(convert_error)?;
         // `NoSpace` would promise that the write is absent.

@@ -3,6 +3,7 @@
 mod failing_syncs;
 mod manifest;
 mod randomized;
+mod snapshots;
 mod tables;
 
 use std::fs;

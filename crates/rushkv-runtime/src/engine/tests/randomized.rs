@@ -6,15 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::thread;
 
 use rushkv_types::Random;
 use rushkv_types::storage::{AppendPart, Engine, Scan, SnapshotId, StorageError, WriteBatch};
 
 use super::failing_syncs::{SyncFault, run_with_fault};
-use super::{RocksEngine, build_key, open_engine};
+use super::{RocksEngine, SETTINGS, build_key};
 use crate::engine::compactor::Job;
 use crate::engine::shards::LAST_LEVEL;
+use crate::engine::{EngineSettings, lock_mutex};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 /// The number of times that each event has occurred.
@@ -22,7 +24,8 @@ type Coverage = BTreeMap<&'static str, u64>;
 type JobResult = Result<u64, rust_rocksdb::Error>;
 
 const STEP_COUNT: u64 = 300;
-const DEFAULT_SEED_COUNT: u64 = 6;
+const DEFAULT_SEED_COUNT: u64 = 32;
+const THREAD_COUNT: u64 = 4;
 const MAX_RUNNING_JOBS: usize = 3;
 /// Some elements are the immediate successors of others, as the start of a clipped range is.
 const ELEMENTS: [&[u8]; 5] = [&[], &[0], &[0, 0], &[0, 5], &[0xff]];
@@ -51,12 +54,12 @@ struct Simulation<'a> {
     snapshots: Vec<(SnapshotId, Model)>,
     /// The compactions that have been chosen, and the results of those that have run.
     jobs: Vec<(Arc<Job>, Option<JobResult>)>,
-    coverage: &'a mut Coverage,
+    coverage: &'a Mutex<Coverage>,
 }
 
 impl Simulation<'_> {
     fn count_event(&mut self, event: &'static str, has_occurred: bool) {
-        *self.coverage.entry(event).or_default() += u64::from(has_occurred);
+        *lock_mutex(self.coverage).entry(event).or_default() += u64::from(has_occurred);
     }
 
     /// Returns indexes into `keys`. Short ranges are the most frequent.
@@ -168,20 +171,25 @@ impl Simulation<'_> {
     fn toggle_snapshot(&mut self, engine: &RocksEngine) {
         if self.snapshots.len() < 2 && self.random.draw_chance(1, 3) {
             self.snapshots.push((engine.open_snapshot(), self.model.clone()));
-        } else if let Some((snapshot, model)) = self.snapshots.pop() {
-            assert!(
-                read_range(engine, &[1], &[2], false, Some(snapshot)) == model,
-                "a snapshot differs from its model"
-            );
+        } else if let Some((snapshot, _)) = self.snapshots.pop() {
             engine.close_snapshot(snapshot);
         }
     }
 
     /// Checks every way to read: RocksDB's iterator and lookup, and the table reader.
     fn check_contents(&mut self, engine: &RocksEngine) {
-        let entries = read_range(engine, &[1], &[2], self.random.draw_chance(1, 2), None);
-        for key in &self.keys {
-            assert!(entries.get(key) == self.model.get(key), "the scan differs from the model at {key:?}");
+        let snapshots = self.snapshots.iter().map(|(snapshot, model)| (Some(*snapshot), model));
+        for (snapshot, model) in snapshots.chain([(None, &self.model)]) {
+            let entries = read_range(engine, &[1], &[2], self.random.draw_chance(1, 2), snapshot);
+            for key in &self.keys {
+                let [actual, expected] = [&entries, model].map(|entries| entries.get(key));
+                assert!(
+                    actual == expected,
+                    "{key:?} has {:?} bytes in the snapshot {snapshot:?}, expected {:?}",
+                    actual.map(Vec::len),
+                    expected.map(Vec::len)
+                );
+            }
         }
         for index in self.draw_indexes() {
             let key = &self.keys[index];
@@ -201,8 +209,13 @@ impl Simulation<'_> {
         self.count_event("tables with one last key", ends.len() < tables.len());
     }
 
+    fn open_engine(&mut self) -> RocksEngine {
+        let settings = EngineSettings { checkpoint_bytes: 256 << self.random.draw_below(5), ..SETTINGS };
+        RocksEngine::open_with_threads(self.path, settings, 0).unwrap()
+    }
+
     fn run_steps(&mut self) {
-        let mut engine = open_engine(self.path).unwrap();
+        let mut engine = self.open_engine();
         for _ in 0..STEP_COUNT {
             let old_boundaries = engine.get_compactor().get_layout().boundaries.0;
             let possible_model = match self.random.draw_below(100) {
@@ -211,13 +224,20 @@ impl Simulation<'_> {
                     self.toggle_snapshot(&engine);
                     None
                 }
+                // Any boundaries must be correct. These are the ones of a store that has grown or shrunk suddenly.
+                8..30 => {
+                    for _ in 0..2 {
+                        engine.get_compactor().balance_shards(1 << self.random.draw_between(10, 22));
+                    }
+                    None
+                }
                 _ => self.run_write(&engine),
             };
             if let Some(possible_model) = possible_model {
                 self.count_event("restart", true);
                 drop(engine);
                 (self.jobs, self.snapshots) = Default::default();
-                engine = open_engine(self.path).unwrap();
+                engine = self.open_engine();
                 if read_range(&engine, &[1], &[2], false, None) == possible_model {
                     self.model = possible_model;
                 }
@@ -247,7 +267,7 @@ fn read_range(
     entries
 }
 
-fn run_seed(seed: u64, coverage: &mut Coverage) {
+fn run_seed(seed: u64, coverage: &Mutex<Coverage>) {
     let (directory, mut random) = (tempfile::tempdir().unwrap(), Random::new(seed));
     let objects = 0..random.draw_between(2, 10) as u8;
     let mut simulation = Simulation {
@@ -270,13 +290,18 @@ fn random_steps_match_the_model() {
         let (start, end) = text.split_once("..").expect("RUSHKV_ENGINE_SEEDS has the form start..end");
         start.parse().unwrap()..end.parse().unwrap()
     });
-    let mut coverage = Coverage::new();
-    for seed in seeds {
-        println!("seed {seed}");
-        run_seed(seed, &mut coverage);
-    }
+    let (seeds, coverage) = (Mutex::new(seeds), Mutex::default());
+    let run_seeds = || {
+        while let Some(seed) = { lock_mutex(&seeds).next() } {
+            // A panic prints the name of its thread.
+            let builder = thread::Builder::new().name(format!("seed {seed}"));
+            thread::scope(|scope| drop(builder.spawn_scoped(scope, || run_seed(seed, &coverage)).unwrap()));
+        }
+    };
+    thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| drop(scope.spawn(run_seeds))));
+    let coverage = coverage.into_inner().unwrap();
     println!("{coverage:?}");
     for event in EXPECTED_EVENTS {
-        assert!(coverage[event] > 0, "no step had the event {event:?}");
+        assert!(coverage.get(event) > Some(&0), "no step had the event {event:?}");
     }
 }
