@@ -133,7 +133,7 @@ impl Compactor {
         let state = lock_mutex(&self.tree.state);
         let mut level_zero = state.tables.iter().take_while(|table| table.level == 0);
         let is_sharded = level_zero.all(|table| state.boundaries.count_crossings(table) == 0);
-        let table_bytes = self.tree.settings.compute_table_bytes(state.sum_table_bytes());
+        let table_bytes = self.tree.settings.compute_table_bytes(&state.tables);
         WriteLayout { boundaries: state.boundaries.clone(), table_bytes: is_sharded.then_some(table_bytes) }
     }
 
@@ -200,7 +200,7 @@ impl Tree {
             Ok(tables) => state.tables = tables,
             Err(error) => tracing::warn!(%error, "cannot list the tables"),
         }
-        state.balance_shards(self.settings.compute_shard_bytes(state.sum_table_bytes()));
+        state.balance_shards(self.settings.compute_shard_bytes(&state.tables));
     }
 
     fn compute_limits(&self, state: &State) -> PickerLimits {
@@ -284,7 +284,7 @@ impl Tree {
             state.garbage.remove_bytes(index, u64::MAX);
         }
         let shard_end = compaction.shard_index.and_then(|index| state.boundaries.0.get(index).cloned());
-        let table_bytes = self.settings.compute_table_bytes(state.sum_table_bytes());
+        let table_bytes = self.settings.compute_table_bytes(&state.tables);
         state.jobs.push(Arc::new(Job {
             compaction,
             is_collection,

@@ -29,7 +29,10 @@ pub(super) const WRITEBACK_BYTES: u64 = 256 << 10;
 pub(super) const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 /// A table ends once its index has this size, because the writer keeps that in memory. An index has one key per block,
 /// so with keys of tens of kilobytes it is as large as the data.
-const MAX_INDEX_BYTES: usize = 4 << 20;
+const MAX_INDEX_BYTES: usize = 16 << 20;
+/// The first and the last key of each table are in memory several times, so no table ends because of its size before it
+/// is this many times as large as its last key.
+const MIN_TABLE_KEY_RATIO: u64 = 256;
 
 /// How a table reaches the device.
 pub(super) struct TableOutput<'a> {
@@ -150,7 +153,8 @@ impl<'a> ShardWriter<'a, '_> {
             if let Some(pacing) = &mut self.output.pacing {
                 pacing.record_progress(self.finished_bytes + data_bytes);
             }
-            if data_bytes >= self.output.table_bytes || index_bytes >= MAX_INDEX_BYTES {
+            let max_data_bytes = self.output.table_bytes.max(MIN_TABLE_KEY_RATIO * key.len() as u64);
+            if data_bytes >= max_data_bytes || index_bytes >= MAX_INDEX_BYTES {
                 self.split_table(key)?;
             }
         }

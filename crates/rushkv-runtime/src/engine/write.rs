@@ -11,7 +11,7 @@ use std::{fs, io};
 use rushkv_types::storage::{PartSource, StorageError, StorageResult};
 use rust_rocksdb::{DBCompressionType, IngestExternalFileOptions, Options};
 
-use super::shards::LEVEL_COUNT;
+use super::shards::{LEVEL_COUNT, Table};
 use super::table_writer::{TableOutput, WRITEBACK_BYTES, write_tables};
 use super::{EngineSettings, RocksEngine, convert_error, convert_io_error, lock_mutex};
 
@@ -23,6 +23,10 @@ const SHARD_COUNT: u64 = 32;
 /// A shard is split at twice its size, and grows further until its compaction starts.
 const SHARDS_PER_COMPACTION: u64 = 3;
 const MIN_SHARD_BYTES: u64 = 2 << 20;
+/// Each run of each shard has a table, whose first and last key are in memory several times. So if those keys are longer
+/// than this on average, a shard has at least [`MIN_SHARD_KEY_RATIO`] times the excess.
+const MAX_SHORT_KEY_BYTES: usize = 512;
+const MIN_SHARD_KEY_RATIO: u64 = 4_096;
 const MAX_TABLE_BYTES: u64 = 32 << 20;
 const MIN_BURST_BYTES: u64 = 128 << 20;
 /// A lower limit would divide a large store into too many shards.
@@ -62,10 +66,11 @@ impl RocksEngine {
         let result = self.database.ingest_external_file_opts(&options, paths.iter().collect());
         drop(snapshot);
         self.tables.refresh_tables();
+        // RocksDB may have started another `MANIFEST` since, so this also follows a failure.
+        let marker_result = lock_mutex(&self.marker).record_commits(&self.database);
         result.map_err(convert_error)?;
         // `NoSpace` would promise that the write is absent.
-        let result = lock_mutex(&self.marker).record_commits(&self.database);
-        result.map_err(|error| StorageError::Io(format!("cannot record a finished write: {error}")))
+        marker_result.map_err(|error| StorageError::Io(format!("cannot record a finished write: {error}")))
     }
 }
 
@@ -81,13 +86,18 @@ impl EngineSettings {
     }
 
     /// Returns the size at which a write or a compaction starts a new table, so that a shard can be split between two.
-    pub(super) fn compute_table_bytes(self, total_bytes: u64) -> u64 {
-        (self.compute_shard_bytes(total_bytes) / 2).min(MAX_TABLE_BYTES)
+    pub(super) fn compute_table_bytes(self, tables: &[Table]) -> u64 {
+        (self.compute_shard_bytes(tables) / 2).min(MAX_TABLE_BYTES)
     }
 
-    pub(super) fn compute_shard_bytes(self, total_bytes: u64) -> u64 {
+    pub(super) fn compute_shard_bytes(self, tables: &[Table]) -> u64 {
+        let total_bytes: u64 = tables.iter().map(|table| table.byte_count).sum();
+        let key_bytes = tables.iter().map(|table| table.last_key.len()).sum::<usize>() / tables.len().max(1);
+        let long_key_bytes = key_bytes.saturating_sub(MAX_SHORT_KEY_BYTES) as u64 * MIN_SHARD_KEY_RATIO;
         let min_bytes = (self.checkpoint_bytes * 16).min(MIN_SHARD_BYTES);
-        (total_bytes / SHARD_COUNT).clamp(min_bytes, self.get_max_compaction_bytes() / SHARDS_PER_COMPACTION)
+        (total_bytes / SHARD_COUNT)
+            .max(long_key_bytes)
+            .clamp(min_bytes, self.get_max_compaction_bytes() / SHARDS_PER_COMPACTION)
     }
 
     pub(super) fn get_max_compaction_bytes(self) -> u64 {
@@ -104,6 +114,8 @@ pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings)
     // See `super::picker`.
     options.set_disable_auto_compactions(true);
     options.set_level_compaction_dynamic_level_bytes(false);
+    // The size of an output then includes its index, which stays in memory until the table ends.
+    options.set_target_file_size_is_upper_bound(true);
     options.set_num_levels(LEVEL_COUNT as i32);
     // Small compactions are frequent, and a restart replays the record of each.
     options.set_max_manifest_file_size(4 << 20);
