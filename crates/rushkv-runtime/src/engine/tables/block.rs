@@ -77,6 +77,7 @@ fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
 /// The file of a table.
 pub(super) struct BlockFile {
     file: File,
+    byte_count: usize,
     alignment: usize,
     /// Makes the checksums of each file and offset differ.
     checksum_base: u32,
@@ -96,8 +97,9 @@ impl BlockFile {
         let (flags, alignment) = if uses_direct_io { (libc::O_DIRECT, DIRECT_ALIGNMENT) } else { (0, 1) };
         let file = OpenOptions::new().read(true).custom_flags(flags).open(path).ok()?;
         fadvise(&file, 0, None, Advice::Random).ok()?;
-        let footer_offset = (file.metadata().ok()?.len() as usize).checked_sub(FOOTER_BYTES)?;
-        let mut file = Self { file, alignment, checksum_base: 0 };
+        let byte_count = file.metadata().ok()?.len() as usize;
+        let footer_offset = byte_count.checked_sub(FOOTER_BYTES)?;
+        let mut file = Self { file, byte_count, alignment, checksum_base: 0 };
         let mut footer = file.read_bytes(footer_offset, FOOTER_BYTES, &mut ReadMode::Blocking)?;
         file.checksum_base = read_u32(&footer, 9)?;
         let stored_checksum = read_u32(&footer, 5)?;
@@ -121,6 +123,7 @@ impl BlockFile {
         BlockHandle { offset, length }: BlockHandle,
         mode: &mut ReadMode,
     ) -> Option<Vec<u8>> {
+        self.byte_count.checked_sub(offset)?.checked_sub(length)?;
         let mut bytes = self.read_bytes(offset, length + TRAILER_BYTES, mode)?;
         let (compression, stored_checksum) = (bytes[length], read_u32(&bytes, length + 1)?);
         let checksum = self.compute_checksum(&bytes[..=length], offset)?;

@@ -129,11 +129,30 @@ impl TableFuzzer {
 mod tests {
     use rushkv_types::Random;
 
+    use super::super::block::BlockHandle;
     use super::*;
+
+    #[test]
+    fn a_block_beyond_the_end_of_its_file_is_declined() {
+        let handle =
+            BlockHandle::take_handle(&mut &[0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f][..]).unwrap();
+        assert!(
+            TableFuzzer::default().samples[0]
+                .block_file
+                .read_block(handle, &mut ReadMode::Blocking)
+                .is_none()
+        );
+    }
 
     #[test]
     fn edited_tables_cause_no_panic() {
         let (fuzzer, mut random) = (TableFuzzer::default(), Random::new(1));
+        for Sample { blocks, contents, .. } in &fuzzer.samples {
+            assert!(
+                blocks.last().unwrap().end + 100 > contents.len(),
+                "only the footer follows the last block"
+            );
+        }
         // The first object is within the deleted range, and so is declined.
         assert_eq!([0, 1].map(|sample_index| fuzzer.read_edited_table(&[sample_index])), [5 * 16; 2]);
         for _ in 0..20_000 {
