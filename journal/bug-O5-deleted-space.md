@@ -1,0 +1,9 @@
+# Deleted space did not return
+
+- **Found by** a tester (a model): after a restart that followed a large deletion, and after deleting 200 large values among 60,000 small ones.
+- **Cause:** a start counted a range deletion as one entry, and a write sampled about 20 deletions per shard.
+- **Fix:** a start reads the deletions of every table, and measures the bytes within their ranges. A write bisects its deleted keys by the stored bytes between them, and reads the values that may exceed 128 KiB.
+  If an output then does not fit on the disk, the estimate falls to what that proves.
+- **Rejected:** compacting every shard with many tombstones. A few small keys that come and go would rewrite the large values beside them for ever.
+- **Tests:** `the_space_of_a_deleted_range_returns_after_a_restart`, `the_space_of_large_values_returns_when_they_are_deleted_with_many_small_ones`.
+- **Cost:** three or four reads per table at a start, and up to 16,384 probes per checkpoint, but none while writers wait. Overwritten large values are still only sampled.
