@@ -45,6 +45,6 @@ pub use listener::{
 pub use logging::LogWriter;
 pub use monitoring::serve_monitoring;
 pub use space::SpaceMonitor;
-pub use stream::{ReadBuffers, Stream};
+pub use stream::{MAX_TLS_HANDSHAKE_BYTES, ReadBuffers, Stream};
 pub use system::{generate_random_bytes, raise_file_limit};
 pub use write_ring::check_io_uring;

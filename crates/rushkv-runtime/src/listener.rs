@@ -10,7 +10,7 @@ use mio::{Interest, Registry, Token};
 use rushkv_types::{Duration, Instant};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::system::read_clock;
+use crate::system::{read_clock, read_file_limit};
 
 /// The reply to a client that is refused at the limit of connections or of open files.
 pub const CLIENT_LIMIT_REPLY: &[u8] = b"-ERR max number of clients reached\r\n";
@@ -75,6 +75,16 @@ pub fn compute_max_clients(file_limit: u64) -> usize {
 /// Returns the part of `file_limit` that is kept for peers and storage. It grows with a high limit, for large stores.
 pub(crate) fn compute_reserved_descriptors(file_limit: u64) -> u64 {
     RESERVED_DESCRIPTORS.min(file_limit.div_ceil(2)).max(file_limit / 8)
+}
+
+/// Returns the limit of accepted peer connections that have not authenticated. The engine has half of the reserve.
+pub(crate) fn compute_max_peer_handshakes() -> usize {
+    (compute_reserved_descriptors(read_file_limit()) / 4).clamp(1, 4096) as usize
+}
+
+/// Returns the limit of connections to one HTTP port.
+pub(crate) fn compute_max_http_connections() -> usize {
+    (compute_reserved_descriptors(read_file_limit()) / 16).clamp(1, 256) as usize
 }
 
 /// A descriptor that is given up to refuse a connection at the limit on open files. Without it, the connection would

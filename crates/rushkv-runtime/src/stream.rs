@@ -14,6 +14,11 @@ use socket2::{SockRef, TcpKeepalive};
 
 /// The most ciphertext that a stream holds while its socket is full.
 const TLS_SEND_BUFFER_BYTES: usize = 64 << 10;
+/// The limit of a client's TLS handshake. It sends under 4 KiB, also with two post-quantum key shares. TLS itself allows
+/// messages of 64 KiB.
+pub const MAX_TLS_HANDSHAKE_BYTES: usize = 8 << 10;
+/// The limit of the bytes between two pieces of plaintext after the handshake. It exceeds the largest record.
+const MAX_UNDECRYPTED_BYTES: usize = 20 << 10;
 
 /// Buffers that all connections share, so that an idle connection holds none.
 pub struct ReadBuffers {
@@ -32,6 +37,8 @@ impl ReadBuffers {
 pub struct Stream {
     socket: TcpStream,
     tls: Option<Box<rustls::Connection>>,
+    /// The ciphertext that has arrived since the last plaintext or the end of the handshake, and that `tls` may hold.
+    undecrypted_bytes: usize,
     is_readable: bool,
     is_writable: bool,
     /// The end of the input or an error has been signalled, and no further event will repeat that.
@@ -58,6 +65,7 @@ impl Stream {
         Ok(Self {
             socket,
             tls,
+            undecrypted_bytes: 0,
             is_readable: false,
             is_writable: true,
             is_read_closed: false,
@@ -105,7 +113,7 @@ impl Stream {
             byte_count == buffers.socket_bytes.len() || (self.is_read_closed && byte_count > 0);
         let received = &buffers.socket_bytes[..byte_count];
         let Some(tls) = &mut self.tls else { return Ok(received) };
-        let result = decrypt_records(tls, received, &mut buffers.plaintext);
+        let result = decrypt_records(tls, received, &mut buffers.plaintext, &mut self.undecrypted_bytes);
         // Sends handshake messages, or the alert that explains an error.
         result.and(self.flush_tls())?;
         Ok(&buffers.plaintext)
@@ -163,12 +171,24 @@ fn decrypt_records(
     tls: &mut rustls::Connection,
     mut ciphertext: &[u8],
     plaintext: &mut Vec<u8>,
+    undecrypted_bytes: &mut usize,
 ) -> io::Result<()> {
     plaintext.clear();
     // `read_tls` consumes nothing after the peer's close_notify alert.
-    while !ciphertext.is_empty() && tls.read_tls(&mut ciphertext)? > 0 {
+    while !ciphertext.is_empty()
+        && let byte_count @ 1.. = tls.read_tls(&mut ciphertext)?
+    {
+        let was_handshaking = tls.is_handshaking();
         let state =
             tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+        let has_progress = state.plaintext_bytes_to_read() > 0 || was_handshaking != tls.is_handshaking();
+        *undecrypted_bytes = if has_progress { 0 } else { *undecrypted_bytes + byte_count };
+        let max_bytes = if was_handshaking { MAX_TLS_HANDSHAKE_BYTES } else { MAX_UNDECRYPTED_BYTES };
+        // A server's certificate chain may be longer.
+        if *undecrypted_bytes > max_bytes && matches!(tls, rustls::Connection::Server(_)) {
+            let message = format!("the client sent over {max_bytes} bytes of TLS messages without data");
+            return Err(io::Error::new(ErrorKind::InvalidData, message));
+        }
         let expected_length = plaintext.len() + state.plaintext_bytes_to_read();
         let mut reader = tls.reader();
         while plaintext.len() < expected_length {

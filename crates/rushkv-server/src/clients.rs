@@ -38,6 +38,11 @@ const MAX_POOLED_BUFFERS: usize = 128;
 const MAX_POOLED_BUFFER_BYTES: usize = 128 << 10;
 /// The ordering state that a connection keeps while it has no request in progress.
 const RETAINED_RESERVATION_BYTES: usize = 1 << 10;
+/// The total memory for which one more unauthenticated connection is permitted. Its TLS state is not charged.
+const BYTES_PER_UNAUTHENTICATED_CONNECTION: usize = 16 << 10;
+const MIN_UNAUTHENTICATED_LIMIT: usize = 8192;
+/// The most unauthenticated connections that a turn closes. It exceeds the number that a turn accepts.
+const MAX_EVICTIONS_PER_TURN: usize = 128;
 
 /// The id of the connection that the requests of other servers belong to. No driver knows it.
 pub(crate) const PEER_CONNECTION_ID: ConnectionId = ConnectionId::MAX;
@@ -58,6 +63,8 @@ pub(crate) struct Clients {
     pub subscribers: BTreeSet<ConnectionId>,
     /// The unauthenticated connections, ordered by [`Connection::unauthenticated_since`].
     unauthenticated: BTreeSet<(Instant, ConnectionId)>,
+    /// Their part of `memory_bytes`.
+    unauthenticated_bytes: usize,
     /// The paused RESP connections that are not stalled yet.
     paused: BTreeSet<ConnectionId>,
     /// The connections in [`Admission::Waiting`], oldest first.
@@ -92,6 +99,7 @@ impl Clients {
             short_scheduled: VecDeque::new(),
             subscribers: BTreeSet::new(),
             unauthenticated: BTreeSet::new(),
+            unauthenticated_bytes: 0,
             paused: BTreeSet::new(),
             admission_queue: VecDeque::new(),
             admission_deadline: Instant::NEVER,
@@ -168,9 +176,12 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.set_identity(identity);
         if identity == Identity::Unauthenticated {
-            self.unauthenticated.insert((*connection.unauthenticated_since.get_or_insert(now), id));
+            if self.unauthenticated.insert((*connection.unauthenticated_since.get_or_insert(now), id)) {
+                self.unauthenticated_bytes += connection.charged_bytes;
+            }
         } else if let Some(time) = connection.unauthenticated_since.take() {
             self.unauthenticated.remove(&(time, id));
+            self.unauthenticated_bytes -= connection.charged_bytes;
         }
     }
 
@@ -183,6 +194,7 @@ impl Clients {
         self.paused.remove(&id);
         if let Some(time) = connection.unauthenticated_since {
             self.unauthenticated.remove(&(time, id));
+            self.unauthenticated_bytes -= connection.charged_bytes;
         }
     }
 
@@ -197,6 +209,17 @@ impl Clients {
     /// Returns the connection that has been unauthenticated for the longest time, with the start of that time.
     pub(crate) fn get_oldest_unauthenticated(&self) -> Option<(Instant, ConnectionId)> {
         self.unauthenticated.first().copied()
+    }
+
+    /// Returns the oldest unauthenticated connection if those are too many, or hold more than 1/16 of the total memory
+    /// while a quarter is in use, from which on the limits of other connections fall.
+    fn find_excess_unauthenticated(&self) -> Option<ConnectionId> {
+        let (_, id) = self.get_oldest_unauthenticated()?;
+        let max_count =
+            (self.max_memory_bytes / BYTES_PER_UNAUTHENTICATED_CONNECTION).max(MIN_UNAUTHENTICATED_LIMIT);
+        let has_excess_bytes = self.unauthenticated_bytes > self.max_memory_bytes / 16
+            && self.memory_bytes >= self.max_memory_bytes / 4;
+        (has_excess_bytes || self.unauthenticated.len() > max_count).then_some(id)
     }
 
     pub(crate) fn has_paused_connection(&self) -> bool {
@@ -274,6 +297,11 @@ impl Clients {
             self.schedule_connection(id);
         }
         self.dirty = dirty;
+        for _ in 0..MAX_EVICTIONS_PER_TURN {
+            let Some(id) = self.find_excess_unauthenticated() else { break };
+            host.count_event("server_unauthenticated_connection_evicted");
+            self.close_connection(host, id);
+        }
         while self.memory_bytes > self.max_memory_bytes {
             self.close_largest_connection(host);
         }
@@ -367,8 +395,16 @@ impl Clients {
             connection.is_paused = should_pause;
             host.set_client_paused(id, should_pause);
         }
+        self.update_charge(id);
+    }
+
+    fn update_charge(&mut self, id: ConnectionId) {
+        let connection = self.connections.get_mut(&id).expect("the connection is open");
         let memory_bytes = connection.get_memory_bytes();
         self.memory_bytes = self.memory_bytes - connection.charged_bytes + memory_bytes;
+        if connection.unauthenticated_since.is_some() {
+            self.unauthenticated_bytes = self.unauthenticated_bytes - connection.charged_bytes + memory_bytes;
+        }
         connection.charged_bytes = memory_bytes;
     }
 
@@ -454,5 +490,30 @@ mod tests {
         }
         clients.remove_connection(7);
         assert_eq!(clients.get_oldest_unauthenticated(), None);
+    }
+
+    #[test]
+    fn unauthenticated_connections_are_limited_in_count_and_cannot_exhaust_the_memory() {
+        let mut settings = ServerSettings::new(ReplicationSettings::new(Default::default(), Vec::new()));
+        settings.client_buffer_bytes = 64 << 20;
+        for (input_bytes, authenticated_bytes, expected_count) in
+            [(0, 0, 8192), (4096, 0, 4095), (4096, 20 << 20, 1024)]
+        {
+            let mut clients = Clients::new(&settings, 1);
+            for id in 0..10_000 {
+                let identity = if id == 0 { Identity::User(0) } else { Identity::Unauthenticated };
+                clients.add_connection(id, "client", identity, 0, Instant(id));
+                clients.connections.get_mut(&id).unwrap().input =
+                    vec![0; if id == 0 { authenticated_bytes } else { input_bytes }];
+                clients.update_charge(id);
+            }
+            while let Some(id) = clients.find_excess_unauthenticated() {
+                clients.remove_connection(id);
+            }
+            assert_eq!(clients.get_connection_count(), 1 + expected_count);
+            assert!(clients.has_spare_memory() && clients.get_connection(0).is_some());
+            clients.set_identity(9_999, Identity::User(0), Instant::ZERO);
+            assert_eq!(clients.unauthenticated_bytes, (expected_count - 1) * input_bytes);
+        }
     }
 }

@@ -23,21 +23,39 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
 /// The interval at which timeouts are checked while any handshake is pending.
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the memory that unauthenticated connections hold.
-const MAX_HANDSHAKES: usize = 4096;
+/// The age from which a new connection replaces a handshake at their limit. A dialer takes a closed connection for a
+/// stopped node, so a burst of peers must wait in the backlog instead.
+const MIN_HANDSHAKE_LIFETIME: Duration = Duration::from_millis(250);
 const MAX_ACCEPTS_PER_TURN: usize = 16;
 
 impl Peers {
     /// Accepts a bounded number of connections.
     pub fn accept_connections(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_TURN {
+            let oldest = self.find_replaceable_handshake();
+            if oldest.is_some_and(|(_, expires_at)| read_clock() < expires_at) {
+                return;
+            }
             let Some((socket, address)) = self.listener.accept_connection() else { return };
-            if self.handshake_start_times.len() < MAX_HANDSHAKES
-                && let Err(error) = self.add_connection(socket, None)
-            {
+            if let Some((id, _)) = oldest {
+                self.close_connection(id, &ErrorKind::TimedOut.into());
+            }
+            if let Err(error) = self.add_connection(socket, None) {
                 tracing::warn!(%address, %error, "cannot set up a peer connection");
             }
         }
+    }
+
+    /// At the limit of accepted handshakes, returns the oldest one and the time from which it may be closed.
+    fn find_replaceable_handshake(&self) -> Option<(PeerConnectionId, Instant)> {
+        let (&id, &start_time) = self.accepted_handshakes.first_key_value()?;
+        (self.accepted_handshakes.len() >= self.max_accepted_handshakes)
+            .then(|| (id, start_time + MIN_HANDSHAKE_LIFETIME))
+    }
+
+    /// Returns the time from which [`Self::accept_connections`] may have work.
+    pub(super) fn get_accept_deadline(&self) -> Instant {
+        self.find_replaceable_handshake().map_or(Instant::ZERO, |(_, time)| time).max(self.listener.ready_at)
     }
 
     fn add_connection(
@@ -64,6 +82,7 @@ impl Peers {
         self.connections.insert(id, connection);
         let now = read_clock();
         self.handshake_start_times.insert(id, now);
+        self.accepted_handshakes.extend(dialed_link.is_none().then_some((id, now)));
         self.timer_deadline = self.timer_deadline.min(now + TIMER_INTERVAL);
         Ok(id)
     }
@@ -142,6 +161,7 @@ impl Peers {
 
     fn establish_connection(&mut self, id: PeerConnectionId, identity: &Identity) -> io::Result<()> {
         self.handshake_start_times.remove(&id);
+        self.accepted_handshakes.remove(&id);
         let dialed_link = self.connections[&id].link;
         let index = dialed_link.unwrap_or_else(|| self.find_or_add_link(&identity.address, identity.lane));
         let link = &mut self.links[index];
@@ -180,6 +200,7 @@ impl Peers {
     pub fn close_connection(&mut self, id: PeerConnectionId, error: &io::Error) {
         let Some(connection) = self.connections.remove(&id) else { return };
         self.handshake_start_times.remove(&id);
+        self.accepted_handshakes.remove(&id);
         let now = read_clock();
         if error.kind() == ErrorKind::InvalidData {
             self.rejected_count += 1;

@@ -10,7 +10,7 @@ mod handshake;
 mod lifecycle;
 mod link;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ use self::framing::{FrameDecoder, SendQueue};
 use self::handshake::Handshake;
 use self::link::Link;
 use crate::faults::NetworkFaults;
-use crate::listener::Listener;
+use crate::listener::{Listener, compute_max_peer_handshakes};
 use crate::mailbox::Mailbox;
 use crate::metrics::Counters;
 use crate::security::Security;
@@ -104,6 +104,9 @@ pub(crate) struct Peers {
     read_queue: VecDeque<PeerConnectionId>,
     write_queue: VecDeque<PeerConnectionId>,
     handshake_start_times: HashMap<PeerConnectionId, Instant>,
+    /// The part of `handshake_start_times` that this node has accepted, oldest first.
+    accepted_handshakes: BTreeMap<PeerConnectionId, Instant>,
+    max_accepted_handshakes: usize,
     delayed_dials: BTreeSet<LinkIndex>,
     unreachable_links: BTreeSet<LinkIndex>,
     timer_deadline: Instant,
@@ -133,6 +136,8 @@ impl Peers {
             read_queue: VecDeque::new(),
             write_queue: VecDeque::new(),
             handshake_start_times: HashMap::default(),
+            accepted_handshakes: BTreeMap::new(),
+            max_accepted_handshakes: compute_max_peer_handshakes(),
             delayed_dials: BTreeSet::new(),
             unreachable_links: BTreeSet::new(),
             timer_deadline: Instant::NEVER,
@@ -151,7 +156,7 @@ impl Peers {
     pub fn get_deadline(&self) -> Instant {
         let is_idle =
             self.read_queue.is_empty() && self.write_queue.is_empty() && self.unreachable_links.is_empty();
-        if is_idle { self.timer_deadline.min(self.listener.ready_at) } else { Instant::ZERO }
+        if is_idle { self.timer_deadline.min(self.get_accept_deadline()) } else { Instant::ZERO }
     }
 
     fn find_or_add_link(&mut self, address: &str, lane: FrameLane) -> LinkIndex {

@@ -1,6 +1,7 @@
 //! Tests of the real driver on loopback sockets.
 
 mod harness;
+mod unauthenticated;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -5,12 +5,11 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use rushkv_runtime::MAX_TLS_HANDSHAKE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio_rustls::TlsAcceptor;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client sends under 4 KiB, also with two post-quantum key shares. TLS itself allows messages of 64 KiB.
-const MAX_HANDSHAKE_BYTES: u64 = 8 << 10;
 
 /// Reads nothing at its limit. It reports no end there, because requests may already follow a complete handshake.
 struct LimitedReader<Reader>(Take<Reader>);
@@ -25,13 +24,13 @@ impl<Reader: AsyncRead + Unpin> AsyncRead for LimitedReader<Reader> {
     }
 }
 
-/// Completes the handshake on `stream`. One that exceeds [`MAX_HANDSHAKE_BYTES`] times out.
+/// Completes the handshake on `stream`. One that exceeds [`MAX_TLS_HANDSHAKE_BYTES`] times out.
 pub async fn accept_tls(
     acceptor: &TlsAcceptor,
     stream: impl AsyncRead + AsyncWrite,
 ) -> io::Result<impl AsyncRead + AsyncWrite + Unpin> {
     let (reader, writer) = tokio::io::split(stream);
-    let stream = tokio::io::join(LimitedReader(reader.take(MAX_HANDSHAKE_BYTES)), writer);
+    let stream = tokio::io::join(LimitedReader(reader.take(MAX_TLS_HANDSHAKE_BYTES as u64)), writer);
     let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     stream.get_mut().0.reader_mut().0.set_limit(u64::MAX);
     Ok(stream)
