@@ -2,7 +2,15 @@
 
 /// Returns true if `pattern` matches all of `text`. It supports `*`, `?`, `[a-c]`, `[^a]` and `\` escapes.
 /// Only the last `*` is backtracked, so the time is at most the product of the two lengths.
-pub fn match_glob(mut pattern: &[u8], mut text: &[u8]) -> bool {
+pub fn match_glob(pattern: &[u8], text: &[u8]) -> bool {
+    match_glob_until(pattern, text, || false)
+}
+
+/// Like [`match_glob`], but calls `is_cancelled` before each pass over `pattern`, and returns false once that is true.
+pub fn match_glob_until(mut pattern: &[u8], mut text: &[u8], is_cancelled: impl Fn() -> bool) -> bool {
+    if is_cancelled() {
+        return false;
+    }
     let mut backtrack: Option<(&[u8], &[u8])> = None;
     while let [byte, text_rest @ ..] = text {
         if let [b'*', pattern_rest @ ..] = pattern {
@@ -10,7 +18,9 @@ pub fn match_glob(mut pattern: &[u8], mut text: &[u8]) -> bool {
             backtrack = Some((pattern_rest, text));
         } else if let Some(pattern_rest) = match_byte(pattern, *byte) {
             (pattern, text) = (pattern_rest, text_rest);
-        } else if let Some((pattern_rest, [_, text_rest @ ..])) = backtrack {
+        } else if let Some((pattern_rest, [_, text_rest @ ..])) = backtrack
+            && !is_cancelled()
+        {
             (pattern, text) = (pattern_rest, text_rest);
             backtrack = Some((pattern, text));
         } else {

@@ -41,7 +41,7 @@ pub use execute::{
     execute_keyless_command, execute_request, is_transaction_delimiter,
 };
 pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
-pub use glob::match_glob;
+pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;
 pub use mutation::{
@@ -57,4 +57,4 @@ pub use scripting::{
 };
 pub use spec::CommandSpec;
 pub use table::{COMMAND_COUNT, find_command, get_commands};
-pub use view::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, ObjectType, View};
+pub use view::{ElementScan, ElementVisitor, Header, Key, Keyspace, MemoryObserver, Miss, ObjectType, View};

@@ -1,15 +1,21 @@
 //! A view that shows the mutations of a request on top of the partition.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use rushkv_types::Version;
 
 use crate::mutation::{Change, MutationBuffer};
-use crate::view::{ElementScan, ElementVisitor, Header, Key, Miss, View};
+use crate::view::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss, View};
+
+/// The cost of a lookup that the overlay answers, relative to that of one element of a scan.
+const WORK_UNITS_PER_LOOKUP: u64 = 4;
+/// With fewer changed elements, a scan does not record the range that it found empty.
+const MIN_CHANGES_FOR_EMPTY_RANGE: usize = 4;
 
 /// The changes to one key.
 #[derive(Default)]
@@ -20,6 +26,23 @@ struct ChangedObject {
     hides_base: bool,
     /// `None` marks a deleted element.
     elements: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// The range without elements at which the last ascending and the last descending scan started. Without them, each
+    /// pop would step over the elements that all earlier pops have deleted.
+    empty_ranges: [RefCell<Range<Vec<u8>>>; 2],
+}
+
+impl ChangedObject {
+    /// Shrinks the empty ranges, so that they exclude the new `element`.
+    fn exclude_from_empty_ranges(&mut self, element: &[u8]) {
+        let is_inside = |range: &Range<Vec<u8>>| *range.start <= *element && *element < *range.end;
+        let [ascending, descending] = self.empty_ranges.each_mut().map(RefCell::get_mut);
+        if is_inside(ascending) {
+            ascending.end = element.to_vec();
+        }
+        if is_inside(descending) {
+            descending.start = [element, &[0]].concat();
+        }
+    }
 }
 
 pub(crate) struct Overlay<'a> {
@@ -68,6 +91,7 @@ impl<'a> Overlay<'a> {
                     *object = ChangedObject { hides_base: true, ..ChangedObject::default() };
                 }
                 Change::PutElement { element, value } => {
+                    object.exclude_from_empty_ranges(element);
                     object.elements.insert(element.to_vec(), Some(value.to_vec()));
                 }
                 Change::DeleteElement { element } => {
@@ -79,40 +103,21 @@ impl<'a> Overlay<'a> {
         Ok(())
     }
 
-    fn get_object(&self, key: Key<'_>) -> Option<&ChangedObject> {
-        self.objects[key.keyspace as usize].get(key.name)
-    }
-}
-
-impl View for Overlay<'_> {
-    fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss> {
-        match self.get_object(key) {
-            Some(object) => Ok(Header::decode_from(&object.header).ok()),
-            None => self.base.get_header(key),
-        }
-    }
-
-    fn get_element(&self, key: Key<'_>, element: &[u8]) -> Result<Option<&[u8]>, Miss> {
-        match self.get_object(key).map(|object| (object.elements.get(element), object.hides_base)) {
-            Some((Some(value), _)) => Ok(value.as_deref()),
-            Some((None, true)) => Ok(None),
-            _ => self.base.get_element(key, element),
-        }
-    }
-
-    fn scan_elements<'a>(
-        &'a self,
+    /// Scans the elements of the base view with the changes of `object`.
+    fn merge_elements<'b>(
+        &'b self,
         key: Key<'_>,
+        object: &'b ChangedObject,
         scan: ElementScan<'_>,
-        visit: ElementVisitor<'_, 'a>,
+        visit: ElementVisitor<'_, 'b>,
     ) -> Result<(), Miss> {
-        let Some(object) = self.get_object(key) else { return self.base.scan_elements(key, scan, visit) };
         let mut range =
             object.elements.range::<[u8], _>((Bound::Included(scan.start), Bound::Excluded(scan.end)));
         let mut changes =
             std::iter::from_fn(|| if scan.is_reverse { range.next_back() } else { range.next() }).peekable();
-        let mut remaining_count = scan.limit;
-        let mut visit_if_present = |element: &'a [u8], value: Option<&'a [u8]>| {
+        let (mut remaining_count, mut step_count) = (scan.limit, 0);
+        let mut visit_if_present = |element: &'b [u8], value: Option<&'b [u8]>| {
+            step_count += 1;
             if let Some(value) = value {
                 remaining_count = if visit(element, value) { remaining_count - 1 } else { 0 };
             }
@@ -140,6 +145,62 @@ impl View for Overlay<'_> {
         while is_active && let Some((changed, value)) = changes.next() {
             is_active = visit_if_present(changed, value.as_deref());
         }
+        self.charge_work(step_count)
+    }
+
+    fn get_object(&self, key: Key<'_>) -> Option<&ChangedObject> {
+        self.objects[key.keyspace as usize].get(key.name)
+    }
+}
+
+impl View for Overlay<'_> {
+    fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss> {
+        match self.get_object(key) {
+            Some(object) => {
+                self.charge_work(WORK_UNITS_PER_LOOKUP).map(|()| Header::decode_from(&object.header).ok())
+            }
+            None => self.base.get_header(key),
+        }
+    }
+
+    fn get_element(&self, key: Key<'_>, element: &[u8]) -> Result<Option<&[u8]>, Miss> {
+        match self.get_object(key).map(|object| (object.elements.get(element), object.hides_base)) {
+            Some((Some(value), _)) => self.charge_work(WORK_UNITS_PER_LOOKUP).map(|()| value.as_deref()),
+            Some((None, true)) => self.charge_work(WORK_UNITS_PER_LOOKUP).map(|()| None),
+            _ => self.base.get_element(key, element),
+        }
+    }
+
+    fn scan_elements<'a>(
+        &'a self,
+        key: Key<'_>,
+        scan: ElementScan<'_>,
+        visit: ElementVisitor<'_, 'a>,
+    ) -> Result<(), Miss> {
+        let Some(object) = self.get_object(key) else { return self.base.scan_elements(key, scan, visit) };
+        if object.elements.len() < MIN_CHANGES_FOR_EMPTY_RANGE {
+            return self.merge_elements(key, object, scan, visit);
+        }
+        let recorded_range = &object.empty_ranges[usize::from(scan.is_reverse)];
+        let empty_range = recorded_range.take();
+        let (start, end) = (empty_range.start.as_slice(), empty_range.end.as_slice());
+        let remaining_scan = match scan.is_reverse {
+            false if start <= scan.start && scan.start < end => ElementScan { start: end, ..scan },
+            true if start < scan.end && scan.end <= end => ElementScan { end: start, ..scan },
+            _ => scan,
+        };
+        let mut first_element = None;
+        if remaining_scan.start < remaining_scan.end {
+            self.merge_elements(key, object, remaining_scan, &mut |element, value| {
+                first_element.get_or_insert(element);
+                visit(element, value)
+            })?;
+        }
+        recorded_range.replace(match first_element {
+            Some(element) if scan.is_reverse => [element, &[0]].concat()..scan.end.to_vec(),
+            Some(element) => scan.start.to_vec()..element.to_vec(),
+            None => scan.start.to_vec()..scan.end.to_vec(),
+        });
         Ok(())
     }
 
@@ -153,6 +214,10 @@ impl View for Overlay<'_> {
 
     fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
         self.base.get_cancellation()
+    }
+
+    fn get_memory_observer(&self) -> Option<MemoryObserver> {
+        self.base.get_memory_observer()
     }
 
     fn charge_work(&self, work_units: u64) -> Result<(), Miss> {

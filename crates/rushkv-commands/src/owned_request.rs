@@ -83,11 +83,6 @@ impl OwnedRequest {
         }
     }
 
-    /// Returns whether the request runs a script.
-    pub fn has_script(&self) -> bool {
-        self.scripts.is_some()
-    }
-
     /// Calls `visit` with a request that equals the original one.
     pub fn visit_request<T>(&self, visit: impl FnOnce(&Request<'_>) -> T) -> T {
         let get_argument = |range: &Range<u32>| &self.buffer.0[range.start as usize..range.end as usize];

@@ -6,7 +6,7 @@ use crate::arguments::Keyword;
 use crate::collection::Member;
 use crate::context::Context;
 use crate::error::{CommandError, NOT_AN_INTEGER, Result, SYNTAX_ERROR, quote_argument};
-use crate::glob::match_glob;
+use crate::glob::match_glob_until;
 use crate::view::ObjectType;
 
 /// `COUNT` is a hint. Larger values are reduced to this, which bounds the work of one call.
@@ -119,7 +119,10 @@ pub(crate) fn scan_collection(
     if let Some(pattern) = options.pattern {
         let name_bytes: u64 = members.iter().map(|member| member.name.len() as u64).sum();
         context.view.charge_work(name_bytes * pattern.len() as u64 / GLOB_STEPS_PER_WORK_UNIT)?;
-        members.retain(|member| match_glob(pattern, member.name));
+        members
+            .retain(|member| match_glob_until(pattern, member.name, || context.view.charge_work(0).is_err()));
+        // A cancelled match has dropped members.
+        context.view.charge_work(0)?;
     }
 
     let has_values = object_type != ObjectType::Set && !options.omits_values;

@@ -124,6 +124,9 @@ pub struct ElementScan<'a> {
 /// Receives the name and the value of an element. It returns false to stop the scan.
 pub type ElementVisitor<'v, 'a> = &'v mut dyn FnMut(&'a [u8], &'a [u8]) -> bool;
 
+/// Receives the memory that a script uses, in bytes. It may set the flag of [`View::get_cancellation`].
+pub type MemoryObserver = Box<dyn Fn(usize) + Send>;
+
 /// Read access to one partition at one version. It returns expired keys like any others.
 pub trait View {
     /// Returns the header of `key`.
@@ -162,8 +165,14 @@ pub trait View {
         u64::MAX
     }
 
-    /// Returns a flag that another thread sets once nobody waits for the result. It ends a script.
+    /// Returns a flag that another thread sets once nobody waits for the result. It ends a script, and makes
+    /// [`Self::charge_work`] fail.
     fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
+        None
+    }
+
+    /// Returns the observer of a script's memory, if that has a limit which other requests share.
+    fn get_memory_observer(&self) -> Option<MemoryObserver> {
         None
     }
 

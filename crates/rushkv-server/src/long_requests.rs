@@ -31,12 +31,13 @@ impl Server {
             // Later arrivals do not count, so a stream of short requests cannot starve the queue.
             let idle_since = idle_times.get(&partition).copied().unwrap_or(self.now);
             let is_yielding = self.now - idle_since < self.settings.hold_timeout / YIELD_TIMEOUT_DIVISOR;
-            let is_blocked = [Wait::Route(partition), Wait::Confirmation(partition)]
+            let is_blocked = self.waiting.has_held_request(Wait::Confirmation(partition), idle_since)
+                || self.waiting.has_held_read(Wait::Route(partition), idle_since)
+                || is_yielding && self.waiting.has_active_request(partition, idle_since);
+            // A read needs neither write capacity nor working backups, so it passes the writes that wait for those.
+            let allows_write = ![Wait::Route(partition), Wait::WriteCapacity(partition)]
                 .into_iter()
                 .any(|wait| self.waiting.has_held_request(wait, idle_since))
-                || is_yielding && self.waiting.has_active_request(partition, idle_since);
-            // A read needs no write capacity, so it passes the writes that wait for it.
-            let allows_write = !self.waiting.has_held_request(Wait::WriteCapacity(partition), idle_since)
                 && !self.replicator.is_log_space_reserved(partition);
             if is_blocked || !self.waiting.start_long_request(partition, allows_write, self.now) {
                 self.long_queue_idle_times.insert(partition, idle_since);

@@ -172,18 +172,17 @@ impl Server {
 
     /// Returns the counters and gauges. The cost is linear in the number of replicas.
     pub fn get_statistics(&self) -> ServerStatistics {
-        let key_counts =
-            self.promoted_partitions.iter().filter_map(|&partition| self.store.get_key_count(partition));
+        let store = self.store.get_statistics();
         ServerStatistics {
             counters: self.counters,
-            store: self.store.get_statistics(),
+            store,
             output_bytes: self.clients.output_bytes,
             connection_count: self.clients.get_connection_count(),
             client_buffer_bytes: self.clients.memory_bytes,
             parked_request_count: self.waiting.get_request_count(),
             primary_count: self.promoted_partitions.len(),
             replica_count: self.replicator.iter_partitions().count(),
-            key_count: key_counts.sum(),
+            key_count: store.key_count,
             map_revision: self.replicator.get_map().revision,
         }
     }

@@ -62,7 +62,7 @@ impl Wait {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
             Self::LongQueue(_) => "has a queue of long requests",
-            Self::Load(_) => "is waiting for the disk or for a long request",
+            Self::Load(_) => "is waiting for the disk, for memory or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_) | Self::Predecessor | Self::Precedence(_) => "was not reached before the timeout",
@@ -215,6 +215,12 @@ impl WaitingRequests {
     pub(crate) fn has_held_request(&self, wait: Wait, time: Instant) -> bool {
         let first = self.queues.get(&wait).and_then(|queue| queue.requests.front());
         first.is_some_and(|request| request.held_since <= time)
+    }
+
+    /// Returns whether a read waits for `wait`, and has been held since `time` or earlier.
+    pub(crate) fn has_held_read(&self, wait: Wait, time: Instant) -> bool {
+        let requests = self.queues.get(&wait).into_iter().flat_map(|queue| &queue.requests);
+        requests.take_while(|request| request.held_since <= time).any(|request| !request.is_write)
     }
 
     /// Returns whether the first request that waits for `wait` has done so for long, and not just for turn budget.

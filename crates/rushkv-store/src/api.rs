@@ -169,6 +169,10 @@ pub struct StoreStatistics {
     pub budget_bytes: usize,
     /// The number of cached objects, including records of absent keys.
     pub object_count: usize,
+    /// The committed number of user keys in the partitions that are not backups, and how many of them have an expiry.
+    pub key_count: u64,
+    /// See `key_count`.
+    pub expiring_key_count: u64,
     /// The number of partitions that have a backup's cache.
     pub backup_count: usize,
     /// The number of request attempts that needed no load.

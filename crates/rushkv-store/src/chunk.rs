@@ -184,6 +184,14 @@ impl Chunk {
         Entry { key, point, is_gap_known: slot.is_gap_known(), version: slot.get_version() }
     }
 
+    /// Iterates over the keys and values of the present elements, in order.
+    pub fn iter_elements(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        (0..self.slots.len()).filter_map(|index| match self.get_entry(index) {
+            Entry { key, point: Point::Present(value), .. } => Some((key, value)),
+            _ => None,
+        })
+    }
+
     /// Returns the index of the entry at `key`, or the index at which it would be inserted.
     #[inline]
     pub fn search_key(&self, key: &[u8]) -> Result<usize, usize> {
@@ -252,8 +260,20 @@ impl Chunk {
 
     /// Appends the entries of `next`, whose range must follow the range of this chunk.
     pub fn append_chunk(&mut self, next: &Self) {
+        let old_count = self.slots.len();
         (0..next.get_entry_count()).for_each(|index| self.push_entry(next.get_entry(index)));
-        self.compact_bytes(0);
+        if self.slots.len() > old_count {
+            self.compact_bytes(0);
+        }
+    }
+
+    /// Returns the number of entries and of bytes that [`Self::append_chunk`] would add.
+    pub fn measure_append(&self, next: &Self) -> (usize, usize) {
+        let lower_bound = next.get_entry(0);
+        match self.slots.last().is_some_and(|last| lower_bound.is_redundant(last.is_gap_known())) {
+            true => (next.slots.len() - 1, next.live_bytes - lower_bound.key.len()),
+            false => (next.slots.len(), next.live_bytes),
+        }
     }
 
     /// Returns a chunk that knows only what the writes after `persisted_version` changed.

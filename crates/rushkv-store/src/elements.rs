@@ -40,6 +40,10 @@ impl KeyRange<'_> {
         self.end.is_some_and(|end| self.start >= end)
     }
 
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        self.start <= key && self.end.is_none_or(|end| key < end)
+    }
+
     /// Returns the result of a scan of a collection that is either known to be empty or unknown.
     pub fn scan_uniformly(&self, is_known: bool) -> ScanEnd {
         if is_known || self.is_empty() {
@@ -123,6 +127,14 @@ impl Elements {
             KeyRange { is_reverse: false, .. } => self.scan_forward(range, visit),
             KeyRange { is_reverse: true, .. } => self.scan_backward(range, visit),
         }
+    }
+
+    /// Iterates over the chunks that overlap `range`, in ascending order.
+    pub fn iter_chunks<'a>(&'a self, range: KeyRange<'_>) -> impl Iterator<Item = &'a Chunk> {
+        let first = self.find_segment(Included(range.start));
+        std::iter::successors(Some(first), |segment| self.find_next_segment(segment.get_lower_bound()))
+            .take_while(move |segment| range.end.is_none_or(|end| segment.get_lower_bound() < end))
+            .map(|segment| &segment.chunk)
     }
 
     /// Records a committed put or deletion.
@@ -300,15 +312,17 @@ impl Elements {
         }
     }
 
-    /// Appends the segment that contains `key` to the one before it, if the result has room to grow.
+    /// Appends the segment that contains `key` to the one before it, if that adds nothing or the result has room to grow.
     fn merge_with_previous(&mut self, key: &[u8], chunk_entries: usize) {
         let segment = self.find_segment(Included(key));
         if segment.get_lower_bound().is_empty() {
             return;
         }
         let previous = &self.find_segment(Excluded(segment.get_lower_bound())).chunk;
-        if previous.get_entry_count() + segment.chunk.get_entry_count() > (chunk_entries * 3 / 4).max(2)
-            || previous.get_live_bytes() + segment.chunk.get_live_bytes() > MAX_CHUNK_BYTES
+        let (added_count, added_bytes) = previous.measure_append(&segment.chunk);
+        if added_count > 0
+            && (previous.get_entry_count() + added_count > (chunk_entries * 3 / 4).max(2)
+                || previous.get_live_bytes() + added_bytes > MAX_CHUNK_BYTES)
         {
             return;
         }

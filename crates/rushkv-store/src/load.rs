@@ -18,6 +18,10 @@ use crate::object::{OwnedHeader, Workspace};
 /// A page ends early once it has this many bytes per requested element, or [`MAX_PAGE_BYTES`].
 const PAGE_BYTES_PER_ELEMENT: usize = 2048;
 const MAX_PAGE_BYTES: usize = 2 << 20;
+/// Read-ahead ends before a larger element.
+const MAX_READ_AHEAD_ELEMENT_BYTES: usize = if cfg!(test) { 4 << 10 } else { 128 << 10 };
+/// An estimate of the memory of a chunk's entry, without its key and value.
+const ENTRY_OVERHEAD_BYTES: usize = 24;
 /// The event loop leaves a larger object to a job.
 const MAX_INLINE_BYTES: usize = 128 << 10;
 
@@ -28,12 +32,20 @@ pub(crate) struct PageRequest {
     pub end: Option<Vec<u8>>,
     pub is_reverse: bool,
     pub limit: usize,
+    /// The number of elements that the request reads, or 0 if it reads only `start`. The others are read-ahead.
+    pub required_count: usize,
 }
 
 impl PageRequest {
     /// Returns the request for all elements of a collection that has at most `element_limit`.
     pub fn for_whole_collection(element_limit: usize) -> Self {
-        Self { start: Vec::new(), end: None, is_reverse: false, limit: element_limit + 1 }
+        Self { start: Vec::new(), end: None, is_reverse: false, limit: element_limit + 1, required_count: 0 }
+    }
+
+    /// Returns the request for `element`, which reads ahead to up to `limit` elements.
+    pub fn for_element(element: &[u8], limit: usize) -> Self {
+        let end = (limit == 1).then(|| build_successor(element));
+        Self { start: element.to_vec(), end, is_reverse: false, limit, required_count: 0 }
     }
 }
 
@@ -47,9 +59,18 @@ pub(crate) struct Load {
 
 /// All elements of `start..end`. The chunk starts at the empty key, and is unknown outside that range.
 pub(crate) struct Page {
-    chunk: Chunk,
-    start: Vec<u8>,
-    end: Option<Vec<u8>>,
+    pub chunk: Chunk,
+    pub start: Vec<u8>,
+    pub end: Option<Vec<u8>>,
+    element_count: usize,
+    /// The size of the elements beyond [`PageRequest::required_count`].
+    pub read_ahead_bytes: usize,
+}
+
+impl Page {
+    pub fn is_whole(&self) -> bool {
+        self.start.is_empty() && self.end.is_none()
+    }
 }
 
 /// The result of a [`Load`].
@@ -60,6 +81,24 @@ pub(crate) enum Loaded {
 }
 
 impl Load {
+    pub fn new(key: Key<'_>, page: Option<PageRequest>) -> Self {
+        Self { keyspace: key.keyspace, name: key.name.to_vec(), page }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        let bounds = self.page.iter().flat_map(|page| page.end.iter().chain([&page.start]));
+        size_of::<Self>() + self.name.len() + bounds.map(Vec::len).sum::<usize>()
+    }
+
+    /// Restricts a page to the elements that the request reads.
+    pub fn remove_read_ahead(&mut self) {
+        match &mut self.page {
+            Some(page) if page.required_count == 0 => *page = PageRequest::for_element(&page.start, 1),
+            Some(page) => page.limit = page.required_count,
+            None => {}
+        }
+    }
+
     pub fn get_key(&self) -> Key<'_> {
         Key { keyspace: self.keyspace, name: &self.name }
     }
@@ -72,10 +111,12 @@ impl Load {
         })
     }
 
-    /// Returns the load of the elements that `loaded` lacks because it reached [`MAX_PAGE_BYTES`].
+    /// Returns the load of the required elements that `loaded` lacks because it reached [`MAX_PAGE_BYTES`].
     pub fn continue_after(mut self, loaded: Loaded) -> Option<Self> {
         let (Some(request), Loaded::Page(page)) = (&mut self.page, loaded) else { return None };
-        request.limit = request.limit.checked_sub(page.chunk.get_entry_count()).filter(|&limit| limit > 0)?;
+        request.required_count =
+            request.required_count.checked_sub(page.element_count).filter(|&count| count > 0)?;
+        request.limit -= page.element_count;
         if request.is_reverse {
             request.end = Some(page.start);
         } else {
@@ -136,6 +177,19 @@ impl Load {
 }
 
 impl Loaded {
+    pub fn get_page(&self) -> Option<&Page> {
+        match self {
+            Self::Header(_, page) => page.as_ref(),
+            Self::Page(page) => Some(page),
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        let value_bytes =
+            if let Self::Header(Some(header), _) = self { header.as_header().value.len() } else { 0 };
+        size_of::<Self>() + value_bytes + self.get_page().map_or(0, |page| page.chunk.get_allocated_bytes())
+    }
+
     /// Adds the data to `cache`, pinned for the requests up to `ticket`.
     pub fn merge_into(&self, cache: &mut Cache, key: Key<'_>, ticket: Ticket, workspace: &mut Workspace) {
         if cache.is_complete(key.keyspace) && cache.find_object(key).is_none() {
@@ -144,20 +198,15 @@ impl Loaded {
         }
         cache.update_object(key, |object| {
             object.pin.ticket = object.pin.ticket.max(ticket);
-            let page = match self {
-                Self::Page(page) => Some(page),
-                Self::Header(header, page) => {
-                    let header = header.as_ref().map(OwnedHeader::as_header);
-                    object.merge_header(header, workspace);
-                    if header.is_none_or(|header| header.member_count == 0) {
-                        object.merge_empty_elements();
-                    }
-                    page.as_ref()
+            if let Self::Header(header, _) = self {
+                let header = header.as_ref().map(OwnedHeader::as_header);
+                object.merge_header(header, workspace);
+                if header.is_none_or(|header| header.member_count == 0) {
+                    object.merge_empty_elements();
                 }
-            };
-            let Some(Page { chunk, start, end }) = page else { return };
-            let is_whole = start.is_empty() && end.is_none();
-            if !(is_whole && object.adopt_elements(chunk, workspace.chunk_entries)) {
+            }
+            let Some(page @ Page { chunk, start, end, .. }) = self.get_page() else { return };
+            if !(page.is_whole() && object.adopt_elements(chunk, workspace.chunk_entries)) {
                 object.get_or_create_elements().merge_page(
                     chunk,
                     start,
@@ -224,7 +273,10 @@ struct PageBuilder<'a> {
     /// The entries are in scan order. After a marker, those of a whole collection already form its chunk.
     found: Chunk,
     element_count: usize,
+    read_ahead_bytes: usize,
     is_truncated: bool,
+    /// The first element of the range, if it was too large for read-ahead.
+    skipped_key: Option<Vec<u8>>,
 }
 
 impl<'a> PageBuilder<'a> {
@@ -233,7 +285,9 @@ impl<'a> PageBuilder<'a> {
             request,
             found: Chunk::with_capacity(request.limit.min(64)),
             element_count: 0,
+            read_ahead_bytes: 0,
             is_truncated: false,
+            skipped_key: None,
         }
     }
 
@@ -243,6 +297,16 @@ impl<'a> PageBuilder<'a> {
 
     /// Adds the next element in scan order, and returns whether the page has room for another.
     fn push_element(&mut self, key: &[u8], value: &[u8]) -> bool {
+        if self.element_count >= self.request.required_count && key != self.request.start {
+            if key.len() + value.len() > MAX_READ_AHEAD_ELEMENT_BYTES {
+                match self.element_count {
+                    0 => self.skipped_key = Some(key.to_vec()),
+                    _ => self.is_truncated = true,
+                }
+                return false;
+            }
+            self.read_ahead_bytes += ENTRY_OVERHEAD_BYTES + key.len() + value.len();
+        }
         if self.has_marker() && self.element_count == 0 && !key.is_empty() {
             self.found.push_entry(Entry::new_marker(&[], true));
         }
@@ -260,12 +324,13 @@ impl<'a> PageBuilder<'a> {
     }
 
     fn finish_page(self) -> Page {
+        let Self { element_count, read_ahead_bytes, .. } = self;
         if self.has_marker() && self.element_count > 0 && !self.is_truncated && self.request.end.is_none() {
-            return Page { chunk: self.found, start: Vec::new(), end: None };
+            return Page { chunk: self.found, start: Vec::new(), end: None, element_count, read_ahead_bytes };
         }
-        let Self { request, found, is_truncated, .. } = self;
+        let Self { request, found, is_truncated, skipped_key, .. } = self;
         let entry_count = found.get_entry_count();
-        let (mut start, mut end) = (request.start.clone(), request.end.clone());
+        let (mut start, mut end) = (request.start.clone(), skipped_key.or_else(|| request.end.clone()));
         if is_truncated {
             let last_key = found.get_entry(entry_count - 1).key;
             if request.is_reverse { start = last_key.to_vec() } else { end = Some(build_successor(last_key)) }
@@ -279,6 +344,6 @@ impl<'a> PageBuilder<'a> {
         }
         (0..entry_count).for_each(|index| chunk.push_entry(get_entry(index)));
         end.iter().for_each(|end| chunk.push_entry(Entry::new_marker(end, false)));
-        Page { chunk, start, end }
+        Page { chunk, start, end, element_count, read_ahead_bytes }
     }
 }

@@ -42,6 +42,13 @@ pub(crate) struct PendingWrite {
     work_units: u64,
 }
 
+impl PendingWrite {
+    /// Returns the partition state after this write.
+    pub fn decode_state(&self) -> PartitionState {
+        Payload::decode_payload(&self.payload).expect("a staged payload is valid").state
+    }
+}
+
 /// The cost of staging and committing a mutation.
 pub(crate) const WORK_UNITS_PER_MUTATION: u64 = 16;
 /// The cost of only committing one.
@@ -100,9 +107,9 @@ pub(crate) struct Partition {
     pub promotion: Promotion,
     /// Tells the jobs of this promotion that the engine may no longer match the cache.
     pub is_demoted: Arc<AtomicBool>,
-    /// The ticket of the last request that was offloaded, and the flag that cancels its script.
+    /// The ticket of the last request that was offloaded, and the flag that cancels its job.
     pub cancellation: Option<(Ticket, Arc<AtomicBool>)>,
-    /// A placeholder until `is_open`.
+    /// A placeholder until `is_open`. It has the state with which a job will return the cache, except at a promotion.
     pub cache: Cache,
     pub is_open: bool,
     /// The size of the cache while a job has it.
@@ -195,6 +202,12 @@ impl Partition {
     #[inline]
     pub fn iter_pending_writes(&self) -> impl Iterator<Item = &PendingWrite> {
         self.pending_writes.iter()
+    }
+
+    /// Returns the state after the committed writes, also while a job has the cache.
+    pub fn get_committed_state(&self) -> PartitionState {
+        let writes = self.pending_writes.iter().take_while(|write| write.version <= self.committed_version);
+        writes.last().map_or(self.cache.state, PendingWrite::decode_state)
     }
 
     pub fn get_last_payload(&self) -> &[u8] {

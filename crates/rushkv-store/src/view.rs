@@ -4,14 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, Miss, View};
+use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss, View};
 use rushkv_resp::limits::LimitError;
 use rushkv_types::Version;
 
 use crate::StoreSettings;
 use crate::cache::Cache;
 use crate::chunk::Point;
-use crate::elements::{KeyRange, ScanEnd, build_successor};
+use crate::direct_loads::DirectLoads;
+use crate::elements::{KeyRange, ScanEnd};
+use crate::job_memory::Reservation;
 use crate::load::{Load, PageRequest, is_loaded_whole};
 use crate::object::Object;
 use crate::partition::WORK_UNITS_PER_MUTATION;
@@ -20,6 +22,8 @@ use crate::partition::WORK_UNITS_PER_MUTATION;
 const MAX_READ_AHEAD_LOADS: usize = 4;
 /// A page of elements doubles with each wait of its request, this many times.
 const MAX_PAGE_DOUBLINGS: u32 = 6;
+/// The total size of the names and bounds in the loads of one attempt. A later attempt finds the remaining misses.
+const MAX_LOAD_LIST_BYTES: usize = 16 << 20;
 /// The cost of a lookup, relative to that of one element of a scan.
 const WORK_UNITS_PER_LOOKUP: u64 = 4;
 
@@ -30,6 +34,9 @@ pub(crate) struct ViewLimits {
     work_units: u64,
     /// See [`crate::StoreSettings::max_inline_bytes`].
     value_bytes: usize,
+    /// The two limits above on the event loop. They end a batch in a job too.
+    inline_work_units: u64,
+    inline_value_bytes: usize,
     /// The number of elements that a load reads from the first missing one on.
     page_elements: usize,
     /// A miss in a collection with at most this many elements loads all of them. That may not reach the missing one, since
@@ -50,6 +57,8 @@ impl ViewLimits {
         Self {
             work_units: settings.max_inline_work,
             value_bytes: settings.max_inline_bytes,
+            inline_work_units: settings.max_inline_work,
+            inline_value_bytes: settings.max_inline_bytes,
             page_elements: settings.page_elements << wait_count.saturating_sub(1).min(MAX_PAGE_DOUBLINGS),
             whole_load_elements: if wait_count == 0 { settings.whole_load_elements } else { 0 },
             scattered_page_elements: 1,
@@ -59,7 +68,7 @@ impl ViewLimits {
     }
 
     /// An attempt in a job is expensive, so it loads more in order to be repeated less often.
-    pub fn for_job(page_elements: usize) -> Self {
+    pub fn for_job(page_elements: usize, settings: &StoreSettings) -> Self {
         Self {
             work_units: u64::MAX,
             value_bytes: usize::MAX,
@@ -68,6 +77,7 @@ impl ViewLimits {
             scattered_page_elements: 16,
             loads_whole_scans: true,
             load_count: 65_536,
+            ..Self::for_event_loop(0, settings)
         }
     }
 }
@@ -83,13 +93,16 @@ pub(crate) struct CacheView<'a> {
     value_bytes: Cell<usize>,
     /// Set once the request has loaded too much.
     pub load_error: Option<&'a LimitError>,
-    /// See [`View::get_cancellation`].
-    pub cancellation: Option<&'a Arc<AtomicBool>>,
+    /// The memory and the cancellation flag of a request in a job.
+    pub reservation: Option<&'a Arc<Reservation>>,
+    /// Answers the reads that would miss.
+    pub direct_loads: Option<&'a DirectLoads<'a>>,
     /// The last lookup. A command on a collection reads the header and then the elements of the same key.
     last_object: Cell<Option<(Key<'a>, &'a Object)>>,
     /// The newest pending write that was read, or 0.
     pub dependency: Cell<Version>,
     loads: RefCell<Vec<Load>>,
+    load_list_bytes: Cell<usize>,
 }
 
 impl<'a> CacheView<'a> {
@@ -104,10 +117,12 @@ impl<'a> CacheView<'a> {
             remaining_work,
             value_bytes: Cell::new(0),
             load_error: None,
-            cancellation: None,
+            reservation: None,
+            direct_loads: None,
             last_object,
             dependency,
             loads,
+            load_list_bytes: Cell::new(0),
         }
     }
 
@@ -155,6 +170,25 @@ impl<'a> CacheView<'a> {
     }
 
     #[cold]
+    fn scan_with_loads<'b>(
+        &'b self,
+        key: Key<'_>,
+        object: Option<&'b Object>,
+        range: KeyRange<'_>,
+        visit: ElementVisitor<'_, 'b>,
+    ) -> ScanEnd {
+        let direct_loads = self.direct_loads.expect("the view loads at a miss");
+        let scan_committed = |range: KeyRange<'_>, visit: ElementVisitor<'_, 'b>| {
+            direct_loads.scan_elements(key, object, range, visit)
+        };
+        match object.map(|object| object.overlay.as_ref()) {
+            None if self.cache.is_complete(key.keyspace) => ScanEnd::Exhausted,
+            Some(Some(overlay)) if self.sees_pending => overlay.scan_elements(range, scan_committed, visit),
+            _ => scan_committed(range, visit),
+        }
+    }
+
+    #[cold]
     fn record_miss(&self, key: Key<'_>, page: Option<PageRequest>) -> Miss {
         let element_limit = self.limits.whole_load_elements;
         // After a promotion, the cache has the headers of the replayed writes, but not the other elements of their keys.
@@ -164,9 +198,13 @@ impl<'a> CacheView<'a> {
             }
             _ => page,
         });
-        let load = Load { keyspace: key.keyspace, name: key.name.to_vec(), page };
+        let load = Load::new(key, page);
         let mut loads = self.loads.borrow_mut();
-        if loads.len() < self.limits.load_count && loads.last() != Some(&load) {
+        if loads.len() < self.limits.load_count
+            && self.load_list_bytes.get() < MAX_LOAD_LIST_BYTES
+            && loads.last() != Some(&load)
+        {
+            self.load_list_bytes.update(|bytes| bytes + load.get_byte_count());
             loads.push(load);
         }
         Miss
@@ -182,6 +220,7 @@ impl View for CacheView<'_> {
             None if self.cache.is_complete(key.keyspace) => Ok(None),
             None => Err(Miss),
         };
+        let header = header.or_else(|Miss| self.direct_loads.ok_or(Miss)?.load_header(key));
         let header = header.map_err(|Miss| self.record_miss(key, None))?;
         Ok(header.inspect(|header| self.count_value(header.value)))
     }
@@ -192,6 +231,10 @@ impl View for CacheView<'_> {
             Some(object) if self.sees_pending => object.get_pending_element(element),
             Some(object) => object.get_element(element),
             None => Point::from_gap(self.cache.is_complete(key.keyspace)),
+        };
+        let point = match self.direct_loads {
+            Some(direct_loads) if point == Point::Unknown => direct_loads.load_element(key, element),
+            _ => point,
         };
         match point {
             Point::Present(value) => {
@@ -206,9 +249,7 @@ impl View for CacheView<'_> {
                 } else {
                     self.limits.page_elements
                 };
-                let end = (limit == 1).then(|| build_successor(element));
-                let page = PageRequest { start: element.to_vec(), end, is_reverse: false, limit };
-                Err(self.record_miss(key, Some(page)))
+                Err(self.record_miss(key, Some(PageRequest::for_element(element, limit))))
             }
         }
     }
@@ -221,12 +262,15 @@ impl View for CacheView<'_> {
     ) -> Result<(), Miss> {
         let range = KeyRange { start: scan.start, end: Some(scan.end), is_reverse: scan.is_reverse };
         let (mut visit_count, max_visit_count) = (0, scan.limit.min(self.remaining_work.get()));
-        let count_visit = |element, value| {
+        let mut count_visit = |element, value| {
             visit_count += 1;
             self.count_value(value);
             visit(element, value) && (visit_count as u64) < max_visit_count && self.has_spare_bytes()
         };
         let end = match self.find_object(key) {
+            object if self.direct_loads.is_some() => {
+                self.scan_with_loads(key, object, range, &mut count_visit)
+            }
             Some(object) if self.sees_pending => object.scan_pending_elements(range, count_visit),
             Some(object) => object.scan_elements(range, count_visit),
             None => range.scan_uniformly(self.cache.is_complete(key.keyspace)),
@@ -239,7 +283,9 @@ impl View for CacheView<'_> {
             false => (3 * visit_count).min(self.remaining_work.get() as usize),
         };
         let limit = limit.max(self.limits.page_elements);
-        Err(self.record_miss(key, Some(PageRequest { start, end, is_reverse: scan.is_reverse, limit })))
+        let required_count = (scan.limit as usize - visit_count).clamp(1, limit);
+        let page = PageRequest { start, end, is_reverse: scan.is_reverse, limit, required_count };
+        Err(self.record_miss(key, Some(page)))
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
@@ -251,9 +297,10 @@ impl View for CacheView<'_> {
     }
 
     fn has_spare_work(&self, mutation_count: u64) -> bool {
-        self.has_spare_bytes()
-            && self.remaining_work.get()
-                > self.limits.work_units / 2 + mutation_count * WORK_UNITS_PER_MUTATION
+        let used_work = self.limits.work_units - self.remaining_work.get();
+        self.value_bytes.get() <= self.limits.inline_value_bytes
+            && used_work.saturating_add(mutation_count * WORK_UNITS_PER_MUTATION)
+                < self.limits.inline_work_units.div_ceil(2)
     }
 
     fn get_remaining_work(&self) -> u64 {
@@ -261,7 +308,14 @@ impl View for CacheView<'_> {
     }
 
     fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
-        self.cancellation.cloned()
+        self.reservation.map(|reservation| reservation.cancellation.clone())
+    }
+
+    fn get_memory_observer(&self) -> Option<MemoryObserver> {
+        let reservation = Arc::downgrade(self.reservation?);
+        Some(Box::new(move |script_bytes| {
+            reservation.upgrade().inspect(|reservation| reservation.record_usage(0, script_bytes));
+        }))
     }
 
     fn check_load_limit(&self) -> Result<(), LimitError> {
@@ -270,6 +324,8 @@ impl View for CacheView<'_> {
 
     #[inline]
     fn charge_work(&self, work_units: u64) -> Result<(), Miss> {
+        let is_cancelled = self.reservation.is_some_and(|reservation| reservation.is_cancelled());
+        let work_units = if is_cancelled { u64::MAX } else { work_units };
         self.remaining_work.set(self.remaining_work.get().saturating_sub(work_units));
         if self.is_exhausted() { Err(Miss) } else { Ok(()) }
     }

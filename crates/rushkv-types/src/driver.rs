@@ -59,7 +59,7 @@ pub enum JobLane {
     /// The scans and imports of a copy without which a partition cannot serve, in any order. They have foreground
     /// priority, and their own workers, so that they do not occupy those of [`Self::Read`].
     UrgentCopy,
-    /// Long scripts, in any order. Those of many partitions could otherwise occupy all workers of [`Self::Read`].
+    /// Long requests of clients, such as scripts, in any order. Those of many partitions could otherwise occupy all workers of [`Self::Read`].
     Script,
 }
 

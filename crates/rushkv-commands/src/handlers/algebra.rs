@@ -7,6 +7,7 @@ use crate::collection::{Collection, ScoredMember, encode_score};
 use crate::context::Context;
 use crate::error::{Failure, Result, SYNTAX_ERROR, fail_with};
 use crate::view::ObjectType::{Set, SortedSet};
+use crate::view::View;
 
 const NEGATIVE_LIMIT: &str = "ERR LIMIT can't be negative";
 
@@ -34,15 +35,15 @@ struct Source<'a> {
 }
 
 /// Lets a loop continue after a miss, so that the view learns all misses of the loop in one run.
-#[derive(Default)]
-struct MissCollector {
+struct MissCollector<'a> {
+    view: &'a dyn View,
     has_missed: bool,
 }
 
-impl MissCollector {
-    /// Replaces a miss with the default value.
+impl MissCollector<'_> {
+    /// Replaces a miss with the default value, unless the request may do no more work.
     fn defer_miss<T: Default>(&mut self, result: Result<T>) -> Result<T> {
-        if matches!(result, Err(Failure::Miss)) {
+        if matches!(result, Err(Failure::Miss)) && self.view.get_remaining_work() > 0 {
             self.has_missed = true;
             return Ok(T::default());
         }
@@ -78,7 +79,7 @@ fn combine_sources<'a>(
     if operation != Operation::Difference {
         sources.sort_by_key(|source| source.collection.member_count);
     }
-    let mut misses = MissCollector::default();
+    let mut misses = MissCollector { view: sources[0].collection.view, has_missed: false };
     let (mut candidates, mut merged_count) = (Vec::new(), 0);
     let (scanned_sources, probed_sources) =
         sources.split_at(if operation == Operation::Union { sources.len() } else { 1 });

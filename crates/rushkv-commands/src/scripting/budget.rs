@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use mlua::{HookTriggers, Lua, VmState};
 
-use crate::view::View;
+use crate::view::{MemoryObserver, View};
 
 /// The most instructions of one script.
 pub const MAX_SCRIPT_INSTRUCTIONS: u64 = 100_000_000;
@@ -29,6 +29,8 @@ pub(super) const BYTES_PER_INSTRUCTION: usize = 16;
 const HEAP_BYTES_PER_INLINE_INSTRUCTION: usize = 128;
 /// The least growth of the heap that starts a collection.
 const MIN_GARBAGE_BYTES: usize = 256 << 10;
+/// The growth of the memory after which its observer is told again.
+const OBSERVED_STEP_BYTES: usize = 256 << 10;
 /// An upper bound of the stack that one call of a library function requests: 8,000 values of 16 bytes, and a reserve.
 const MAX_PUSHED_BYTES: usize = 128 << 10;
 
@@ -51,6 +53,9 @@ pub(super) struct Usage {
     pub(super) is_inline: bool,
     /// Ends a run whose instructions are slow but allocate nothing, such as comparisons of long strings.
     cancellation: Option<Arc<AtomicBool>>,
+    memory_observer: Option<MemoryObserver>,
+    /// The size that `memory_observer` was last told.
+    observed_bytes: usize,
     /// The size of the heap at the start of the run, at the last tick, and after the last collection.
     initial_bytes: usize,
     charged_bytes: usize,
@@ -77,6 +82,15 @@ impl Usage {
         match self.stop.is_some() || self.instruction_count > self.instruction_limit {
             true => Err(self.stop_run(Stop::Instructions)),
             false => Ok(()),
+        }
+    }
+
+    fn report_memory(&mut self, used_bytes: usize) {
+        if let Some(observe_memory) = &self.memory_observer
+            && used_bytes > self.observed_bytes + OBSERVED_STEP_BYTES
+        {
+            self.observed_bytes = used_bytes;
+            observe_memory(used_bytes);
         }
     }
 
@@ -131,6 +145,8 @@ impl Budget {
             stop: None,
             is_inline,
             cancellation: view.get_cancellation(),
+            memory_observer: view.get_memory_observer(),
+            observed_bytes: 0,
             initial_bytes,
             charged_bytes: initial_bytes,
             peak_bytes: initial_bytes,
@@ -168,6 +184,8 @@ impl Budget {
         if new_bytes > MAX_SCRIPT_MEMORY_BYTES {
             return Err(usage.stop_run(Stop::Memory));
         }
+        let used_bytes = usage.charged_bytes + new_bytes;
+        usage.report_memory(used_bytes);
         usage.charge_instructions(
             (INSTRUCTIONS_PER_VALUE + (new_bytes - old_bytes) / BYTES_PER_INSTRUCTION) as u64,
         )
@@ -177,6 +195,7 @@ impl Budget {
     pub(super) fn handle_tick(&self, lua: &Lua, instruction_count: u64) -> mlua::Result<()> {
         let (mut usage, used_bytes) = (self.lock_usage(), lua.used_memory());
         usage.peak_bytes = usage.peak_bytes.max(used_bytes);
+        usage.report_memory(used_bytes);
         let mut extra_count = used_bytes.saturating_sub(usage.charged_bytes) / BYTES_PER_INSTRUCTION;
         if usage.is_inline {
             extra_count += used_bytes.saturating_sub(usage.initial_bytes) / HEAP_BYTES_PER_INLINE_INSTRUCTION;

@@ -114,3 +114,40 @@ fn samples_reach_every_member_and_follow_the_seed() {
     assert!(partition.run_line("SPOP t 299").starts_with("*299 "));
     partition.check_script(&[("SCARD t", ":1")]);
 }
+
+#[test]
+fn pops_of_a_transaction_do_not_revisit_earlier_deletions() {
+    let mut partition = create_collections(2000);
+    let lines = ["ZPOPMIN z", "ZPOPMAX z"].repeat(500);
+    assert!(partition.run_lines(&lines, &[]).ends_with("m499 $3 499 *2 $5 m1500 $4 1500"));
+    assert!(partition.read_count.get() < 5000, "{} elements were read", partition.read_count.get());
+}
+
+#[test]
+fn pops_of_a_transaction_find_members_that_it_adds_among_its_deletions() {
+    let mut lines = ["ZPOPMIN z", "ZPOPMAX z"].repeat(10);
+    lines.extend(["ZADD z 3 low 96 high", "ZPOPMIN z", "ZPOPMAX z", "ZRANGE z 0 0", "ZCOUNT z 200 300"]);
+    lines.extend([
+        "ZREVRANGEBYSCORE z 300 200",
+        "ZADD z 250 top",
+        "ZREVRANGEBYSCORE z 300 200",
+        "ZCOUNT z 200 300",
+    ]);
+    let mut partition = create_collections(100);
+    let replies: Vec<_> = lines.iter().map(|line| partition.run_line(line)).collect();
+    assert_eq!(
+        create_collections(100).run_lines(&lines, &[]),
+        format!("*{} {}", lines.len(), replies.join(" "))
+    );
+}
+
+#[test]
+fn reads_of_a_key_that_the_transaction_has_created_count_as_work() {
+    let additions: Vec<_> = (0..200).map(|index| format!("ZADD new {index} m{index}")).collect();
+    for (read, expected_round_count) in [("ZCARD new", 0), ("ZCOUNT new 1 +inf", 1)] {
+        let mut partition = Partition::default();
+        partition.work_limit = Some(16_384);
+        partition.run_lines(&additions.iter().flat_map(|addition| [addition, read]).collect::<Vec<_>>(), &[]);
+        assert_eq!(partition.round_count, expected_round_count, "{read}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use rushkv_commands::match_glob;
-use rushkv_resp::limits::MAX_VALUE_BYTES;
+use rushkv_resp::limits::{MAX_VALUE_BYTES, check_limit};
 
 use super::{CommandResult, Invocation, parse_integer_argument};
 use crate::slow_log::SLOW_LOG_CAPACITY;
@@ -72,12 +72,7 @@ fn list_sections(server: &Server, statistics: &ServerStatistics) -> [(&'static s
         "expired_keys": store.swept_key_count,
         "evicted_keys": 0,
     };
-    let expiring_counts = server
-        .promoted_partitions
-        .iter()
-        .filter_map(|&partition| server.store.get_expiring_key_count(partition));
-    let keyspace =
-        format!("keys={},expires={},avg_ttl=0", statistics.key_count, expiring_counts.sum::<u64>());
+    let keyspace = format!("keys={},expires={},avg_ttl=0", statistics.key_count, store.expiring_key_count);
     let mut keyspace_fields = list_fields! { "db0": keyspace };
     keyspace_fields.retain(|_| statistics.key_count > 0);
     let metrics = statistics.list_metrics().into_iter().map(|metric| (metric.name, metric.value.to_string()));
@@ -96,10 +91,14 @@ fn list_sections(server: &Server, statistics: &ServerStatistics) -> [(&'static s
     ]
 }
 
+/// The patterns of `CONFIG GET` are matched on the event loop.
+const MAX_CONFIG_PATTERN_BYTES: usize = 16 << 10;
+
 pub(super) fn run_config(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     let ("get", patterns @ [_, ..]) = (&*call.get_subcommand(), &call.arguments[2..]) else {
         return Err(call.create_subcommand_error(&["get"]));
     };
+    check_limit("pattern", patterns.iter().map(|pattern| pattern.len()).sum(), MAX_CONFIG_PATTERN_BYTES)?;
     let mut parameters = list_fields! {
         "appendfsync": "always",
         "appendonly": "yes",

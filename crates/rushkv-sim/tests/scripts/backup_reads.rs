@@ -21,7 +21,7 @@ fn open_read_only_session(script: &mut Script, server: Endpoint) -> ConnectionId
 }
 
 /// Returns the reply to `command`, and the milliseconds that it took.
-fn time_command(script: &mut Script, session: ConnectionId, command: &str) -> (String, u64) {
+pub fn time_command(script: &mut Script, session: ConnectionId, command: &str) -> (String, u64) {
     let start_time = script.simulation.world.now;
     let reply = script.execute_in_session(session, command);
     (reply, (script.simulation.world.now - start_time) / MILLISECOND)

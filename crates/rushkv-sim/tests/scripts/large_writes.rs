@@ -5,6 +5,7 @@ use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::Version;
 
+use crate::backup_reads::time_command;
 use crate::harness::{Script, run_adjusted_script};
 
 const FRAGMENT_COUNT: u64 = 6;
@@ -202,4 +203,23 @@ fn long_read_passes_writes_that_wait_for_capacity() {
         assert_eq!(script.wait_for_reply(read), "150");
         assert_eq!(count_finished(script, &writes), 0);
     });
+}
+
+#[test]
+fn long_read_passes_writes_that_wait_for_frozen_backups() {
+    run_adjusted_script(
+        |plan| plan.tuning.page_elements = 4,
+        |script| {
+            let fields: String = (0..80).map(|index| format!(" field{index} {index}")).collect();
+            assert_eq!(script.execute_command(&format!("HSET {{s}}:large{fields}")), "80");
+            let [primary, backups @ ..] = script.get_members();
+            let (writer, reader) = (script.open_session(primary), script.open_session(primary));
+            script.inject_fault(&backups, FaultKind::Freeze, 2_000);
+            script.run_for(500);
+            script.send_lines(writer, "SET {x}:a 1");
+            script.run_for(10);
+            let (reply, elapsed_ms) = time_command(script, reader, "HKEYS {s}:large");
+            assert!(reply.contains("field79") && elapsed_ms <= 50, "{reply} after {elapsed_ms} ms");
+        },
+    );
 }

@@ -1,14 +1,16 @@
 //! The work that a [`Store`] does outside the event loop: promotion, loads and scans.
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use rushkv_commands::{Key, match_glob};
+use rushkv_commands::{Key, match_glob_until};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Duration, PartitionId, Version};
+use rushkv_types::{Duration, Instant, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
-use super::{Execution, Store, get_partition, get_partition_mut};
+use super::offload::RequestResult;
+use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
 use crate::load::{Load, Loaded};
 use crate::object::Workspace;
@@ -25,13 +27,15 @@ const MAX_INLINE_LOADS: usize = 32;
 const MIN_CACHED_LOADS_PER_JOB: usize = 16;
 /// Enough to occupy every thread of the read lane. Further loads wait in the store, which can still reorder them.
 const MAX_SUBMITTED_LOADS: usize = 512;
+/// A key scan with a longer pattern may take seconds, so it must not occupy a thread that background work needs.
+const MAX_BULK_PATTERN_BYTES: usize = 128;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.
 const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The output of a successful job.
 pub(super) enum Completion {
     /// A cache, and the request that was executed on it, if any.
-    Opened(Promotion, Box<Cache>, Option<Box<(Ticket, Execution)>>),
+    Opened(Promotion, Box<Cache>, Option<Box<RequestResult>>),
     Loaded(Vec<(Promotion, Load, Loaded)>),
     KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
@@ -91,6 +95,7 @@ impl Store {
         self.fragmented_writes.remove(&id);
         self.statistics.used_bytes -= partition.get_byte_count();
         self.dirty_partition_count -= usize::from(partition.has_unpersisted_writes());
+        self.release_memory_waiters(id);
         let waiting = partition.waiters.iter().filter(|(_, waiter)| waiter.wait_count > 0);
         let tickets = waiting
             .map(|(&ticket, _)| ticket)
@@ -108,10 +113,16 @@ impl Store {
             .unwrap_or(scan::RecentWrites::Payloads(payloads, partition.committed_version));
         self.last_ticket += 1;
         let ticket = self.last_ticket;
-        submit_job(host, JobLane::Bulk, move |engine| {
+        let cancellation = Arc::<AtomicBool>::default();
+        self.scan_cancellations.insert(ticket, cancellation.clone());
+        let is_long = scan.pattern.as_ref().is_some_and(|pattern| pattern.len() > MAX_BULK_PATTERN_BYTES);
+        submit_job(host, if is_long { JobLane::Script } else { JobLane::Bulk }, move |engine| {
             let mut page = scan::scan_keys(engine, promotion.replica, &scan, recent_writes)?;
-            page.keys
-                .retain(|(name, _)| scan.pattern.as_ref().is_none_or(|pattern| match_glob(pattern, name)));
+            if let Some(pattern) = &scan.pattern {
+                page.keys.retain(|(name, _)| {
+                    match_glob_until(pattern, name, || cancellation.load(Ordering::Relaxed))
+                });
+            }
             Ok(Completion::KeysScanned(promotion, ticket, page))
         });
         ticket
@@ -135,7 +146,10 @@ impl Store {
                     .for_each(|(promotion, load, loaded)| self.finish_load(promotion, load, loaded));
             }
             Ok(Ok(Completion::KeysScanned(promotion, ticket, page))) => {
-                let event = if self.is_current(promotion) {
+                // The page of a cancelled scan is incomplete.
+                let is_cancelled =
+                    self.scan_cancellations.remove(&ticket).is_some_and(|flag| flag.load(Ordering::Relaxed));
+                let event = if self.is_current(promotion) && !is_cancelled {
                     StoreEvent::KeysScanned(ticket, page)
                 } else {
                     StoreEvent::Ready(ticket)
@@ -200,7 +214,7 @@ impl Store {
         host: &mut dyn Host,
         promotion: Promotion,
         cache: Box<Cache>,
-        execution: Option<Box<(Ticket, Execution)>>,
+        execution: Option<Box<RequestResult>>,
     ) {
         if !self.is_current(promotion) {
             host.count_event("store_demoted_while_opening");
@@ -211,21 +225,36 @@ impl Store {
             partition.install_cache(*cache);
             std::mem::take(&mut partition.deferred_loads)
         });
-        if let Some((ticket, execution)) = execution.map(|boxed| *boxed) {
-            let first_version = execution.get_first_version(self.settings.fragment_count);
-            let partition = get_partition_mut(&mut self.partitions, id);
-            let waiter = partition.waiters.get_mut(&ticket).expect("a ticket is live while it waits");
-            waiter.execution = Some(Box::new(execution));
-            if let Some(first_version) = first_version {
-                host.count_event("store_write_fragmented");
-                partition.is_fragmenting = true;
-                self.fragmented_writes.insert(id, FragmentedWrite::new(ticket, first_version));
-            } else {
-                self.finish_wait(id, ticket);
-            }
+        if let Some(result) = execution {
+            self.finish_request_job(host, id, *result);
         }
         self.commit_version(id, Version::NONE);
         deferred_loads.into_iter().for_each(|(load, loaded)| self.finish_load(promotion, load, loaded));
+    }
+
+    fn finish_request_job(&mut self, host: &mut dyn Host, id: PartitionId, result: RequestResult) {
+        let RequestResult { ticket, execution, reservation } = result;
+        // Eviction may have found nothing while the job had the cache.
+        self.eviction.paused_until = Instant::ZERO;
+        let partition = get_partition_mut(&mut self.partitions, id);
+        let Some(execution) = execution else {
+            if !reservation.is_denied() {
+                return self.finish_wait(id, ticket);
+            }
+            host.count_event("store_request_waits_for_memory");
+            partition.waiters.remove(&ticket);
+            return self.memory_queue.push_ticket(id, ticket);
+        };
+        let first_version = execution.get_first_version(self.settings.fragment_count);
+        let waiter = partition.waiters.get_mut(&ticket).expect("a ticket is live while it waits");
+        waiter.execution = Some(Box::new(execution));
+        if let Some(first_version) = first_version {
+            host.count_event("store_write_fragmented");
+            partition.is_fragmenting = true;
+            self.fragmented_writes.insert(id, FragmentedWrite::new(ticket, first_version));
+        } else {
+            self.finish_wait(id, ticket);
+        }
     }
 
     fn finish_load(&mut self, promotion: Promotion, load: Load, loaded: Loaded) {

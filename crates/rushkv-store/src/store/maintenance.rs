@@ -26,7 +26,7 @@ pub(super) struct EvictionState {
     partition: PartitionId,
     /// The number of partitions that the hand has left since it last evicted something.
     idle_partition_count: usize,
-    paused_until: Instant,
+    pub paused_until: Instant,
     /// The size of the unpersisted objects that the hand has passed in this revolution, since the last checkpoint.
     pub unpersisted_bytes: usize,
 }
@@ -59,6 +59,7 @@ impl Store {
     /// Runs or submits the loads of this turn, evicts and sweeps. Returns the time by which it must be called again.
     pub fn finish_turn(&mut self, host: &mut dyn Host, wall_time: WallTime) -> Instant {
         for (id, ticket) in self.ready_tickets.drain(..) {
+            self.memory_queue.grant.take_if(|(granted_ticket, _)| *granted_ticket == ticket);
             if let Some(partition) = &mut self.partitions[id]
                 && partition.waiters.get(&ticket).is_some_and(|waiter| waiter.wait_count == 0)
             {
@@ -67,8 +68,9 @@ impl Store {
         }
         let has_loaded = self.run_inline_loads(host);
         self.submit_loads(host);
-        self.submit_offloads(host);
         let now = host.read_clock();
+        self.assign_overdraft(now);
+        self.submit_offloads(host);
         let deadline = self.evict_objects(host, now).min(self.start_sweep_step(host, now, wall_time));
         self.advance_warm_up(host);
         if self.workspace.header_buffer.capacity() > MAX_BUFFER_BYTES {
@@ -98,6 +100,9 @@ impl Store {
     /// Starts a little below the budget, because a revolution may only clear reference bits.
     fn evict_objects(&mut self, host: &mut dyn Host, now: Instant) -> Instant {
         let budget_bytes = self.settings.get_budget_bytes();
+        // The cache makes room for what the requests in jobs hold.
+        let budget_bytes =
+            budget_bytes.saturating_sub(self.job_memory.get_used_bytes()).max(budget_bytes / 8);
         let target_bytes = budget_bytes / 16 * 15;
         let max_cost = EVICTION_COST_PER_TURN * if self.statistics.used_bytes > budget_bytes { 4 } else { 1 };
         let mut cost = 0;

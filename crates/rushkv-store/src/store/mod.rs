@@ -3,13 +3,17 @@
 mod backup;
 mod clearing;
 mod fragmenting;
+mod job_loads;
 mod jobs;
 mod maintenance;
+mod memory_queue;
 mod offload;
 mod prefetch;
 mod warm_up;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::{Environment, Key, MutationBuffer, Request};
 use rushkv_types::{PartitionId, Random, Version};
@@ -19,6 +23,7 @@ pub(crate) use self::offload::Execution;
 use self::offload::Offload;
 pub use self::prefetch::PREFETCH_KEYS;
 use crate::cache::Cache;
+use crate::job_memory::JobMemory;
 use crate::load::Load;
 use crate::object::Workspace;
 use crate::partition::{Partition, PreparedWrite, Promotion, Waiter, is_large_write};
@@ -28,6 +33,9 @@ use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
 /// The buffers keep at most this capacity after a large request.
 const MAX_BUFFER_BYTES: usize = 1 << 20;
+/// The requests in jobs share this fraction of the cache's budget, but at least [`MIN_TRANSIENT_BYTES`].
+const TRANSIENT_MEMORY_DIVISOR: usize = 8;
+const MIN_TRANSIENT_BYTES: usize = if cfg!(test) { 1 << 20 } else { 16 << 20 };
 
 /// The cached data and the pending writes of all partitions that one server answers reads for.
 pub struct Store {
@@ -50,6 +58,10 @@ pub struct Store {
     are_loads_cached: bool,
     /// The caches that the end of this turn hands to jobs.
     queued_offloads: Vec<(Promotion, Box<Cache>, Offload)>,
+    job_memory: JobMemory,
+    memory_queue: memory_queue::MemoryQueue,
+    /// The flags that cancel the key scans in flight.
+    scan_cancellations: BTreeMap<Ticket, Arc<AtomicBool>>,
     fragmented_writes: BTreeMap<PartitionId, fragmenting::FragmentedWrite>,
     /// The entry that the last [`Outcome::Write`] of a fragmented write refers to.
     last_fragment: Vec<u8>,
@@ -70,6 +82,7 @@ impl Store {
         assert!(settings.chunk_entries >= 2, "chunk_entries is {}, below 2", settings.chunk_entries);
         assert!(settings.fragment_count >= 2, "fragment_count is {}, below 2", settings.fragment_count);
         assert!(settings.page_elements >= 1, "page_elements is 0");
+        let transient_bytes = (settings.memory_bytes / TRANSIENT_MEMORY_DIVISOR).max(MIN_TRANSIENT_BYTES);
         Self {
             workspace: Workspace::new(settings.chunk_entries),
             settings,
@@ -84,6 +97,9 @@ impl Store {
             submitted_load_count: 0,
             are_loads_cached: false,
             queued_offloads: Vec::new(),
+            job_memory: JobMemory::new(transient_bytes),
+            memory_queue: memory_queue::MemoryQueue::default(),
+            scan_cancellations: BTreeMap::new(),
             fragmented_writes: BTreeMap::new(),
             last_fragment: Vec::new(),
             mutations: MutationBuffer::default(),
@@ -119,7 +135,7 @@ impl Store {
                 }
             }
             let seed = waiter.and_then(|waiter| waiter.seed).unwrap_or(new_seed);
-            if request.is_write() && count_argument_bytes(request) > self.settings.max_inline_bytes {
+            if self.needs_job(call, request) {
                 return self.offload_request(call, request, seed);
             }
             // A key that only a pending write's time has expired is deleted again, which makes the reply wait.
@@ -169,6 +185,13 @@ impl Store {
             }
             return outcome;
         }
+    }
+
+    /// Returns whether `request` is known to be too long for the event loop.
+    #[inline]
+    fn needs_job(&self, call: Call, request: &Request<'_>) -> bool {
+        self.memory_queue.is_granted(call.ticket)
+            || (request.is_write() && count_argument_bytes(request) > self.settings.max_inline_bytes)
     }
 
     /// Returns the limits of an attempt on the event loop. `waiter` is that of the request, if it has waited before.
@@ -257,12 +280,6 @@ impl Store {
         (partition.is_open && !partition.is_backup()).then_some(partition.cache.state.key_count)
     }
 
-    /// Returns how many of the keys that [`Self::get_key_count`] counts have an expiry.
-    pub fn get_expiring_key_count(&self, partition_id: PartitionId) -> Option<u64> {
-        let partition = self.partitions.get(partition_id.to_index())?.as_ref()?;
-        partition.is_open.then_some(partition.cache.state.expiring_key_count)
-    }
-
     /// Returns whether a job or an exclusive write keeps the writes of a partition waiting.
     pub fn is_partition_occupied(&self, partition_id: PartitionId) -> bool {
         let partition = self.partitions.get(partition_id.to_index()).and_then(Option::as_ref);
@@ -291,7 +308,15 @@ impl Store {
     /// Returns the size and the counters of the cache. It visits every promoted partition.
     pub fn get_statistics(&self) -> StoreStatistics {
         let count_objects = |&id: &PartitionId| get_partition(&self.partitions, id).cache.get_object_count();
+        let partitions = self.promoted_partitions.iter().map(|&id| get_partition(&self.partitions, id));
+        let states =
+            partitions.filter(|partition| !partition.is_backup()).map(Partition::get_committed_state);
+        let (key_count, expiring_key_count) = states.fold((0, 0), |(key_count, expiring_count), state| {
+            (key_count + state.key_count, expiring_count + state.expiring_key_count)
+        });
         StoreStatistics {
+            key_count,
+            expiring_key_count,
             budget_bytes: self.settings.get_budget_bytes(),
             object_count: self.promoted_partitions.iter().map(count_objects).sum(),
             backup_count: self.promoted_partitions.iter().filter(|&&id| self.has_backup(id)).count(),

@@ -10,16 +10,19 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rushkv_commands::{Environment, Keyspace, MutationBuffer, OwnedRequest, Request};
-use rushkv_resp::limits::check_limit;
+use rushkv_commands::{Environment, MutationBuffer, OwnedRequest, Request};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{PartitionId, Version};
 
+use super::job_loads::JobLoader;
 use super::jobs::{Completion, submit_job};
 use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
+use crate::direct_loads::DirectLoads;
 use crate::fragments::encode_fragment;
+use crate::job_memory::Reservation;
+use crate::load::Load;
 use crate::object::Workspace;
 use crate::partition::{PendingWrite, PreparedWrite, Promotion};
 use crate::payload::PartitionState;
@@ -28,8 +31,10 @@ use crate::{Call, Outcome, StoreSettings, Ticket};
 
 /// The number of elements that a job reads at least when it scans a range that is not cached.
 const JOB_PAGE_FACTOR: usize = 16;
-/// A request may load as much as the cache holds, but at least this much. Beyond that it is refused.
-const MIN_LOAD_LIMIT_BYTES: usize = if cfg!(test) { 4 << 20 } else { 32 << 20 };
+/// A run with fewer misses than this reveals little of what its request reads.
+const MIN_BATCHED_LOADS: usize = 1024;
+/// After this many such runs, the request loads at each miss. See [`crate::direct_loads`].
+const MAX_SPARSE_RUNS: usize = if cfg!(test) { 1 } else { 3 };
 
 /// The work for which a job takes the cache.
 pub(super) enum Offload {
@@ -44,7 +49,16 @@ pub(super) struct OffloadedRequest {
     ticket: Ticket,
     written_version: Version,
     is_demoted: Arc<AtomicBool>,
-    cancellation: Arc<AtomicBool>,
+    reservation: Arc<Reservation>,
+}
+
+/// How the job of a request has ended.
+pub(super) struct RequestResult {
+    pub ticket: Ticket,
+    /// `None` if the request was cancelled, or did not fit in memory.
+    pub execution: Option<Execution>,
+    /// It lasts until the store counts the loads as a part of the cache.
+    pub reservation: Arc<Reservation>,
 }
 
 /// The result of a request that ran in a job. It waits for the request's next attempt.
@@ -83,19 +97,30 @@ impl OffloadedRequest {
         cache: &mut Cache,
         settings: &StoreSettings,
         workspace: &mut Workspace,
-    ) -> StorageResult<Option<(Ticket, Execution)>> {
+    ) -> StorageResult<Option<Execution>> {
         let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
-        let limits = ViewLimits::for_job(JOB_PAGE_FACTOR * settings.page_elements);
-        let (initial_bytes, max_bytes) =
-            (cache.get_byte_count(), settings.memory_bytes.max(MIN_LOAD_LIMIT_BYTES));
-        let check_loaded_bytes = |cache: &Cache| {
-            check_limit("uncached data", cache.get_byte_count().saturating_sub(initial_bytes), max_bytes)
+        let limits = ViewLimits::for_job(JOB_PAGE_FACTOR * settings.page_elements, settings);
+        let mut loader = JobLoader {
+            engine,
+            replica: promotion.replica,
+            settings,
+            ticket: self.ticket,
+            is_demoted: &self.is_demoted,
+            reservation: &self.reservation,
+            initial_bytes: cache.get_byte_count(),
+            read_ahead_bytes: 0,
         };
         let result = self.request.visit_request(|request| {
-            loop {
-                let load_error = check_loaded_bytes(cache).err();
+            let mut sparse_run_count = 0;
+            while !self.reservation.is_cancelled() {
+                let load_error = loader.check_loaded_bytes(cache).err();
+                // After an error, the read misses, and `run_loads` repeats it.
+                let read_load = |load: &Load| loader.read_load(load).ok().flatten();
+                let direct_loads = DirectLoads::new(&read_load);
                 let mut view = CacheView::new(cache, true, limits);
-                (view.load_error, view.cancellation) = (load_error.as_ref(), Some(&self.cancellation));
+                (view.load_error, view.reservation) = (load_error.as_ref(), Some(&self.reservation));
+                view.direct_loads =
+                    (sparse_run_count >= MAX_SPARSE_RUNS && load_error.is_none()).then_some(&direct_loads);
                 let result = rushkv_commands::execute_request(
                     &view,
                     request,
@@ -103,35 +128,26 @@ impl OffloadedRequest {
                     &mut reply,
                     &mut mutations,
                 );
-                let (dependency, mut loads) = (view.dependency.get(), view.take_loads());
+                let (dependency, loads) = (view.dependency.get(), view.take_loads());
+                // The flag may have changed the reply or the mutations, which must then not be used.
+                let is_cancelled = self.reservation.is_cancelled();
+                for (load, loaded) in direct_loads.into_results() {
+                    loader.merge_load(cache, &load, &loaded, workspace);
+                }
                 if let Ok(outcome) = result {
-                    return StorageResult::Ok(Some((outcome, dependency)));
+                    return StorageResult::Ok((!is_cancelled).then_some((outcome, dependency)));
                 }
-                // In key order, the read-ahead of one load makes the next ones unnecessary.
-                loads.sort();
-                for load in loads {
-                    let mut next_load = Some(load).filter(|load| !load.is_cached(cache));
-                    // A refused request still needs its exactly-once record.
-                    while let Some(load) = next_load
-                        .filter(|load| load.keyspace == Keyspace::Hidden || check_loaded_bytes(cache).is_ok())
-                    {
-                        let loaded =
-                            load.read_engine(engine, promotion.replica, settings.whole_load_elements)?;
-                        if self.is_demoted.load(Ordering::SeqCst) {
-                            return Ok(None);
-                        }
-                        loaded.merge_into(cache, load.get_key(), self.ticket, workspace);
-                        next_load = load.continue_after(loaded);
-                    }
-                }
+                sparse_run_count += usize::from(loads.len() < MIN_BATCHED_LOADS);
+                loader.run_loads(cache, loads, workspace)?;
             }
+            Ok(None)
         })?;
         let Some((outcome, dependency)) = result else { return Ok(None) };
         let state = PartitionState { time: self.environment.now, ..self.pending_state };
         let write = (!mutations.is_empty())
             .then(|| (self.environment.next_version, PreparedWrite::new(cache, state, &mutations)));
         let (reply_version, written_version) = (outcome.version, self.written_version);
-        Ok(Some((self.ticket, Execution { reply, reply_version, dependency, written_version, write })))
+        Ok(Some(Execution { reply, reply_version, dependency, written_version, write }))
     }
 }
 
@@ -163,9 +179,12 @@ impl Store {
             seed,
         };
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
-        let cancellation = Arc::<AtomicBool>::default();
+        let grant =
+            self.memory_queue.grant.take_if(|(granted_ticket, _)| call.ticket == Some(*granted_ticket));
+        let reservation =
+            Arc::new(grant.map_or_else(|| self.job_memory.create_reservation(), |grant| grant.1));
         get_partition_mut(&mut self.partitions, call.partition).cancellation =
-            Some((ticket, cancellation.clone()));
+            Some((ticket, reservation.cancellation.clone()));
         let offloaded = OffloadedRequest {
             request,
             environment,
@@ -173,19 +192,21 @@ impl Store {
             ticket,
             written_version,
             is_demoted,
-            cancellation,
+            reservation,
         };
         self.close_partition(call.partition, Offload::Request(Box::new(offloaded)));
         Outcome::Waiting(ticket)
     }
 
-    /// Ends the script of the request with `ticket`, if a job runs one. The request must not run again.
+    /// Ends the job that runs the request or the key scan with `ticket`, if there is one. The request must not run again.
     pub fn cancel_request(&self, id: PartitionId, ticket: Ticket) {
         let cancellation = self
             .partitions
             .get(id.to_index())
             .and_then(|partition| partition.as_ref()?.cancellation.as_ref());
-        if let Some((_, flag)) = cancellation.filter(|(offloaded_ticket, _)| *offloaded_ticket == ticket) {
+        let flag =
+            cancellation.filter(|(offloaded_ticket, _)| *offloaded_ticket == ticket).map(|(_, flag)| flag);
+        if let Some(flag) = flag.or(self.scan_cancellations.get(&ticket)) {
             flag.store(true, Ordering::Relaxed);
         }
     }
@@ -195,6 +216,11 @@ impl Store {
     pub(super) fn close_partition(&mut self, id: PartitionId, offload: Offload) {
         let (promotion, cache) =
             self.update_partition(id, |partition, _| (partition.promotion, partition.take_cache()));
+        if let Offload::Commit(writes) = &offload
+            && let Some(write) = writes.last()
+        {
+            get_partition_mut(&mut self.partitions, id).cache.state = write.decode_state();
+        }
         self.queued_offloads.push((promotion, cache, offload));
     }
 
@@ -203,13 +229,19 @@ impl Store {
             let is_request = matches!(offload, Offload::Request(_));
             host.count_event(if is_request { "store_request_offloaded" } else { "store_commit_offloaded" });
             let settings = self.settings.clone();
-            let has_script =
-                matches!(&offload, Offload::Request(offloaded) if offloaded.request.has_script());
-            submit_job(host, if has_script { JobLane::Script } else { JobLane::Read }, move |engine| {
+            submit_job(host, if is_request { JobLane::Script } else { JobLane::Read }, move |engine| {
                 let mut workspace = Workspace::new(settings.chunk_entries);
-                let execution = match offload {
+                let result = match offload {
                     Offload::Request(request) => {
-                        request.execute_request(engine, promotion, &mut cache, &settings, &mut workspace)?
+                        let (ticket, reservation) = (request.ticket, request.reservation.clone());
+                        let execution = request.execute_request(
+                            engine,
+                            promotion,
+                            &mut cache,
+                            &settings,
+                            &mut workspace,
+                        )?;
+                        Some(Box::new(RequestResult { ticket, execution, reservation }))
                     }
                     Offload::Commit(writes) => {
                         for write in writes {
@@ -218,7 +250,7 @@ impl Store {
                         None
                     }
                 };
-                Ok(Completion::Opened(promotion, cache, execution.map(Box::new)))
+                Ok(Completion::Opened(promotion, cache, result))
             });
         }
     }

@@ -9,6 +9,7 @@ pub struct TestHost {
     pub now: Instant,
     pub jobs: Vec<Job>,
     pub job_count: usize,
+    pub last_lane: Option<JobLane>,
     /// The engine for scans on the event loop, and the number of entries after which such a scan fails.
     pub cached_engine: Option<(Box<dyn Engine>, u64)>,
 }
@@ -23,7 +24,8 @@ impl Host for TestHost {
     fn read_clock(&mut self) -> Instant {
         self.now
     }
-    fn submit_job(&mut self, _: JobLane, job: Job) {
+    fn submit_job(&mut self, lane: JobLane, job: Job) {
+        self.last_lane = Some(lane);
         self.jobs.push(job);
         self.job_count += 1;
     }

@@ -4,6 +4,8 @@ mod backups;
 mod extreme_arguments;
 mod harness;
 mod host;
+mod long_requests;
+mod memory;
 mod model;
 mod randomized;
 mod scenarios;

@@ -6,7 +6,7 @@ use rushkv_types::{PartitionId, Version};
 use super::harness::{Harness, PARTITION, REPLICA, dump_replica, with_request};
 use crate::{Call, KeyScan, MemoryEngine, Outcome, StoreEvent, StoreSettings, Ticket, apply_payloads};
 
-fn open_harness(memory_bytes: usize) -> Harness {
+pub fn open_harness(memory_bytes: usize) -> Harness {
     let mut harness = Harness::new(StoreSettings { memory_bytes, ..StoreSettings::default() }, 1);
     harness.run_turn();
     harness
@@ -20,7 +20,7 @@ pub fn restart_cold(harness: &mut Harness) {
 }
 
 /// Makes one attempt of a `command` that must wait, and returns its ticket.
-fn attempt_command(harness: &mut Harness, command: &str, ticket: Option<Ticket>) -> Ticket {
+pub fn attempt_command(harness: &mut Harness, command: &str, ticket: Option<Ticket>) -> Ticket {
     let call = harness.build_call(ticket);
     match with_request(command, |request| harness.store.execute_request(call, request, &mut Vec::new())) {
         Outcome::Waiting(ticket) => ticket,

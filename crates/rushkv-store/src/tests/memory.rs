@@ -1,0 +1,122 @@
+//! The bounds on the memory of the cache, of loads and of scripts.
+
+use std::collections::BTreeMap;
+
+use rushkv_commands::{Request, RequestBody, ScriptAccess, ScriptEngine, resolve_command};
+use rushkv_resp::Protocol;
+use rushkv_types::PartitionId;
+
+use super::harness::{Harness, PARTITION};
+use super::scenarios::{open_harness, restart_cold};
+use crate::{Call, Outcome, StoreEvent, StoreSettings};
+
+const BUDGET_BYTES: usize = 8 << 20;
+
+/// Promotes `partition_count` partitions with the persisted data of the harness, and returns them.
+fn promote_copies(harness: &mut Harness, partition_count: u32) -> Vec<PartitionId> {
+    restart_cold(harness);
+    let ids: Vec<_> = (1..=partition_count).map(|offset| PartitionId(PARTITION.0 + offset)).collect();
+    for &id in &ids {
+        let entries = harness.build_unapplied_entries();
+        harness.store.promote_partition(&mut harness.host, id, entries);
+    }
+    harness.run_turn();
+    ids
+}
+
+/// What [`run_concurrent_reads`] has observed.
+#[derive(Default)]
+struct ReadResults {
+    replies: Vec<String>,
+    peak_used_bytes: usize,
+    /// The most requests that got their replies in one turn.
+    peak_reply_count: usize,
+}
+
+/// Submits all `reads` at once, and runs until they have finished. All jobs of a turn run before any result arrives.
+fn run_concurrent_reads(harness: &mut Harness, reads: &[(PartitionId, Vec<String>)]) -> ReadResults {
+    let (engine, mut results) = (ScriptEngine::default(), ReadResults::default());
+    let mut waiting_reads = BTreeMap::new();
+    let mut ready_reads: Vec<_> = reads.iter().map(|read| (read, None)).collect();
+    for _ in 0..2_000 {
+        let old_reply_count = results.replies.len();
+        for (read @ (partition, words), ticket) in ready_reads.drain(..) {
+            let arguments: Vec<_> = words.iter().map(String::as_bytes).collect();
+            let body = RequestBody::Command(resolve_command(&arguments).unwrap());
+            let (mut request, mut reply) = (Request::new(body, None, Protocol::Resp2), Vec::new());
+            request.options.scripts = Some(ScriptAccess { engine: &engine, key_prefixes: &[] });
+            let call = Call { partition: *partition, ..harness.build_call(ticket) };
+            match harness.store.execute_request(call, &request, &mut reply) {
+                Outcome::Waiting(ticket) => assert!(waiting_reads.insert(ticket, read).is_none()),
+                _ => results.replies.push(String::from_utf8(reply).unwrap()),
+            }
+        }
+        results.peak_reply_count = results.peak_reply_count.max(results.replies.len() - old_reply_count);
+        if waiting_reads.is_empty() {
+            return results;
+        }
+        harness.finish_turn();
+        let outputs: Vec<_> = (0..harness.host.jobs.len()).map(|_| harness.run_job(0)).collect();
+        outputs.into_iter().for_each(|output| harness.deliver_output(output));
+        results.peak_used_bytes = results.peak_used_bytes.max(harness.store.get_statistics().used_bytes);
+        while let Some(StoreEvent::Ready(ticket)) = harness.store.poll_event() {
+            ready_reads.push((waiting_reads.remove(&ticket).unwrap(), Some(ticket)));
+        }
+    }
+    panic!("{} reads still wait", waiting_reads.len());
+}
+
+fn split_words(command: &str) -> Vec<String> {
+    command.split(' ').map(str::to_owned).collect()
+}
+
+#[test]
+fn long_members_leave_the_cache_after_their_removal_or_eviction() {
+    let mut harness = open_harness(1 << 30);
+    let add_member = |harness: &mut Harness, index| {
+        harness.run_command(&format!("ZADD queue {index} {index:020000}"));
+        harness.run_checkpoint();
+        harness.run_turn();
+    };
+    for index in 0..500 {
+        add_member(&mut harness, index);
+        harness.run_command("ZREMRANGEBYRANK queue 0 -6");
+    }
+    assert!(harness.store.get_statistics().used_bytes < 1 << 20);
+    let mut harness = open_harness(1 << 20);
+    (0..500).for_each(|index| add_member(&mut harness, index));
+    (0..100).for_each(|_| drop(harness.run_turn()));
+    assert!(harness.store.get_statistics().used_bytes <= 1 << 20);
+    assert_eq!(harness.run_command("ZCARD queue"), ":500\r\n");
+}
+
+#[test]
+fn long_reads_of_many_partitions_share_one_budget() {
+    let settings = StoreSettings { memory_bytes: BUDGET_BYTES, max_inline_work: 2_000, ..Default::default() };
+    let mut harness = Harness::new(settings, 1);
+    let items = format!(" {}", "x".repeat(200)).repeat(100);
+    (0..300).for_each(|_| drop(harness.run_command(&format!("RPUSH list{items}"))));
+    let ids = promote_copies(&mut harness, 12);
+    let reads: Vec<_> = ids.into_iter().map(|id| (id, split_words("LPOS list absent"))).collect();
+    let results = run_concurrent_reads(&mut harness, &reads);
+    assert_eq!(results.replies, ["$-1\r\n"; 12]);
+    // The lists have 85 MB. An aborted job has loaded one page of up to 2 MiB.
+    assert!(results.peak_used_bytes < 6 * BUDGET_BYTES, "{} bytes", results.peak_used_bytes);
+    assert_eq!(results.peak_reply_count, 1);
+}
+
+#[test]
+fn scripts_run_concurrently_only_if_their_heaps_fit_in_the_budget() {
+    let mut harness = open_harness(8 * BUDGET_BYTES);
+    let ids = promote_copies(&mut harness, 4);
+    let source = "local text, values = string.rep('a', 100000), {}
+        for index = 1, ARGV[1] do values[index] = text .. index end
+        for index = 1, 200000 do end return #values";
+    for (value_count, expected_concurrency) in [("5", 4), ("100", 1)] {
+        let words = ["EVAL_RO", source, "1", "key", value_count].map(str::to_owned);
+        let reads: Vec<_> = ids.iter().map(|&id| (id, words.to_vec())).collect();
+        let results = run_concurrent_reads(&mut harness, &reads);
+        assert_eq!(results.replies, vec![format!(":{value_count}\r\n"); 4]);
+        assert_eq!(results.peak_reply_count, expected_concurrency);
+    }
+}
