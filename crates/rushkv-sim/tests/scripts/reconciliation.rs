@@ -107,10 +107,14 @@ fn logs_of_equal_length_from_successive_primaries_are_reconciled() {
 fn write_of_a_demoted_primary_is_answered_with_its_true_outcome() {
     run_script(|script| {
         let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
         script.set_load_enabled(true);
         script.cut_link(&[primary], &MANAGERS, 400);
         script.impair_link(&[primary], &[first, second], LinkEffect::Drop, 400);
+        // The random load may send no write before the primary starts to hold them.
+        script.send_lines(session, "SET {orphan} 1");
         script.wait_for_probe("server_orphan_discarded");
+        assert_eq!(script.read_session_text(session), "MOVED");
         assert_eq!(
             script.count_probe("server_orphan_unknown") + script.count_probe("server_hold_timeout"),
             0
