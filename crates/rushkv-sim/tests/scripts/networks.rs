@@ -67,7 +67,9 @@ fn idle_servers_exchange_no_frame_until_the_next_request() {
         assert_eq!(frame_count.get(), 0);
         let read = script.submit_command("GET {s}:a");
         assert!(script.wait_until(|script| script.is_finished(read)) <= 2);
-        assert!(script.is_serving_primary(primary) && frame_count.get() >= 4);
+        // The manager may have confirmed the read before a delayed backup.
+        script.wait_until(|script| script.is_serving_primary(primary));
+        assert!(frame_count.get() >= 4);
     });
 }
 
@@ -101,7 +103,7 @@ fn handover_on_a_network_that_became_slow_causes_no_failover() {
 fn new_primary_has_time_for_its_first_frame() {
     // A first contact has 240 ms beyond the timeout, which a round trip of 60 ms raises from 24 to 120 ms.
     for (delay_step_ms, silence_ms) in [(0, 240), (3, 320)] {
-        run_script(|script| {
+        run_adjusted_script(use_lease, |script| {
             let machines = list_machines(script);
             // A sudden delay would cause a failover, in which the two backups exchange their first frames.
             for step_index in 0..10 {
