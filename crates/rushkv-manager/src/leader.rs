@@ -8,7 +8,7 @@ use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, StoreId, StoreInfo};
 
 use crate::ManagerSettings;
-use crate::admin::{ClusterStatus, PendingRequests, ServiceTimes, build_status};
+use crate::admin::{ClusterStatus, LearnerProgress, PendingRequests, ServiceTimes, build_status};
 use crate::commit_reports::CommitReports;
 use crate::confirmations::{ConfirmationRequest, Confirmations};
 use crate::consensus::Consensus;
@@ -57,6 +57,7 @@ pub struct Leader {
     commit_reports: CommitReports,
     confirmations: Confirmations,
     service_times: ServiceTimes,
+    learner_progress: LearnerProgress,
     health_reports: HealthReports,
     publisher: Publisher,
     supervisor: Supervisor,
@@ -106,6 +107,7 @@ impl Leader {
             commit_reports: CommitReports::default(),
             confirmations: Confirmations::default(),
             service_times: ServiceTimes::default(),
+            learner_progress: LearnerProgress::default(),
             health_reports: HealthReports::default(),
             publisher: Publisher::default(),
             supervisor,
@@ -309,6 +311,8 @@ impl Leader {
             overdue_reports: self
                 .service_times
                 .list_overdue_reports(self.liveness.get_listening_duration(now), now),
+            stuck_learners: self.learner_progress.list_stuck_learners(now),
+            recent_rates: self.liveness.loads.list_recent_rates(),
             failed_stores: self.liveness.accusations.list_failed_stores(now),
             links: self.liveness.build_link_view(now),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
@@ -381,6 +385,10 @@ impl Leader {
             heartbeat.report.as_ref().map_or(0, |report| report.replaced_replica_count.min(1 << 40));
         if let Some(report) = &heartbeat.report {
             self.commit_reports.add_reports(state, sender, &report.primaries);
+            for primary in &report.primaries {
+                let is_working = |member| self.liveness.is_working(member, now);
+                self.learner_progress.record_report((&state.map, sender), primary, is_working, now);
+            }
         }
         self.service_times.record_heartbeat(&state.map, sender, &heartbeat, now);
         if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {

@@ -53,6 +53,7 @@ struct StoreActivity {
     /// Some primary of the store has no working backup.
     is_blocked: bool,
     report: Arc<StoreReport>,
+    backup_read_rate: u32,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
     log_details: Arc<LogDetails>,
@@ -84,6 +85,8 @@ pub struct StoreView {
     /// The store reports a disk problem or a shutdown, or receives nothing.
     pub is_unfit: bool,
     pub report: Arc<StoreReport>,
+    /// See [`Heartbeat::backup_read_rate`]. It is 0 unless the store is up.
+    pub backup_read_rate: u32,
     positions: Arc<[ReplicaPosition]>,
     pub log_details: Arc<LogDetails>,
 }
@@ -209,6 +212,9 @@ impl Liveness {
             let report = Arc::new(report);
             activity.report_sent_at = heartbeat.sent_at;
             activity.report = report.clone();
+            if is_full_interval {
+                activity.backup_read_rate = heartbeat.backup_read_rate;
+            }
             let is_sample = !self.detect_saturation(&report, now) && is_full_interval;
             for primary in &report.primaries {
                 if map
@@ -217,6 +223,9 @@ impl Liveness {
                     .is_some_and(|current| current.primary == sender)
                 {
                     self.loads.record_report(primary, is_sample);
+                    if is_full_interval {
+                        self.loads.record_recent_rate(primary);
+                    }
                     self.accusations.record_report(primary, now);
                 }
             }
@@ -407,6 +416,7 @@ impl Liveness {
                         Arc::default()
                     },
                     is_unfit: activity.is_unfit,
+                    backup_read_rate: if is_up { activity.backup_read_rate } else { 0 },
                     report,
                     positions,
                     log_details: activity.log_details.clone(),

@@ -31,6 +31,7 @@ struct Estimator {
     sample_count: u64,
     epoch: Epoch,
     size_bytes: u64,
+    recent_rate: Option<u64>,
 }
 
 impl Estimator {
@@ -74,6 +75,17 @@ impl LoadTable {
         {
             estimator.add_sample(u64::from(report.read_rate) + u64::from(report.write_rate));
         }
+    }
+
+    /// Records the rate of the latest report of a partition for the status. An early report would magnify a burst.
+    pub fn record_recent_rate(&mut self, report: &PrimaryReport) {
+        self.estimators[report.partition].recent_rate =
+            Some(u64::from(report.read_rate) + u64::from(report.write_rate));
+    }
+
+    /// Returns the rates of [`Self::record_recent_rate`] by partition.
+    pub fn list_recent_rates(&self) -> Vec<Option<u64>> {
+        self.estimators.iter().map(|estimator| estimator.recent_rate).collect()
     }
 
     /// Makes the next publication wait for a full set of new samples.

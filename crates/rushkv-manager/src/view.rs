@@ -3,7 +3,7 @@
 //! Planning, recovery and status replies run as background jobs on such a view, so they never delay a
 //! proposal. Their results carry epochs, and are ignored if the map has changed in the meantime.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
@@ -27,6 +27,10 @@ pub struct ClusterView {
     pub loads: Vec<PartitionLoad>,
     /// For each partition, whether it has not been reported as serving for some seconds.
     pub overdue_reports: Vec<bool>,
+    /// The working targets that have not come closer to their admission for some time.
+    pub stuck_learners: BTreeSet<(PartitionId, StoreId)>,
+    /// For each partition, the rate in its latest report that covered a whole interval.
+    pub recent_rates: Vec<Option<u64>>,
     /// See [`PlanInput::failed_stores`].
     pub failed_stores: BTreeMap<PartitionId, Vec<StoreId>>,
     pub links: LinkView,

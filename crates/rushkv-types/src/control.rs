@@ -84,12 +84,15 @@ pub struct Heartbeat {
     pub unsynced_partitions: Vec<PartitionId>,
     /// The server has promised a rebuild of the managers' state to accept no map with a lower revision.
     pub min_revision: u64,
-    /// Earlier releases end the frame before this field, so it and the next must stay the last ones.
+    /// Earlier releases end the frame before this field, so it and the following ones must stay last.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub log_details: LogDetails,
     /// The learners that do not answer the sender's primaries.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub unreachable_learners: Vec<StoreId>,
+    /// With `report`, the reads per second that the server has answered as a backup.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub backup_read_rate: u32,
 }
 
 /// Describes the logs of [`Heartbeat::positions`] further.
@@ -299,7 +302,7 @@ mod tests {
     fn heartbeat_without_log_details_is_decoded() {
         let (mut bytes, mut details) = (Vec::new(), Vec::new());
         append_value(&mut bytes, &Heartbeat { min_revision: 7, ..Heartbeat::default() });
-        append_value(&mut details, &(LogDetails::default(), Vec::<StoreId>::new()));
+        append_value(&mut details, &(LogDetails::default(), Vec::<StoreId>::new(), 0_u32));
         let heartbeat: Heartbeat = take_value(&mut &bytes[..bytes.len() - details.len()]).unwrap();
         assert_eq!(heartbeat.min_revision, 7);
     }

@@ -108,6 +108,11 @@ impl ClusterStatus {
         servers.map(|server| server.address.clone()).collect()
     }
 
+    /// Returns the operations per second of all servers, unless a new leader has not heard of them yet.
+    pub fn sum_operation_rates(&self) -> Option<u64> {
+        (!self.is_load_unknown).then(|| self.servers.iter().map(|server| server.operation_rate).sum())
+    }
+
     /// Returns the number of partitions with `health`.
     pub fn count_partitions(&self, health: PartitionHealth) -> usize {
         self.partitions.iter().filter(|partition| partition.get_health() == health).count()
@@ -131,6 +136,13 @@ pub fn add_health(view: &ClusterView, plan: &Plan, mut status: ClusterStatus) ->
     let down_servers = status.servers.iter().filter(|server| server.state == "down");
     let addresses: Vec<_> = down_servers.map(|server| server.address.as_str()).collect();
     status.warnings.extend(describe_down_servers(&addresses));
+    let unfit_servers = status.servers.iter().filter(|server| server.state == "unfit");
+    status.warnings.extend(unfit_servers.take(MAX_NAMED_SERVER_COUNT).map(|server| {
+        format!(
+            "server {} runs but is unfit; its log names the cause, such as a disk or a link",
+            server.address
+        )
+    }));
     let unstable_stores =
         view.stores.iter().filter(|(_, store)| store.availability == Availability::Unstable);
     let stable_times: BTreeMap<_, _> =
@@ -160,10 +172,10 @@ fn describe_down_servers(addresses: &[&str]) -> Option<String> {
     match addresses.len() {
         0 => None,
         1 => Some(format!(
-            "server {named} is down; start it, or `rushkv admin remove {named}` if it is gone for good"
+            "server {named} is down or cannot reach the managers; start it, repair its network, or `rushkv admin remove {named}` if it is gone for good"
         )),
         count => Some(format!(
-            "{count} servers are down: {named}{}; start them, or `rushkv admin remove` each that is gone for good",
+            "{count} servers are down or cannot reach the managers: {named}{}; start them, repair their network, or `rushkv admin remove` each that is gone for good",
             if count > MAX_NAMED_SERVER_COUNT { ", ..." } else { "" }
         )),
     }

@@ -124,6 +124,9 @@ pub struct ClusterStatus {
     pub postponed_moves: u64,
     /// The balancer is paused.
     pub is_balance_paused: bool,
+    /// Some partition has reported no rate to this leader yet, so the rates are too low.
+    #[serde(default)]
+    pub is_load_unknown: bool,
     /// The address of the manager leader.
     pub manager_leader: Address,
     /// Conditions that need an operator and belong to no single partition.
@@ -181,7 +184,7 @@ pub struct ServerStatus {
     pub primary_count: u32,
     /// The number of partitions of which the server is a member.
     pub replica_count: u32,
-    /// Reads and writes per second on its primaries.
+    /// The reads and writes per second that it answers, also as a backup.
     pub operation_rate: u64,
     /// The approximate size of its replicas.
     pub size_bytes: u64,
@@ -209,10 +212,16 @@ pub struct PartitionStatus {
     /// It does not serve, and not merely because its primary or the manager leader has just changed.
     #[serde(default)]
     pub is_unavailable: bool,
+    /// Its backups work and keep a primary that the managers do not hear, so it may serve despite `is_unavailable`.
+    #[serde(default)]
+    pub is_service_unknown: bool,
+    /// A member's disk is full, so it refuses writes that add data.
+    #[serde(default)]
+    pub has_full_disk: bool,
     /// The working members that hold all its data.
     #[serde(default)]
     pub full_copy_count: usize,
-    /// Reads and writes per second.
+    /// Reads and writes per second at its primary.
     pub operation_rate: u64,
     /// The approximate size of one replica.
     pub size_bytes: u64,

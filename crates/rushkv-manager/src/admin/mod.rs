@@ -4,6 +4,7 @@ mod health;
 mod leaderless;
 mod managers;
 mod messages;
+mod progress;
 mod requests;
 mod space;
 mod status;
@@ -19,6 +20,7 @@ pub use messages::{
     AdminReply, AdminRequest, ClusterEvent, ClusterStatus, CopyStatus, Counters, ManagerStatus,
     PartitionRecovery, PartitionStatus, PlannedMove, RebuildOptions, ServerStatus,
 };
+pub(crate) use progress::LearnerProgress;
 pub(crate) use requests::PendingRequests;
 pub(crate) use status::build_status;
 

@@ -24,6 +24,13 @@ pub fn list_space_warnings(view: &ClusterView) -> impl Iterator<Item = String> {
     })
 }
 
+/// Returns whether a member of `partition` has a full disk.
+pub fn has_full_disk(view: &ClusterView, partition: PartitionId) -> bool {
+    view.state.map.partitions[partition]
+        .iter_members()
+        .any(|member| has_level(view, member.store, SpaceLevel::Full))
+}
+
 /// Names the targets of `partition` that run, but cannot write because even their reserve is used up.
 pub fn describe_exhausted_disks(view: &ClusterView, partition: PartitionId) -> Option<String> {
     let targets = view.state.map.partitions[partition].targets.iter().copied();

@@ -7,7 +7,8 @@ use rushkv_types::{Address, EntryId, PartitionId, REPLICA_COUNT, StoreId, StoreS
 
 use super::health::add_health;
 use super::managers::is_group_complete;
-use super::space::{describe_exhausted_disks, list_space_warnings};
+use super::progress::PROGRESS_TIMEOUT;
+use super::space::{describe_exhausted_disks, has_full_disk, list_space_warnings};
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
@@ -70,6 +71,7 @@ pub fn build_status(
             && is_group_complete(state, &managers),
         pending_moves: (plan.in_progress_count + plan.ready.len() + plan.deferred.len()) as u64,
         is_balance_paused: state.is_balance_paused,
+        is_load_unknown: view.iter_partitions().any(|partition| find_recent_rate(view, partition).is_none()),
         manager_leader,
         warnings,
         counters: state.counters,
@@ -123,6 +125,7 @@ fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<S
     }
     let servers = map.stores.iter().filter_map(|(store, record)| {
         let (totals, activity) = (totals.remove(store), &view.stores[store]);
+        let primary_rate = totals.as_ref().map_or(0, |totals| totals.operation_rate);
         let state = match record.state {
             StoreState::Replaced | StoreState::Removed if totals.is_none() => return None,
             StoreState::Replaced => "replaced",
@@ -140,6 +143,7 @@ fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<S
             host: record.info.host.clone(),
             zone: record.info.zone.clone(),
             state: state.to_owned(),
+            operation_rate: primary_rate + u64::from(activity.backup_read_rate),
             free_bytes: activity.report.disk_space.free_bytes.filter(|_| activity.is_up),
             ..totals.unwrap_or_default()
         })
@@ -170,11 +174,62 @@ fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -
             .map(|backup| state.get_address(backup.store).to_owned())
             .collect(),
         is_serving,
-        operation_rate: report.map_or(0, |report| u64::from(report.read_rate) + u64::from(report.write_rate)),
+        is_service_unknown: is_service_unknown(view, partition),
+        has_full_disk: has_full_disk(view, partition),
+        operation_rate: find_recent_rate(view, partition)
+            .filter(|_| !view.is_down(configuration.primary.store))
+            .unwrap_or(0),
         size_bytes: view.loads.get(partition.to_index()).map_or(0, |load| load.size_bytes),
         copies: report.iter().flat_map(|report| &report.copies).map(describe_copy).collect(),
         problem: diagnose_partition(view, plan, partition, is_serving),
         ..PartitionStatus::default()
+    }
+}
+
+fn find_recent_rate(view: &ClusterView, partition: PartitionId) -> Option<u64> {
+    *view.recent_rates.get(partition.to_index())?
+}
+
+/// Working backups replace a dead primary before the managers call it down.
+fn is_service_unknown(view: &ClusterView, partition: PartitionId) -> bool {
+    let configuration = &view.state.map.partitions[partition];
+    view.is_down(configuration.primary.store)
+        && view.state.map.is_current(configuration.primary)
+        && configuration.backups.len() + 1 >= REPLICA_COUNT
+        && configuration.backups.iter().all(|backup| view.is_working_member(*backup))
+}
+
+/// Says why the targets `absent` do not work, and what to do.
+fn describe_absent_targets(view: &ClusterView, absent: &[StoreId]) -> String {
+    let (unfit, silent): (Vec<_>, Vec<_>) = absent.iter().partition(|store| view.stores[store].is_up);
+    let cause = match silent.is_empty() {
+        true => format!("{} is unfit; read the cause in its log", join_addresses(view, &unfit)),
+        false => format!(
+            "{} is down or cannot reach the managers; start it or repair its network",
+            join_addresses(view, &silent)
+        ),
+    };
+    format!("{cause}, or wait for the automatic repair, which needs a spare server")
+}
+
+/// Says whether the working targets `joining` of `partition` catch up, and what to do otherwise.
+fn describe_learners(view: &ClusterView, partition: PartitionId, joining: &[StoreId]) -> String {
+    let primary = view.state.map.partitions[partition].primary.store;
+    let join_selected = |is_selected: &dyn Fn(StoreId) -> bool| {
+        let stores: Vec<_> = joining.iter().copied().filter(|&store| is_selected(store)).collect();
+        (!stores.is_empty()).then(|| join_addresses(view, &stores))
+    };
+    if let Some(addresses) = join_selected(&|store| view.links.failing.contains(&(primary, store))) {
+        format!(
+            "the primary does not reach {addresses}; repair the network, or wait for the automatic repair, which needs a spare server"
+        )
+    } else if let Some(addresses) = join_selected(&|store| view.stuck_learners.contains(&(partition, store)))
+    {
+        format!(
+            "{addresses} has made no progress for {PROGRESS_TIMEOUT:?}; check its disk, its log and its link to the primary, or `rushkv admin drain` it"
+        )
+    } else {
+        format!("{} is catching up; no action needed", join_addresses(view, joining))
     }
 }
 
@@ -215,16 +270,8 @@ fn diagnose_partition(
             .iter_full_members()
             .any(|member| member.store == *store && view.is_working_member(member))
     });
-    let primary = configuration.primary.store;
-    let unreachable: Vec<_> =
-        joining.iter().copied().filter(|&store| view.links.failing.contains(&(primary, store))).collect();
-    let action = if !unreachable.is_empty() {
-        format!(
-            "the primary does not reach {}; repair the network, or wait for the automatic repair, which needs a spare server",
-            join_addresses(view, &unreachable)
-        )
-    } else if !joining.is_empty() {
-        format!("{} is catching up; no action needed", join_addresses(view, &joining))
+    let action = if !joining.is_empty() {
+        describe_learners(view, partition, &joining)
     } else if member_count >= REPLICA_COUNT {
         "the primary is reconciling or changing; check its log and the network if this lasts".to_owned()
     } else if absent.is_empty() {
@@ -232,12 +279,13 @@ fn diagnose_partition(
     } else if plan.is_repair_suspended {
         format!("start or `rushkv admin remove` {}", join_addresses(view, &absent))
     } else {
-        format!(
-            "{} is down; start it, or wait for the automatic repair, which needs a spare server",
-            join_addresses(view, &absent)
-        )
+        describe_absent_targets(view, &absent)
     };
-    let condition = if is_serving { "degraded" } else { "not serving" };
+    let condition = match (is_serving, is_service_unknown(view, partition)) {
+        (true, _) => "degraded",
+        (false, true) => "service unknown",
+        (false, false) => "not serving",
+    };
     if !configuration.log_replicas.is_empty() {
         let addresses = join_addresses(view, &configuration.log_replicas);
         return Some(format!(

@@ -286,3 +286,18 @@ fn successors_of_one_primary_are_spread_over_its_peers() {
     }
     assert!(successor_counts[1..].iter().all(|count| (60..=76).contains(count)), "{successor_counts:?}");
 }
+
+#[test]
+fn learner_without_progress_needs_action() {
+    let mut cluster = Cluster::create(1, 3, 3, 1);
+    // These servers send no copies, so a backup that has restarted is never admitted again.
+    let members = cluster.list_members(PartitionId::FIRST);
+    let primary = &mut cluster.servers[members[0]];
+    (primary.committed, primary.reported_partitions) = (Some(EntryId::default()), vec![PartitionId::FIRST]);
+    cluster.restart_server(members[1]);
+    for (milliseconds, expected_text) in [(5_000, "no action needed"), (30_000, "no progress for 30s")] {
+        cluster.run_for(milliseconds);
+        let problem = cluster.fetch_status().partitions[0].problem.clone().unwrap();
+        assert!(problem.contains(expected_text), "{problem}");
+    }
+}

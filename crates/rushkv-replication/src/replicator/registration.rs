@@ -185,11 +185,13 @@ impl Replicator {
         let collected = self.collect_positions();
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
+        let (report, backup_read_rate) = has_report.then(|| self.build_report()).unzip();
         let heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
             // The manager cannot otherwise tell that a server with a current map receives nothing.
             is_unfit: self.context.health.unfit_since.is_some() || self.context.is_isolated(),
-            report: has_report.then(|| self.build_report()),
+            report,
+            backup_read_rate: backup_read_rate.unwrap_or(0),
             positions,
             positions_revision,
             unsynced_partitions,
@@ -234,7 +236,8 @@ impl Replicator {
         );
     }
 
-    fn build_report(&mut self) -> StoreReport {
+    /// Returns the report, and the rate of reads as a backup.
+    fn build_report(&mut self) -> (StoreReport, u32) {
         let context = &mut self.context;
         let interval = context.manager.record_report(&context.clock);
         let mut primaries = Vec::new();
@@ -262,12 +265,13 @@ impl Replicator {
                 has_digest_mismatch: primary.has_digest_mismatch,
             });
         });
-        StoreReport {
+        let report = StoreReport {
             primaries,
             replaced_replica_count: context.copies.replaced_replica_count,
             is_saturated: context.health.saturation.is_saturated(context.get_run_time()),
             disk_space: context.checkpoint.disk_space,
-        }
+        };
+        (report, compute_rate(interval, std::mem::take(&mut context.manager.backup_read_count)))
     }
 
     /// Lists the learners that do not answer. It also keeps them probed, since an idle learner would never appear here.

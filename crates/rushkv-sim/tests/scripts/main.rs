@@ -30,4 +30,5 @@ mod rollback;
 mod sessions;
 mod shared_connections;
 mod stalls;
+mod status_advice;
 mod watches;

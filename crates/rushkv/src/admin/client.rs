@@ -119,7 +119,7 @@ impl AdminClient {
             Connection::open(&address, &self.config).await?;
             bail!(
                 "no manager has answered within {duration:?}, although server {address} works; start the managers, or \
-                 check their network. Partitions keep serving without managers, but cannot fail over"
+                 check their network. Without managers nothing fails over, so a partition serves only while all its members work"
             );
         };
         match decode_reply(reply?)? {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
-use rushkv_manager::admin::{ClusterStatus, PartitionHealth, ServerStatus};
+use rushkv_manager::admin::{ClusterStatus, PartitionHealth, PartitionStatus, ServerStatus};
 use rushkv_types::{PartitionId, WallTime};
 
 use super::operations::{describe_copies, describe_postponement};
@@ -55,7 +55,14 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
     let [changing_count, degraded_count, down_count] =
         [PartitionHealth::Changing, PartitionHealth::Degraded, PartitionHealth::Unavailable]
             .map(|health| status.count_partitions(health));
+    let count_matches = |is_match: fn(&PartitionStatus) -> bool| {
+        partitions.iter().filter(|partition| is_match(partition)).count()
+    };
+    let unknown_count = count_matches(|partition| partition.is_unavailable && partition.is_service_unknown);
+    let (down_count, full_count) =
+        (down_count - unknown_count, count_matches(|partition| partition.has_full_disk));
     let health = match (status.healthy, down_count) {
+        (true, _) if full_count > 0 => "REFUSING NEW DATA in part or whole",
         (true, _) if status.warnings.is_empty() => "healthy",
         (true, _) => "healthy, with warnings",
         (false, 0) if changing_count > 0 && degraded_count == 0 => "reconfiguring",
@@ -63,7 +70,13 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
         (false, _) => "UNAVAILABLE in part or whole",
     };
     writeln!(text, "Cluster     {}, {health}", status.cluster)?;
-    writeln!(text, "Partitions  {} ({down_count} not serving, {degraded_count} degraded)", partitions.len())?;
+    write!(text, "Partitions  {} ({down_count} not serving, {degraded_count} degraded", partitions.len())?;
+    for (count, condition) in [(unknown_count, "unknown"), (full_count, "with a full disk")] {
+        if count > 0 {
+            write!(text, ", {count} {condition}")?;
+        }
+    }
+    writeln!(text, ")")?;
     let mut state_counts: BTreeMap<&str, usize> = BTreeMap::new();
     status.servers.iter().for_each(|server| *state_counts.entry(&server.state).or_default() += 1);
     let states: Vec<_> = state_counts.iter().rev().map(|(state, count)| format!("{count} {state}")).collect();
@@ -71,7 +84,7 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
     let managers: Vec<_> =
         status.managers.iter().map(|manager| format!("{} {}", manager.address, manager.state)).collect();
     writeln!(text, "Managers    {}", managers.join(", "))?;
-    let rate: u64 = partitions.iter().map(|partition| partition.operation_rate).sum();
+    let rate = status.sum_operation_rates().map_or("unknown".to_owned(), |rate| rate.to_string());
     let size = format_bytes(partitions.iter().map(|partition| partition.size_bytes).sum());
     writeln!(text, "Load        {rate} ops/s, {size} per copy")?;
     let balancer = if status.is_balance_paused { "; the balancer is paused" } else { "" };

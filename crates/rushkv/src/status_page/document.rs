@@ -12,9 +12,16 @@ const REFRESH_SECONDS: u32 = 5;
 fn summarize_health(status: &ClusterStatus) -> (&'static str, &'static str) {
     let needs_attention =
         !status.warnings.is_empty() || status.servers.iter().any(|server| server.state == "unfit");
-    match status.partitions.iter().map(|partition| partition.get_health()).max() {
+    let partitions = || status.partitions.iter();
+    match partitions().map(|partition| partition.get_health()).max() {
         None => ("Not initialized", "bad"),
-        Some(PartitionHealth::Unavailable) => ("Some partitions are not serving", "bad"),
+        _ if partitions().any(|partition| partition.is_unavailable && !partition.is_service_unknown) => {
+            ("Some partitions are not serving", "bad")
+        }
+        _ if partitions().any(|partition| partition.has_full_disk) => {
+            ("Some partitions refuse new data", "bad")
+        }
+        Some(PartitionHealth::Unavailable) => ("Some partitions do not report", "bad"),
         Some(PartitionHealth::Degraded) => ("Degraded", "warning"),
         Some(_) if needs_attention => ("Needs attention", "warning"),
         Some(PartitionHealth::Changing) => ("Reconfiguring", "moving"),

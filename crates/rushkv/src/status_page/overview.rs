@@ -54,7 +54,7 @@ fn render_totals(status: &ClusterStatus, latency: &ClusterLatency) -> Markup {
     let totals = [
         ("Servers up", format!("{up_count} of {}", servers.len())),
         ("Partitions serving", format!("{serving_count} of {}", partitions.len())),
-        ("Operations/s", format_count(partitions.iter().map(|partition| partition.operation_rate).sum())),
+        ("Operations/s", status.sum_operation_rates().map_or("unknown".to_owned(), format_count)),
         ("Data, one copy", format_bytes(partitions.iter().map(|partition| partition.size_bytes).sum())),
         (
             if status.is_balance_paused { "Pending moves (paused)" } else { "Pending moves" },

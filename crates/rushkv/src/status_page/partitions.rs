@@ -9,21 +9,25 @@ use super::{Query, Snapshot};
 use crate::admin::format_bytes;
 
 /// The class and the name of each state.
-const STATES: [(&str, &str); 5] = [
+const STATES: [(&str, &str); 7] = [
     ("good", "healthy"),
     ("moving", "changing"),
     ("warning", "degraded"),
     ("critical", "single copy"),
     ("bad", "not serving"),
+    ("critical", "full disk"),
+    ("warning", "unknown"),
 ];
 
 /// Returns the element of [`STATES`] for `partition`.
 pub fn get_state(partition: &PartitionStatus) -> (&'static str, &'static str) {
     STATES[match partition.get_health() {
+        PartitionHealth::Unavailable if partition.is_service_unknown => 6,
+        PartitionHealth::Unavailable => 4,
+        _ if partition.has_full_disk && !partition.has_single_copy() => 5,
         PartitionHealth::Healthy => usize::from(!partition.copies.is_empty()),
         PartitionHealth::Changing => 1,
         PartitionHealth::Degraded => 2 + usize::from(partition.has_single_copy()),
-        PartitionHealth::Unavailable => 4,
     }]
 }
 

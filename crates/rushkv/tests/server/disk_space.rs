@@ -34,6 +34,8 @@ fn a_full_disk_of_any_member_refuses_only_writes_that_add_data() {
             let expected = format!("the disks of {address} are full");
             ensure!(status.warnings.iter().any(|text| text.contains(&expected)), "{:?}", status.warnings);
             ensure!(status.healthy && status.servers.iter().all(|server| server.free_bytes.is_some()));
+            let text = cluster.run_admin(&["status"])?;
+            ensure!(text.contains("REFUSING NEW DATA") && text.contains("32 with a full disk"), "{text}");
             Ok(())
         };
         wait_until(TIMEOUT, find_warning).unwrap();

@@ -1,0 +1,84 @@
+//! The status agrees with what clients experience.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
+use rushkv_sim::plan::FaultKind;
+
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
+
+fn fetch_status(script: &mut Script) -> ClusterStatus {
+    match script.execute_admin_request(&AdminRequest::Status) {
+        AdminReply::Status(status) => *status,
+        reply => panic!("the reply is {reply:?}; expected a status"),
+    }
+}
+
+#[track_caller]
+fn assert_problem(status: &ClusterStatus, expected_text: &str) {
+    let problem = &status.partitions[0].problem;
+    assert!(problem.as_ref().is_some_and(|problem| problem.contains(expected_text)), "{problem:?}");
+}
+
+#[test]
+fn service_of_a_primary_that_only_the_managers_miss_is_unknown() {
+    run_script(|script| {
+        script.cut_link(&[script.get_primary()], &MANAGERS, 30_000);
+        script.run_for(4_000);
+        assert_eq!(script.execute_command("SET {s}:a 1"), "OK");
+        let status = fetch_status(script);
+        assert!(status.partitions[0].is_service_unknown);
+        assert_problem(&status, "service unknown");
+        assert_problem(&status, "cannot reach the managers");
+    });
+}
+
+#[test]
+fn server_with_a_stalled_disk_is_shown_as_running() {
+    run_script(|script| {
+        script.inject_fault(&[script.get_members()[1]], FaultKind::StallDisk, 80_000);
+        script.run_load(5_000);
+        assert_problem(&fetch_status(script), "is unfit; read the cause");
+        script.run_for(65_000);
+        let warnings = fetch_status(script).warnings;
+        assert!(warnings.iter().any(|warning| warning.contains("runs but is unfit")), "{warnings:?}");
+    });
+}
+
+#[test]
+fn rates_include_reads_at_backups() {
+    run_script(|script| {
+        let session = script.open_session(script.get_members()[1]);
+        script.execute_in_session(session, "READONLY");
+        for _ in 0..250 {
+            assert_eq!(script.execute_in_session(session, "EXISTS absent"), "0");
+            script.run_for(10);
+        }
+        let status = fetch_status(script);
+        let busiest_server = status.servers.iter().max_by_key(|server| server.operation_rate).unwrap();
+        assert_eq!(busiest_server.primary_count, 0);
+        assert!(status.sum_operation_rates() > Some(50), "{status:?}");
+    });
+}
+
+#[test]
+fn rate_neither_jumps_at_a_failover_nor_drops_after_an_election() {
+    run_adjusted_script(
+        |plan| plan.load.max_pending_count = 8,
+        |script| {
+            script.set_load_enabled(true);
+            script.run_for(2_500);
+            let expected_rate = fetch_status(script).sum_operation_rates().unwrap();
+            for (machines, min_rate) in [(&[script.get_primary()][..], 0), (&MANAGERS, expected_rate / 4)] {
+                script.inject_fault(machines, CRASH, 100);
+                for _ in 0..8 {
+                    script.run_for(50);
+                    let rate = fetch_status(script).sum_operation_rates();
+                    assert!(
+                        rate.is_none_or(|rate| (min_rate..2 * expected_rate).contains(&rate)),
+                        "{rate:?}, expected {expected_rate}"
+                    );
+                }
+                script.run_for(3_000);
+            }
+        },
+    );
+}
