@@ -75,6 +75,19 @@ impl<'a> Command<'a> {
         self.spec.is_write()
     }
 
+    /// Returns true if the command may count a TTL, or the retention of a request id, from the current time.
+    #[inline]
+    pub fn may_start_ttl(&self) -> bool {
+        match self.spec.name {
+            "set" | "getex" => self.arguments[2..]
+                .iter()
+                .any(|argument| argument.eq_ignore_ascii_case(b"ex") || argument.eq_ignore_ascii_case(b"px")),
+            "setex" | "psetex" | "expire" | "pexpire" | "rkv.once" => true,
+            "restore" => self.arguments[2] != b"0",
+            _ => self.spec.is_script || self.get_inner_command().is_some_and(|inner| inner.may_start_ttl()),
+        }
+    }
+
     /// Returns the keys, with repetitions. If a key count in the arguments is invalid, the keys that it counts
     /// are left out, and executing the command yields an error.
     #[inline]

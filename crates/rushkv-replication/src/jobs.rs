@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use rushkv_types::storage::{SnapshotId, StorageResult};
-use rushkv_types::{PartitionId, ReplicaId, Version};
+use rushkv_types::{JobProgress, PartitionId, ReplicaId, Version};
 
 use crate::snapshot::outgoing::Segment;
 use crate::storage::checkpoint::Checkpoint;
 
 pub(crate) enum Completion {
     /// On success, one snapshot for each of the checkpoint's digests.
-    Checkpoint(Box<Checkpoint>, StorageResult<Vec<SnapshotId>>),
+    Checkpoint(Box<Checkpoint>, StorageResult<Vec<SnapshotId>>, JobProgress),
     SnapshotOpened {
         partition: PartitionId,
         attempt: u64,

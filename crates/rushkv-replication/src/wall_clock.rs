@@ -4,13 +4,16 @@
 //! median. With an even number it is a range, because either of the two middle clocks may be the wrong one. A key
 //! expires by the earliest time of the range and a TTL counts from the latest, so a tie never ends a TTL early.
 //!
-//! Two further sources narrow the range: a middle clock that has jumped away from the previous range is ignored, and
-//! the manager's clock limits the latest time. Between votes the range follows the local wall clock, except for its
-//! steps, so the drift of the monotonic clock does not accumulate.
+//! Between votes the range follows the local wall clock, except for its steps, so the drift of the monotonic clock does
+//! not accumulate. The two bounds treat a clock that jumps differently:
 //!
-//! A step of the local wall clock may instead be a stop of the monotonic clock. The latest time therefore follows it
-//! until a sample that was taken after the step refutes it. A step also drops the leases, so requests wait for such
-//! samples. See `journal/wall-clock.md`.
+//! - A jump ahead cannot be told from a stop of the other clocks. The latest time therefore follows it, until a majority
+//!   of samples from after the jump refutes it, or the manager's clock decides a tie. A jump also drops the leases, so
+//!   requests wait for such samples.
+//! - The earliest time ignores a middle clock that has jumped.
+//! - If a majority jumps, the range keeps the former time for as long as one clock has stayed with it.
+//!
+//! See `journal/wall-clock.md`.
 
 use rushkv_types::{Duration, Instant, WallTime};
 
@@ -19,10 +22,14 @@ const MAX_SKEW_MS: i64 = 100;
 /// The error of a difference between two offsets, which are made of readings in whole milliseconds.
 const ROUNDING_ERROR_MS: i64 = 3;
 const VOTE_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval just after a step, while the latest time is in doubt.
+const URGENT_VOTE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 /// How long the middle clocks must contradict the range before they replace it. It exceeds [`MAX_SAMPLE_AGE`], so
 /// clocks that are wrong one after another form no majority.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The local wall clock is erratic after this many steps, each within [`MAX_SAMPLE_AGE`] of the previous one.
+const ERRATIC_STEP_COUNT: u32 = 8;
 
 /// Bounds of a wall clock minus the local monotonic clock, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,14 +47,21 @@ impl OffsetRange {
         self.earliest <= other.latest + margin && other.earliest <= self.latest + margin
     }
 
+    fn agrees_with(self, other: Self) -> bool {
+        self.is_within(other, MAX_SKEW_MS + ROUNDING_ERROR_MS)
+    }
+
+    fn is_ahead_of(self, other: Self) -> bool {
+        self.earliest > other.latest && !self.agrees_with(other)
+    }
+
     fn agrees_with_bound(self, other: Self) -> bool {
         [other.earliest, other.latest].into_iter().any(|bound| self.find_agreeing_offset(bound).is_some())
     }
 
     /// Returns the offset in this range that is nearest to `offset`, unless the two clocks disagree.
     fn find_agreeing_offset(self, offset: i64) -> Option<i64> {
-        let agrees = self.is_within(Self::from_offset(offset), MAX_SKEW_MS + ROUNDING_ERROR_MS);
-        agrees.then(|| offset.clamp(self.earliest, self.latest))
+        self.agrees_with(Self::from_offset(offset)).then(|| offset.clamp(self.earliest, self.latest))
     }
 }
 
@@ -58,6 +72,8 @@ pub(crate) struct WallSample {
     /// The clock was read between these two times.
     requested_at: Instant,
     received_at: Instant,
+    /// The receipt of the latest sample of this clock that contradicted its predecessor.
+    jumped_at: Instant,
 }
 
 impl WallSample {
@@ -69,7 +85,17 @@ impl WallSample {
             range: OffsetRange { earliest: earliest - 1, latest: latest + 1 },
             requested_at: Instant(now.0.saturating_sub(max_age.as_nanos() as u64)),
             received_at: now,
+            jumped_at: now,
         }
+    }
+
+    /// Compares this sample with the `previous` one of the same clock, and returns whether that clock has jumped.
+    pub fn detect_jump(&mut self, previous: &Self) -> bool {
+        let has_jumped = !self.range.is_within(previous.extrapolate_range(self.received_at), MAX_SKEW_MS / 2);
+        if !has_jumped {
+            self.jumped_at = previous.jumped_at;
+        }
+        has_jumped
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
@@ -80,6 +106,13 @@ impl WallSample {
         let drift = compute_max_drift(now - self.received_at);
         OffsetRange { earliest: self.range.earliest - drift, latest: self.range.latest + drift }
     }
+}
+
+/// The latest offset on which both middle clocks agreed, unless they had jumped there.
+#[derive(Clone, Copy, Debug)]
+struct AgreedOffset {
+    offset: i64,
+    agreed_at: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -95,7 +128,15 @@ pub(crate) struct WallClock {
     next_vote_at: Instant,
     /// Since when both middle clocks have contradicted `range`.
     disputed_since: Option<Instant>,
-    /// The latest step of the local wall clock, or detected stop of the monotonic clock.
+    agreed_offset: Option<AgreedOffset>,
+    /// The upper middle clock of the previous vote was ahead of `range`.
+    is_upper_clock_ahead: bool,
+    /// The samples from after `stepped_at` were those of a single host at the previous vote.
+    has_only_two_clocks: bool,
+    /// The latest step of the local wall clock, and the length of its series. See [`ERRATIC_STEP_COUNT`].
+    local_stepped_at: Instant,
+    local_step_count: u32,
+    /// The latest step of the local wall clock, jump ahead of a middle clock, or detected stop of the monotonic clock.
     stepped_at: Instant,
     /// A peer has shown that the monotonic clock stopped, and `range` may not reflect that yet.
     has_stopped: bool,
@@ -110,14 +151,31 @@ impl WallClock {
         let change = offset - std::mem::replace(&mut self.local_offset, offset);
         let elapsed = now - std::mem::replace(&mut self.read_at, now);
         let is_step = is_step(change, elapsed) && self.unstepped_offset.is_some();
-        let drift = if is_step { 0 } else { change };
+        let was_erratic = self.is_local_clock_erratic();
+        if now - self.local_stepped_at > MAX_SAMPLE_AGE {
+            self.local_step_count = 0;
+        }
+        if is_step {
+            (self.local_stepped_at, self.local_step_count) = (now, self.local_step_count.saturating_add(1));
+        }
+        let drift = if is_step || was_erratic { 0 } else { change };
+        self.agreed_offset.iter_mut().for_each(|agreed| agreed.offset += drift);
         self.unstepped_offset = Some(self.unstepped_offset.map_or(offset, |unstepped| unstepped + drift));
         let Some(range) = self.range else { return };
         self.range = Some(OffsetRange { earliest: range.earliest + drift, latest: range.latest + drift });
-        if is_step || self.latest_after_stop.is_some() {
+        if is_step && !was_erratic {
             let latest = self.latest_after_stop.unwrap_or(range.latest) + change;
             self.latest_after_stop = self.is_stop_suspected().then_some(latest);
+        } else {
+            self.latest_after_stop.iter_mut().for_each(|latest| *latest += drift);
         }
+    }
+
+    /// Returns whether the local wall clock steps all the time, as one does that stands still. Its steps then say nothing
+    /// about the monotonic clock, so they drop no lease, and the server requests only leases that need no clock.
+    #[inline]
+    pub fn is_local_clock_erratic(&self) -> bool {
+        self.local_step_count >= ERRATIC_STEP_COUNT
     }
 
     /// Returns whether the local wall clock, which shows `wall_time` at `now`, has stepped since the last reading.
@@ -134,7 +192,7 @@ impl WallClock {
 
     /// Records that a peer's monotonic clock has shown a stop of the local one, which the wall clock may have shared.
     pub fn record_stop(&mut self, now: Instant) {
-        (self.stepped_at, self.has_stopped) = (now, true);
+        (self.stepped_at, self.has_stopped, self.agreed_offset) = (now, true, None);
     }
 
     /// Returns whether `sample` was taken after the latest step or stop.
@@ -155,58 +213,89 @@ impl WallClock {
         self.range.is_some_and(|range| !OffsetRange::from_offset(self.local_offset).agrees_with_bound(range))
     }
 
-    /// Confirms or refutes a suspected stop by the current `samples`. They and the local clock were read without a step
-    /// between them, so both of their middle clocks contradict the range only if it is outdated, or two clocks are wrong.
-    fn check_stop(&mut self, samples: &[WallSample], now: Instant) {
+    /// Confirms or refutes a suspected stop by the current `samples`, and returns whether both middle clocks confirm it.
+    /// They were read without a step between them, so that means that the range is outdated, or two clocks are wrong.
+    fn check_stop(&mut self, samples: &[WallSample], manager: Option<OffsetRange>, now: Instant) -> bool {
         let current = samples.iter().filter(|sample| self.is_current(sample));
-        let Some(range) = self.range.filter(|_| current.clone().next().is_some()) else { return };
+        let current_count = current.clone().count();
         let local = OffsetRange::from_offset(self.local_offset);
         let (lower, upper) =
             find_middle_clocks(current.map(|sample| sample.extrapolate_range(now)).chain([local]));
-        let is_refuted = lower.agrees_with_bound(range) || upper.agrees_with_bound(range);
-        self.latest_after_stop = (!is_refuted && self.is_stop_suspected())
-            .then(|| upper.find_agreeing_offset(self.local_offset).unwrap_or(upper.latest));
+        self.has_only_two_clocks = current_count == 1;
+        let Some(range) = self.range.filter(|_| current_count > 0) else { return false };
+        let latest = upper.find_agreeing_offset(self.local_offset).unwrap_or(upper.latest);
+        let latest = latest.min(compute_limit(manager, lower, upper));
+        let is_suspected = upper.is_ahead_of(range) && OffsetRange::from_offset(latest).is_ahead_of(range);
+        self.latest_after_stop = is_suspected.then_some(latest);
+        !lower.agrees_with_bound(range)
     }
 
     pub fn is_vote_due(&self, now: Instant) -> bool {
         now >= self.next_vote_at
     }
 
-    /// Updates the range from one sample of each other host, and from a manager that runs on yet another host.
-    pub fn count_votes(&mut self, samples: &[WallSample], manager_sample: Option<WallSample>, now: Instant) {
+    /// Updates the range from one sample of each other host, and from a manager that runs on yet another host. Returns
+    /// whether a middle clock has just jumped ahead, which counts as a step.
+    pub fn count_votes(&mut self, samples: &[WallSample], manager: Option<WallSample>, now: Instant) -> bool {
         self.next_vote_at = now + VOTE_INTERVAL;
         if samples.is_empty() {
-            return;
+            return false;
         }
+        let is_jump_known = self.is_upper_clock_ahead || self.needs_any_sample();
+        let clocks = samples.iter().map(|sample| sample.extrapolate_range(now));
+        let (lower, upper) = find_middle_clocks(clocks.chain([OffsetRange::from_offset(self.local_offset)]));
+        // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
+        let elapsed = if self.range.is_some() { now - self.voted_at } else { Duration::ZERO };
+        let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + 2 * compute_max_drift(elapsed);
+        self.voted_at = now;
+        if self.update_range(samples, manager, (lower, upper), margin, now) {
+            self.retain_agreed_offset(samples, (lower, upper), margin, now);
+        }
+        self.is_upper_clock_ahead = self.range.is_some_and(|range| upper.is_ahead_of(range));
+        let has_jumped = self.is_upper_clock_ahead && !is_jump_known;
+        if has_jumped {
+            (self.stepped_at, self.latest_after_stop) = (now, Some(upper.latest));
+        }
+        if self.latest_after_stop.is_some() && now - self.stepped_at < MAX_SAMPLE_AGE {
+            self.next_vote_at = now + URGENT_VOTE_INTERVAL;
+        }
+        has_jumped
+    }
+
+    /// Moves the range to the middle clocks `lower` and `upper`. Returns false if it disputes them instead.
+    fn update_range(
+        &mut self,
+        samples: &[WallSample],
+        manager_sample: Option<WallSample>,
+        (mut lower, mut upper): (OffsetRange, OffsetRange),
+        margin: i64,
+        now: Instant,
+    ) -> bool {
         // A step ahead before the first vote is disputed like a later one, if the manager confirms the former time.
         if let (None, Some(offset), Some(sample)) = (self.range, self.unstepped_offset, manager_sample)
             && self.local_offset > offset + MAX_SKEW_MS
             && sample.extrapolate_range(now).find_agreeing_offset(offset).is_some()
         {
-            (self.range, self.voted_at) = (Some(OffsetRange::from_offset(offset)), now);
+            self.range = Some(OffsetRange::from_offset(offset));
         }
-        self.check_stop(samples, now);
-        let local = OffsetRange::from_offset(self.local_offset);
-        let (mut lower, mut upper) =
-            find_middle_clocks(samples.iter().map(|sample| sample.extrapolate_range(now)).chain([local]));
-        let limit = manager_sample
+        let manager = manager_sample
             .filter(|sample| self.is_current(sample))
-            .map_or(i64::MAX, |sample| compute_limit(sample.extrapolate_range(now), lower, upper));
-        let elapsed = now - std::mem::replace(&mut self.voted_at, now);
+            .map(|sample| sample.extrapolate_range(now));
+        // A majority that confirms a step of the local clock is not disputed. Samples from before it confirm nothing.
+        let is_confirmed = self.check_stop(samples, manager, now) && self.does_local_clock_disagree();
+        let (local, limit) =
+            (OffsetRange::from_offset(self.local_offset), compute_limit(manager, lower, upper));
         if let Some(mut range) = self.range {
-            // A majority that confirms a step of the local clock is not disputed. Samples from before it confirm nothing.
-            let is_confirmed =
-                self.does_local_clock_disagree() && samples.iter().any(|sample| self.is_current(sample));
             if let Some(latest) = self.latest_after_stop.filter(|_| is_confirmed) {
                 range.latest = range.latest.max(latest);
             }
-            // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
-            let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + 2 * compute_max_drift(elapsed);
             match (lower.is_within(range, margin), upper.is_within(range, margin)) {
                 // The bound stays, because the sample of the other clock may precede its correction.
                 (true, false) => upper = OffsetRange::from_offset(range.latest),
                 (false, true) => lower = OffsetRange::from_offset(range.earliest.min(upper.latest)),
-                (false, false) if now - *self.disputed_since.get_or_insert(now) < DISPUTE_TIMEOUT => return,
+                (false, false) if now - *self.disputed_since.get_or_insert(now) < DISPUTE_TIMEOUT => {
+                    return false;
+                }
                 _ => {}
             }
         }
@@ -217,6 +306,50 @@ impl WallClock {
         let earliest = lower.find_agreeing_offset(previous.earliest).unwrap_or(lower.earliest);
         let latest = upper.find_agreeing_offset(previous.latest).unwrap_or(upper.latest);
         self.range = Some(OffsetRange { earliest, latest: latest.min(limit).max(earliest) });
+        true
+    }
+
+    /// Extends the range to the agreed offset if the middle clocks have jumped away from it, while another clock has
+    /// stayed. That clock may be the only correct one, unless a peer has shown a stop of the monotonic clock.
+    fn retain_agreed_offset(
+        &mut self,
+        samples: &[WallSample],
+        (lower, upper): (OffsetRange, OffsetRange),
+        margin: i64,
+        now: Instant,
+    ) {
+        let Some(range) = &mut self.range else { return };
+        let local = (OffsetRange::from_offset(self.local_offset), self.local_stepped_at);
+        let clocks = samples.iter().map(|sample| (sample.extrapolate_range(now), sample.jumped_at));
+        let retained = self.agreed_offset.and_then(|agreed| {
+            let is_near =
+                |clock: OffsetRange| clock.is_within(OffsetRange::from_offset(agreed.offset), margin);
+            // A wide sample agrees with any time.
+            let mut steady_clocks = clocks.chain([local]).filter(|(clock, jumped_at)| {
+                *jumped_at <= agreed.agreed_at && clock.latest - clock.earliest <= 2 * MAX_SKEW_MS
+            });
+            let offset = steady_clocks.find_map(|(clock, _)| clock.find_agreeing_offset(agreed.offset))?;
+            (!is_near(lower) || !is_near(upper)).then_some(AgreedOffset { offset, ..agreed })
+        });
+        if let Some(AgreedOffset { offset, .. }) = retained {
+            *range = OffsetRange { earliest: range.earliest.min(offset), latest: range.latest.max(offset) };
+        }
+        // Samples from before a step could agree with a clock that has only just jumped to their time.
+        let has_outdated_sample = samples.iter().any(|sample| sample.requested_at < self.stepped_at);
+        let agreed_at =
+            self.agreed_offset.filter(|_| has_outdated_sample).map_or(now, |agreed| agreed.agreed_at);
+        let is_agreed = lower.agrees_with(upper) && !self.has_stopped;
+        self.agreed_offset =
+            retained.or(is_agreed.then_some(AgreedOffset { offset: range.earliest, agreed_at }));
+    }
+
+    /// Returns whether two clocks disagree without a third, so that a TTL may end late by their difference.
+    #[inline]
+    pub fn is_tied(&self) -> bool {
+        self.has_only_two_clocks
+            && self.range.is_some_and(|range| {
+                self.latest_after_stop.unwrap_or(range.latest) > range.earliest + MAX_SKEW_MS
+            })
     }
 
     pub fn get_local_time(&self, now: Instant) -> WallTime {
@@ -245,11 +378,14 @@ fn find_middle_clocks(ranges: impl Iterator<Item = OffsetRange>) -> (OffsetRange
     (get_range((earliest.len() - 1) / 2), get_range(earliest.len() / 2))
 }
 
-/// Returns the latest offset that the `manager` clock allows. If it confirms `lower` and refutes `upper`, then `lower`
-/// is a limit too, and its samples are more recent.
-fn compute_limit(manager: OffsetRange, lower: OffsetRange, upper: OffsetRange) -> i64 {
-    let agrees = |clock: OffsetRange| clock.is_within(manager, MAX_SKEW_MS + ROUNDING_ERROR_MS);
-    if agrees(lower) && !agrees(upper) { manager.latest.min(lower.latest) } else { manager.latest }
+/// Returns the latest offset that the `manager` clock allows, which counts only if it confirms `lower`. If it also refutes
+/// `upper`, then `lower` is a limit too, and its samples are more recent.
+fn compute_limit(manager: Option<OffsetRange>, lower: OffsetRange, upper: OffsetRange) -> i64 {
+    match manager.filter(|manager| manager.agrees_with(lower)) {
+        Some(manager) if manager.agrees_with(upper) => manager.latest,
+        Some(manager) => manager.latest.min(lower.latest),
+        None => i64::MAX,
+    }
 }
 
 /// Returns whether the local offset has changed by more than drift during `elapsed` explains.
@@ -289,12 +425,17 @@ mod tests {
         clock: WallClock,
         true_time: i64,
         now: Instant,
+        samples: Vec<WallSample>,
     }
 
     impl Fixture {
         fn new(local_error: i64) -> Self {
-            let mut fixture =
-                Self { clock: WallClock::default(), true_time: 100 * HOUR_MS, now: Instant::ZERO };
+            let mut fixture = Self {
+                clock: WallClock::default(),
+                true_time: 100 * HOUR_MS,
+                now: Instant::ZERO,
+                samples: Vec::new(),
+            };
             fixture.advance_time(1_000, 1_000, local_error);
             fixture
         }
@@ -315,9 +456,14 @@ mod tests {
         }
 
         fn count_votes(&mut self, peer_errors: &[i64], manager_error: Option<i64>) {
-            let samples: Vec<_> = peer_errors.iter().map(|&error| self.create_sample(error, 0)).collect();
+            let mut samples: Vec<_> = peer_errors.iter().map(|&error| self.create_sample(error, 0)).collect();
+            samples
+                .iter_mut()
+                .zip(&self.samples)
+                .for_each(|(sample, previous)| _ = sample.detect_jump(previous));
             let manager_sample = manager_error.map(|error| self.create_sample(error, 0));
             self.clock.count_votes(&samples, manager_sample, self.now);
+            self.samples = samples;
         }
 
         #[track_caller]
@@ -339,22 +485,22 @@ mod tests {
             fixture.advance_time(true_ms, monotonic_ms, local_error);
             let expected = [0, if true_ms == 20 { local_error.max(0) } else { 0 }];
             fixture.assert_errors(expected);
-            fixture.count_votes(&[0], None);
+            fixture.count_votes(&[0, 0], None);
             fixture.assert_errors([0, 0]);
         }
     }
 
     #[test]
-    fn stop_moves_the_latest_time_at_once_and_the_earliest_with_the_majority() {
+    fn stop_moves_the_latest_time_at_once_and_the_earliest_with_the_last_clock() {
         let mut fixture = Fixture::new(0);
         let mut samples = [fixture.create_sample(0, 0); 4];
         let manager_sample = Some(samples[0]);
         fixture.clock.count_votes(&samples, manager_sample, fixture.now);
         fixture.advance_time(8_001, 1, 0);
-        for (index, earliest_error) in [-8_000, -8_000, 0].into_iter().enumerate() {
+        for (index, earliest_error) in [-8_000, -8_000, -8_000, -8_000, 0].into_iter().enumerate() {
             fixture.clock.count_votes(&samples, manager_sample, fixture.now);
             fixture.assert_errors([earliest_error, 0]);
-            samples[index] = fixture.create_sample(0, 0);
+            samples[index % 4] = fixture.create_sample(0, 0);
         }
     }
 
@@ -414,12 +560,12 @@ mod tests {
     }
 
     #[test]
-    fn tie_ignores_a_clock_that_jumped_and_spans_one_that_drifts() {
+    fn tie_ignores_a_clock_that_jumped_back_and_spans_one_that_is_ahead_or_drifts() {
         for sign in [-1, 1] {
             let mut fixture = Fixture::new(0);
-            for error in [0, sign * HOUR_MS] {
+            for error in [0, sign * HOUR_MS, sign * HOUR_MS] {
                 fixture.count_votes(&[error], None);
-                fixture.assert_errors([0, 0]);
+                fixture.assert_errors([0, error.max(0)]);
             }
             for step in 1..=100 {
                 fixture.advance_time(100, 100_u64.saturating_add_signed(sign * 10), sign * 10 * step);
@@ -436,18 +582,61 @@ mod tests {
             fixture.count_votes(&[peer_error], None);
             fixture.advance_time(100, 100, local_error);
             fixture.count_votes(&[peer_error], None);
-            fixture.assert_errors([peer_error.min(0), peer_error.max(0)]);
+            fixture.assert_errors([peer_error.min(0), peer_error.max(local_error)]);
         }
     }
 
     #[test]
-    fn majority_that_jumps_is_followed_only_after_the_dispute_timeout() {
+    fn majority_that_jumps_widens_the_range_while_one_clock_stays() {
+        for error in [-HOUR_MS, HOUR_MS] {
+            for (local_error, peer_errors) in [(0, [error, error]), (error, [error, 0])] {
+                let mut fixture = Fixture::new(0);
+                fixture.count_votes(&[0, 0], None);
+                for _ in 0..5 {
+                    fixture.advance_time(1_000, 1_000, local_error);
+                    fixture.count_votes(&peer_errors, None);
+                }
+                fixture.assert_errors([error.min(0), error.max(0)]);
+                fixture.advance_time(100, 100, error);
+                fixture.count_votes(&[error, error], None);
+                fixture.assert_errors([error, error]);
+            }
+        }
+    }
+
+    #[test]
+    fn tie_after_a_local_step_keeps_the_latest_time_unless_the_manager_confirms_the_peer() {
+        for (manager_error, latest_error) in
+            [(None, 0), (Some(0), 0), (Some(-HOUR_MS), 0), (Some(-5_000), -5_000)]
+        {
+            let mut fixture = Fixture::new(0);
+            fixture.count_votes(&[0], None);
+            fixture.advance_time(5_001, 1, 0);
+            for _ in 0..30 {
+                fixture.count_votes(&[-5_000], manager_error);
+                fixture.assert_errors([-5_000, latest_error]);
+                fixture.advance_time(100, 100, 0);
+            }
+        }
+    }
+
+    #[test]
+    fn manager_that_confirms_neither_clock_of_a_tie_limits_nothing() {
         let mut fixture = Fixture::new(0);
-        fixture.count_votes(&[0, 0], None);
-        for expected in [0, 0, HOUR_MS] {
-            fixture.advance_time(1_000, 1_000, 0);
-            fixture.count_votes(&[HOUR_MS, HOUR_MS], None);
-            fixture.assert_errors([expected; 2]);
+        fixture.count_votes(&[-5_000], Some(-HOUR_MS));
+        fixture.assert_errors([-5_000, 0]);
+    }
+
+    #[test]
+    fn stop_of_both_local_clocks_keeps_the_latest_time_throughout_a_tie() {
+        let mut fixture = Fixture::new(0);
+        fixture.count_votes(&[0], None);
+        fixture.advance_time(8_000, 0, -8_000);
+        fixture.clock.record_stop(fixture.now);
+        for _ in 0..30 {
+            fixture.advance_time(100, 100, -8_000);
+            fixture.count_votes(&[0], None);
+            fixture.assert_errors([-8_000, 0]);
         }
     }
 

@@ -217,6 +217,13 @@ impl Server {
         }
         match route {
             Route::Serve if self.refuse_new_data(host, request) => return None,
+            Route::Serve
+                if is_write
+                    && request.commands.iter().any(Command::may_start_ttl)
+                    && !self.replicator.confirm_ttl_origin(*partition, header.ready_at) =>
+            {
+                return Some(Wait::Route(*partition));
+            }
             Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
@@ -518,9 +525,9 @@ impl Server {
         byte_count >= FRAGMENT_BYTES_PER_TURN
     }
 
-    /// Logs the deletions that the expiry sweep has found. If that is not possible now, a later sweep does.
+    /// Logs the deletions that the expiry sweep has found. If that is not possible now, a change of the route or a later sweep does.
     pub(crate) fn delete_expired_keys(&mut self, partition: PartitionId) {
-        if !self.replicator.is_serving(partition) {
+        if !self.store.has_expired_keys(partition) || !self.replicator.is_serving(partition) {
             return;
         }
         let Some(next_version) = self.get_next_version(partition) else { return };

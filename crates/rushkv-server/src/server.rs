@@ -319,7 +319,10 @@ impl Server {
                 self.wake_blocked_partition(partition);
                 self.waiting.wake_partition(partition);
             }
-            Notification::RouteChanged(partition) => self.waiting.wake_partition(partition),
+            Notification::RouteChanged(partition) => {
+                self.waiting.wake_partition(partition);
+                self.delete_expired_keys(partition);
+            }
             Notification::MapChanged { partitions, .. } => {
                 self.monitor.reconfigurations.record_map(&self.replicator, &partitions, self.now);
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
@@ -522,6 +525,8 @@ impl Node for Server {
         let has_backlog = !self.has_turn_budget()
             || self.turn.request_count > 0 && turn_duration > self.settings.max_turn_duration * 4;
         self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
+        let is_write_throttled = self.store.is_write_throttled();
+        self.replicator.observe_store(self.store.take_submitted_reads(), is_write_throttled);
         let client_duration = self.turn.duration + std::mem::take(&mut self.clients.large_output_duration);
         self.turn_share
             .record_turn(turn_duration.saturating_sub(client_duration), self.settings.max_turn_duration);

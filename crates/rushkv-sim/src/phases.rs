@@ -259,6 +259,7 @@ impl Simulation {
             // After a stop, keys expire only once most of the compared clocks have been read again, or after 1 s.
             max_expiry_delay: Duration::from_nanos(self.injector.compute_expiry_delay().0),
             expiry_delay_end: self.injector.compute_expiry_delay().1,
+            late_ttl_origins: self.injector.late_ttl_origins.clone(),
             max_search_steps: 200_000_000,
             ..CheckSettings::default()
         };

@@ -6,7 +6,7 @@
 use rushkv_types::PartitionId;
 use serde::{Deserialize, Serialize};
 
-use crate::driver::{Hardware, JobClass, LinkEffect, Padding};
+use crate::driver::{EngineOperation, Hardware, JobClass, LinkEffect, Padding};
 use crate::scenarios::{FleetSize, Scenario};
 
 /// The version of the JSON form of [`Plan`].
@@ -287,6 +287,8 @@ pub enum FaultKind {
     },
     /// Makes all jobs wait.
     StallDisk,
+    /// Makes the jobs that begin this operation hang in it, while the log works.
+    StallEngine(EngineOperation),
     /// Adds this many milliseconds to each job.
     SlowDiskMs(u64),
     /// Lets a few jobs run on time, and reports their results only when the fault ends.
@@ -323,6 +325,8 @@ pub enum FaultKind {
     Suspend,
     /// Shifts the wall clock by this many milliseconds for the duration.
     ShiftWallClockMs(i64),
+    /// Stops the wall clock, and corrects it after the duration.
+    StopWallClock,
     /// Drains the server, and activates it again after the duration.
     Drain,
     /// Cuts the server off from the managers and sends `admin remove`, if the cluster must survive the loss

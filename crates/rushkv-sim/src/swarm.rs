@@ -11,7 +11,7 @@ mod sequences;
 use rushkv_types::{PartitionId, Random};
 use sequences::{SEQUENCE_KINDS, SequenceKind};
 
-use crate::driver::{Hardware, LinkEffect};
+use crate::driver::{EngineOperation, Hardware, LinkEffect};
 use crate::plan::{
     DataLoss, Fault, FaultKind, LinkDirection, Load, Outage, OutageKind, PLAN_FORMAT_VERSION, Plan, StopKind,
     Target, Topology, Trigger, Tuning,
@@ -117,6 +117,9 @@ pub fn draw_plan(seed: u64) -> Plan {
     }
     if seed % 8 == 3 || seed % 64 == 2 {
         faults.extend(generator.draw_suspensions());
+    }
+    if seed % 16 == 7 {
+        faults.push(generator.draw_silent_stall());
     }
     faults.sort_by_key(|fault| fault.at_ms);
     (plan.faults, plan.outages) = (faults, outages);
@@ -372,6 +375,18 @@ impl FaultGenerator<'_> {
             at_ms += duration_ms + draw_magnitude(&mut self.random, 1, 500);
         }
         faults
+    }
+
+    /// Draws a wall clock or an engine that stands still from some time until the end of the fault phase.
+    fn draw_silent_stall(&mut self) -> Fault {
+        let kinds = [
+            FaultKind::StopWallClock,
+            FaultKind::StallEngine(EngineOperation::Read),
+            FaultKind::StallEngine(EngineOperation::Write),
+        ];
+        let kind = kinds[self.random.draw_below(kinds.len() as u64) as usize].clone();
+        let at_ms = self.random.draw_below(self.plan.fault_phase_ms / 2);
+        create_fault(at_ms, self.draw_server(), kind, self.plan.fault_phase_ms)
     }
 
     /// Draws stops of the monotonic clocks of one, several or all machines.

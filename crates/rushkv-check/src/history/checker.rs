@@ -35,6 +35,8 @@ pub struct CheckSettings {
     pub max_expiry_delay: Duration,
     /// The time by which every such delay has ended.
     pub expiry_delay_end: Timestamp,
+    /// Times at which a server may have counted a TTL from a clock that was ahead, each with the error of that clock.
+    pub late_ttl_origins: Vec<(Timestamp, Duration)>,
     /// The search of one hash key is inconclusive after this many steps, plus 100 for each operation.
     pub max_search_steps: u64,
 }
@@ -47,6 +49,7 @@ impl Default for CheckSettings {
             expiry_tolerance: Duration::ZERO,
             max_expiry_delay: Duration::ZERO,
             expiry_delay_end: 0,
+            late_ttl_origins: Vec::new(),
             max_search_steps: 5_000_000,
         }
     }
@@ -184,7 +187,8 @@ fn check_hash_key(
     calls.sort_by_key(|call| (call.time.latest, call.reply.is_none()));
     let error = (settings.expiry_tolerance + settings.clock_error + TIME_RESOLUTION).as_nanos() as u64;
     let (max_delay, delay_end) = (settings.max_expiry_delay.as_nanos() as u64, settings.expiry_delay_end);
-    let mut search = Search::new(&calls, ExpiryTolerance { error, max_delay, delay_end });
+    let late_origins = &settings.late_ttl_origins;
+    let mut search = Search::new(&calls, ExpiryTolerance { error, max_delay, delay_end, late_origins });
     let verdict = search.find_linearization(settings.max_search_steps + 100 * calls.len() as u64);
     *step_count += search.step_count;
     let (kind, time, description) = match verdict {

@@ -144,7 +144,7 @@ impl<'a> State<'a> {
         &self,
         call: &Call<'a>,
         time: Interval,
-        expiry_tolerance: ExpiryTolerance,
+        expiry_tolerance: ExpiryTolerance<'_>,
     ) -> Vec<(Self, Expected)> {
         let mut states = vec![self.clone()];
         for key in &call.keys {
@@ -194,7 +194,7 @@ struct Transition<'a, 'b> {
     state: &'b mut State<'a>,
     call: &'b Call<'a>,
     time: Interval,
-    expiry_tolerance: ExpiryTolerance,
+    expiry_tolerance: ExpiryTolerance<'b>,
 }
 
 impl<'a> Transition<'a, '_> {

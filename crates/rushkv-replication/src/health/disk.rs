@@ -1,7 +1,7 @@
 //! Measures the local disk by the latency of log writes, the only storage jobs with a fixed cost.
 //!
 //! A checkpoint, a copy or a scan may be slow on a healthy disk. An overdue job of any kind therefore proves
-//! nothing by itself, but makes an idle log write probe records.
+//! nothing by itself, but makes an idle log write probe records. See [`super::engine`] for jobs that hang.
 
 use rushkv_types::Duration;
 

@@ -2,13 +2,14 @@
 //!
 //! | Step | Module |
 //! |---|---|
-//! | Measure: one latency window per peer, for the manager and for the disk | [`window`], [`tail`], [`peer`], [`disk`], [`saturation`] |
+//! | Measure: one latency window per peer, for the manager and for the disk | [`window`], [`tail`], [`peer`], [`disk`], [`engine`], [`saturation`] |
 //! | Classify: compare each resource with the others of its kind | [`classifier`], [`server`] |
 //! | Decide: a pure function from the view of a partition to a change | [`policy`], [`backoff`] |
 
 pub(crate) mod backoff;
 pub(crate) mod classifier;
 pub(crate) mod disk;
+pub(crate) mod engine;
 pub(crate) mod peer;
 pub(crate) mod policy;
 pub(crate) mod saturation;

@@ -217,6 +217,12 @@ impl PeerMonitor {
         self.received_at
     }
 
+    /// Returns whether the peer has answered a frame that was sent after `time`.
+    #[inline]
+    pub fn has_answered_since(&self, time: Instant) -> bool {
+        self.latest_echo > time
+    }
+
     /// Returns whether any frame of this incarnation has arrived.
     pub fn has_sent_frame(&self) -> bool {
         self.peer_sent_at > Instant::ZERO

@@ -2,6 +2,7 @@
 
 use super::classifier::HealthRecord;
 use super::disk::DiskMonitor;
+use super::engine::EngineMonitor;
 use super::saturation::SaturationDetector;
 use crate::clock::RunTime;
 use rushkv_types::Duration;
@@ -17,6 +18,7 @@ pub(crate) struct ServerHealth {
     /// The marker of a damaged table is not durable yet.
     pub is_marking_damage: bool,
     pub disk: DiskMonitor,
+    pub engine: EngineMonitor,
     pub saturation: SaturationDetector,
 
     /// The timeout of a peer that has shown no latency of its own.

@@ -149,7 +149,9 @@ impl Context {
             self.count_event("replication_disk_probed");
             self.checkpoint.logged_bytes += self.log.append_probe(now);
         }
+        let is_engine_stalled = self.detect_stalled_engine();
         let is_unfit = disk_health != Health::Healthy
+            || is_engine_stalled
             || oldest_unsynced.is_some_and(|(batch, _)| batch <= self.log.late_batch)
             || self.health.is_stopping
             || self.health.failure.is_some()
@@ -159,13 +161,27 @@ impl Context {
         if is_unfit == self.health.unfit_since.is_some() {
             return false;
         }
-        tracing::info!(is_unfit, ?disk_health, "fitness changed");
+        tracing::info!(is_unfit, ?disk_health, is_engine_stalled, "fitness changed");
+        if is_engine_stalled {
+            self.count_event("replication_engine_stalled");
+        }
         if disk_health == Health::Slow {
             self.count_event("replication_disk_slow");
         }
         self.health.unfit_since = is_unfit.then_some(now);
         self.peers.queue_frames_to_all();
         true
+    }
+
+    /// Returns whether requests wait for a load or a checkpoint that hangs.
+    fn detect_stalled_engine(&mut self) -> bool {
+        let (now, engine) = (self.get_run_time(), &mut self.health.engine);
+        let is_limited =
+            engine.is_write_throttled || self.checkpoint.compute_write_limit(&self.settings).is_some();
+        // If the engines of all peers are behind too, the cause is the load or a shared device, and copies would add to it.
+        let has_better_peer =
+            self.peers.iter_linked().any(|peer| peer.is_current && peer.monitor.report.write_limit.is_none());
+        engine.detect_stalled_load(now) | engine.detect_stalled_checkpoint(is_limited && has_better_peer, now)
     }
 
     fn update_peer_health(&mut self, max_floor: Duration) -> bool {

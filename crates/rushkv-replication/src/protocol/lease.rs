@@ -145,23 +145,25 @@ impl Fence {
 /// Compares the local monotonic clock with a peer's. A hypervisor may stop it, which would prolong every lease.
 #[derive(Debug, Default)]
 pub(crate) struct ClockComparison {
-    /// A reading of the local clock, and a later one of the peer's clock.
+    /// A reading of the local clock, and a later one of the peer's clock. Of all such pairs, it bounds the peer's clock
+    /// most tightly, so frames that repeat an echo during a stop cannot hide that stop.
     readings: Option<(Instant, Instant)>,
 }
 
 impl ClockComparison {
     /// Records a frame that the peer sent at `sent_at`, after it had received the local reading `echo`. Returns whether
-    /// the local clock must have stopped since the previous such frame.
+    /// the local clock must have stopped since an earlier such frame.
     #[inline]
     pub fn detect_stop(&mut self, echo: Instant, sent_at: Instant, now: Instant) -> bool {
         let Some((local, remote)) = self.readings else {
             self.readings = (echo > Instant::ZERO).then_some((echo, sent_at));
             return false;
         };
-        if sent_at > remote {
+        let has_stopped = sent_at - remote > add_max_drift(now - local) + READING_TOLERANCE;
+        if has_stopped || sent_at > remote && sent_at - remote <= add_max_drift(echo - local) {
             self.readings = Some((echo, sent_at));
         }
-        sent_at - remote > add_max_drift(now - local) + READING_TOLERANCE
+        has_stopped
     }
 }
 
@@ -207,6 +209,17 @@ mod tests {
         assert!(!holder.accept_grant(grant, 0) && !holder.has_requested(create_instant(101)));
         let grant = renew_lease(&mut holder, &mut grantor, 101);
         assert!(holder.accept_grant(grant, 0));
+    }
+
+    #[test]
+    fn frames_that_were_queued_during_a_stop_reveal_it() {
+        let mut comparison = ClockComparison::default();
+        let mut sent_times = (500..3_000).step_by(20).map(create_instant);
+        assert!(sent_times.any(|sent_at| comparison.detect_stop(
+            create_instant(10),
+            sent_at,
+            create_instant(1_000)
+        )));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, append_frame, append_value};
-use rushkv_types::{Address, ClusterMap, Duration, Member, StoreId};
+use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
 
 use super::lease::{ClockComparison, LeaseGrantor, LeaseHolder};
 use super::messages::{Envelope, FrameHeader};
@@ -35,6 +35,8 @@ pub(crate) struct Peer {
     /// The highest revision of the peer's map that a frame has named.
     pub map_revision: u64,
     pub holder: LeaseHolder,
+    /// When a frame last extended the lease.
+    pub renewed_at: Instant,
     pub grantor: LeaseGrantor,
     pub monitor: PeerMonitor,
     pub write_pacer: WritePacer,
@@ -71,10 +73,13 @@ impl Peer {
         if let Some(request) = header.lease_request {
             self.grantor.grant_lease(request, sent_at, clock.now);
         }
+        let is_renewal = self.holder.accept_grant(header.grant, revision);
+        if is_renewal {
+            self.renewed_at = clock.now;
+        }
         let mut changes = HeaderChanges {
             has_local_clock_stopped: self.clock_comparison.detect_stop(echo.time, sent_at, clock.now),
-            has_progress: self.holder.accept_grant(header.grant, revision)
-                | (header.map_revision > self.map_revision),
+            has_progress: is_renewal || header.map_revision > self.map_revision,
             has_health_change: header.report.has_other_fitness(self.monitor.report),
             needs_wall_clock_vote: false,
         };
@@ -88,19 +93,26 @@ impl Peer {
         {
             // The peer's clock may measure the delay 11/9 times as long as the local one.
             let max_age = echo_age.saturating_sub(Duration::from_micros(u64::from(echo.delay_us) * 9 / 11));
-            let previous = self.wall_sample.replace(WallSample::new(header.wall_time, max_age, clock.now));
-            changes.needs_wall_clock_vote = clock.wall.is_vote_due(clock.now)
-                || previous.is_none_or(|previous| {
-                    !previous.is_recent(clock.now) || !clock.wall.is_current(&previous)
-                });
+            let mut sample = WallSample::new(header.wall_time, max_age, clock.now);
+            changes.needs_wall_clock_vote = self.wall_sample.is_none_or(|previous| {
+                sample.detect_jump(&previous)
+                    || !previous.is_recent(clock.now)
+                    || !clock.wall.is_current(&previous)
+            }) || clock.wall.is_vote_due(clock.now);
+            self.wall_sample = Some(sample);
         }
         changes
     }
 
     fn build_header(&mut self, sender: &Sender<'_>) -> FrameHeader {
         let Sender { member, map_revision, report, clock, settings } = *sender;
-        let request_lease =
-            || self.holder.request_lease(clock.now, settings.compute_lease_length(self.monitor.timeout));
+        let request_lease = || {
+            let length = match clock.wall.is_local_clock_erratic() {
+                true => Duration::ZERO,
+                false => settings.compute_lease_length(self.monitor.timeout),
+            };
+            self.holder.request_lease(clock.now, length)
+        };
         FrameHeader {
             sender: member,
             receiver: self.member,

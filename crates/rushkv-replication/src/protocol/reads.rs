@@ -5,13 +5,16 @@
 //! is not covered waits for a renewal, which costs one round trip. If a follower is late with it, the manager
 //! confirms the read instead: this server is still the primary, so it has no successor.
 
-use rushkv_types::Instant;
+use rushkv_types::{Duration, Instant};
 
 use super::context::Context;
 use super::primary::Primary;
 use super::state::ReplicaState;
 use crate::health::classifier::Health;
 use crate::{Arrival, Notification};
+
+/// A primary logs no entry, and so no expiry, once it has not heard the clock of a follower for this long.
+const MAX_CLOCK_COMPARISON_AGE: Duration = Duration::from_millis(300);
 
 impl Primary {
     #[inline]
@@ -45,9 +48,50 @@ impl Primary {
         if self.is_serving && arrival < self.lease_deadline || self.renew_lease(context, arrival) {
             return true;
         }
+        self.hold_request(state, context, arrival);
+        false
+    }
+
+    fn hold_request(&mut self, state: &mut ReplicaState, context: &mut Context, arrival: Instant) {
         self.held_arrival = Some(self.held_arrival.map_or(arrival, |held| held.min(arrival)));
         state.await_header(context);
-        false
+    }
+
+    /// Like [`Self::require_lease`], but also requires an answer of every follower to a frame from after `arrival`. Unlike
+    /// a lease, it shows a stop of both local clocks.
+    #[inline]
+    pub fn require_round_trip(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        arrival: Instant,
+    ) -> bool {
+        if !self.require_lease(state, context, arrival) {
+            return false;
+        }
+        let mut is_complete = true;
+        for follower in self.iter_required() {
+            if !context.peers[follower.peer].monitor.has_answered_since(arrival) {
+                context.record_activity(follower.peer);
+                context.peers.queue_probe(follower.peer, &context.clock);
+                is_complete = false;
+            }
+        }
+        if !is_complete {
+            self.hold_request(state, context, arrival);
+        }
+        is_complete
+    }
+
+    /// Returns whether the wall time of this server has recently been compared with the followers' clocks, which each
+    /// renewal does. If not, the server must hold its entry until [`Notification::RouteChanged`].
+    #[inline]
+    pub fn require_clock_comparison(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
+        let now = context.clock.now;
+        now - self.lease_deadline < MAX_CLOCK_COMPARISON_AGE
+            || (self.iter_required())
+                .all(|follower| now - context.peers[follower.peer].renewed_at < MAX_CLOCK_COMPARISON_AGE)
+            || self.require_lease(state, context, now)
     }
 
     /// Returns whether the lease or the manager shows that no other primary had committed anything at `arrival`. If not,

@@ -5,7 +5,7 @@ use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{
     SnapshotId, SpaceLevel, StorageError, StorageResult, TOMBSTONE_BUDGET_BYTES, get_replica_range,
 };
-use rushkv_types::{Duration, Version};
+use rushkv_types::{Duration, JobProgress, Version};
 
 use crate::clock::RunTime;
 use crate::jobs::Completion;
@@ -128,10 +128,11 @@ impl Replicator {
         let synced_batch = context.log.file.get_synced_batch();
         context.checkpoint.stage = match std::mem::take(&mut context.checkpoint.stage) {
             Stage::Waiting(checkpoint, batch, start_at) if batch <= synced_batch && now >= start_at => {
-                let apply_payloads = self.apply_payloads;
+                let (apply_payloads, progress) = (self.apply_payloads, JobProgress::default());
+                context.health.engine.observe_checkpoint(progress.clone(), now);
                 context.submit_job(JobLane::EngineWrite, move |storage| {
-                    let result = checkpoint.write_to(storage.engine, apply_payloads);
-                    Completion::Checkpoint(checkpoint, result)
+                    let result = checkpoint.write_to(storage.engine, apply_payloads, &progress);
+                    Completion::Checkpoint(checkpoint, result, progress)
                 });
                 Stage::Writing
             }

@@ -57,7 +57,9 @@ impl Replicator {
         let context = &mut self.context;
         context.pending_job_count -= 1;
         match completion {
-            Completion::Checkpoint(checkpoint, result) => self.handle_checkpoint_result(checkpoint, result),
+            Completion::Checkpoint(checkpoint, result, _progress) => {
+                self.handle_checkpoint_result(checkpoint, result)
+            }
             Completion::PieceImported { partition, replica, result } => {
                 self.handle_piece_imported(partition, replica, result)
             }

@@ -15,7 +15,7 @@ use rushkv_log::Log;
 use rushkv_types::driver::Host;
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
-use rushkv_types::{Duration, Instant, Member, PartitionId, Random, StoreId, WallTime};
+use rushkv_types::{Duration, Instant, JobProgress, Member, PartitionId, Random, StoreId, WallTime};
 use smallvec::SmallVec;
 
 use self::log_markers::LogMarkers;
@@ -127,7 +127,7 @@ impl Replicator {
         }
         let mut checkpoint = replicator.capture_checkpoint(log_position);
         checkpoint.tombstone_budget_bytes = 0;
-        let snapshots = checkpoint.write_to(storage.engine, apply_payloads)?;
+        let snapshots = checkpoint.write_to(storage.engine, apply_payloads, &JobProgress::default())?;
         replicator.finish_checkpoint(checkpoint, snapshots);
         write_store_marker(storage.disk, member.store)?;
         Ok(replicator)
@@ -147,11 +147,9 @@ impl Replicator {
         for _ in 0..MAX_WALL_CLOCK_ATTEMPTS {
             let (wall_time, now) = (host.read_wall_clock(), host.read_clock());
             if now - std::mem::replace(&mut previous, now) < MAX_READING_GAP {
-                if self.has_clock_stepped(wall_time, now) {
+                if self.is_clock_stop_suspected(wall_time, now) {
                     self.context.clock.wall.record_step(self.context.clock.now);
-                    // Only the clocks of the peers can confirm the step, and an idle pair exchanges no frames.
-                    self.context.watch_linked_peers();
-                    self.drop_leases();
+                    self.request_wall_samples();
                 }
                 return self.context.clock.wall.set_local_time(wall_time, now);
             }
@@ -162,13 +160,19 @@ impl Replicator {
     /// of the monotonic clock whenever requests have arrived.
     #[inline]
     pub fn check_clocks(&mut self, host: &mut dyn Host, now: Instant) {
-        if self.has_clock_stepped(host.read_wall_clock(), now) {
+        if self.is_clock_stop_suspected(host.read_wall_clock(), now) {
             self.drop_leases();
             self.request_immediate_tick(false);
         }
     }
 
     /// Returns whether a wall clock that shows `wall_time` at `now` ends all leases.
+    #[inline]
+    fn is_clock_stop_suspected(&self, wall_time: WallTime, now: Instant) -> bool {
+        self.has_clock_stepped(wall_time, now) && !self.context.clock.wall.is_local_clock_erratic()
+    }
+
+    /// Returns whether a wall clock that shows `wall_time` at `now` has stepped since its last reading.
     #[inline]
     pub fn has_clock_stepped(&self, wall_time: WallTime, now: Instant) -> bool {
         self.context.clock.wall.has_stepped(wall_time, now)
@@ -221,7 +225,7 @@ impl Replicator {
         let mut needs_map = header.grant.get_min_revision() > revision || !context.is_manager_responsive();
         if changes.has_local_clock_stopped {
             self.context.clock.wall.record_stop(self.context.clock.now);
-            self.drop_leases();
+            self.request_wall_samples();
         }
         if changes.needs_wall_clock_vote {
             self.update_wall_clock();

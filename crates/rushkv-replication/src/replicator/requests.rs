@@ -1,8 +1,8 @@
 //! The calls that the server makes on behalf of client requests.
 
 use rushkv_types::{
-    ClusterMap, Duration, EntryId, Instant, Member, PartitionId, ReplicaId, StoreId, Version, WallTime,
-    prefetch_value,
+    ClusterMap, Duration, EntryId, Instant, JobProgress, Member, PartitionId, ReplicaId, StoreId, Version,
+    WallTime, prefetch_value,
 };
 
 use crate::protocol::messages::Message;
@@ -130,6 +130,23 @@ impl Replicator {
         context.health.disk.record_jobs(has_pending_read || context.pending_job_count > 0, now);
     }
 
+    /// Records the load jobs that the store has submitted, and whether its writes wait for a checkpoint.
+    #[inline]
+    pub fn observe_store(&mut self, loads: impl Iterator<Item = JobProgress>, is_write_throttled: bool) {
+        let (now, engine) = (self.context.clock.run_time, &mut self.context.health.engine);
+        loads.for_each(|progress| engine.observe_load(progress, now));
+        engine.is_write_throttled = is_write_throttled;
+    }
+
+    /// Returns whether the time of this primary is at least that of `arrival`, so that a TTL may count from it. Only the
+    /// followers can show that both local clocks have stopped. If it returns false, [`Notification::RouteChanged`] follows.
+    #[inline]
+    pub fn confirm_ttl_origin(&mut self, partition: PartitionId, arrival: Arrival) -> bool {
+        let (primary, state) =
+            self.replicas.find_primary(partition).expect("a served partition has a primary");
+        primary.require_round_trip(state, &mut self.context, arrival.time)
+    }
+
     /// Records answered client requests, of which `slow_count` missed the latency target. Copies yield to them.
     #[inline]
     pub fn record_requests(&mut self, request_count: u64, slow_count: u64) {
@@ -137,12 +154,18 @@ impl Replicator {
     }
 
     /// Returns the version of the next write of a partition whose route is [`Route::Serve`]. Returns
-    /// `None` under backpressure, and [`Notification::RouteChanged`] follows when that ends.
+    /// `None` under backpressure or before a comparison of the clocks, and [`Notification::RouteChanged`] follows when that ends.
     #[inline]
     pub fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
         let (primary, state) =
             self.replicas.find_primary(partition).expect("a served partition has a primary");
+        if !primary.require_clock_comparison(state, &mut self.context) {
+            return None;
+        }
         if primary.has_write_capacity(state, &self.context) {
+            if self.context.clock.wall.is_tied() {
+                self.context.count_event("replication_write_with_tied_clocks");
+            }
             return Some(state.log.get_last().version + 1);
         }
         self.context.count_event("replication_write_backpressure");

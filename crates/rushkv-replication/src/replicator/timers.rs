@@ -148,6 +148,18 @@ impl Replicator {
         voters.remove(&settings.info.host);
         let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();
         addresses.push(&settings.info.peer_address);
-        clock.wall.count_votes(&samples, manager.find_independent_wall_sample(&addresses), clock.now);
+        if clock.wall.count_votes(&samples, manager.find_independent_wall_sample(&addresses), clock.now) {
+            self.request_wall_samples();
+        }
+    }
+
+    /// Asks the peers and the manager for their clocks after a step, and makes requests wait for those of the backups.
+    #[cold]
+    pub(crate) fn request_wall_samples(&mut self) {
+        // An idle pair exchanges no frames.
+        self.context.watch_linked_peers();
+        self.context.manager.request_contact();
+        self.drop_leases();
+        self.request_immediate_tick(false);
     }
 }

@@ -8,7 +8,7 @@ use crate::storage::catalog::{
 use rushkv_types::storage::{
     ApplyPayloads, Engine, PartWriter, SnapshotId, StorageResult, WriteBatch, get_replica_range,
 };
-use rushkv_types::{EntryId, Epoch, PartitionId, ReplicaId};
+use rushkv_types::{EntryId, Epoch, JobProgress, PartitionId, ReplicaId};
 use serde_bytes::ByteBuf;
 
 pub(crate) struct ReplicaUpdate {
@@ -32,13 +32,18 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Writes the checkpoint, and opens a snapshot for each digest that it serves.
+    /// Writes the checkpoint, and opens a snapshot for each digest that it serves. Each part is a step of `progress`.
     pub fn write_to(
         &self,
         engine: &dyn Engine,
         apply_payloads: ApplyPayloads,
+        progress: &JobProgress,
     ) -> StorageResult<Vec<SnapshotId>> {
         engine.write_parts(&mut |append_part| {
+            let append_part = &mut |part: &WriteBatch| {
+                progress.begin_step();
+                append_part(part)
+            };
             let (mut batch, mut payloads) = (WriteBatch::default(), Vec::new());
             self.append_catalog(&mut batch);
             append_part(&batch)?;

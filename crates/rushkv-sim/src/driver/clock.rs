@@ -25,11 +25,19 @@ pub struct Clock {
     rate_permille: u64,
     /// The difference between the wall clock and true wall time.
     pub wall_offset_ms: i64,
+    /// The time since which the wall clock has stood still.
+    pub wall_stop_time: Option<Time>,
 }
 
 impl Default for Clock {
     fn default() -> Self {
-        Self { base_time: 0, base_reading: 0, rate_permille: NOMINAL_RATE_PERMILLE, wall_offset_ms: 0 }
+        Self {
+            base_time: 0,
+            base_reading: 0,
+            rate_permille: NOMINAL_RATE_PERMILLE,
+            wall_offset_ms: 0,
+            wall_stop_time: None,
+        }
     }
 }
 
@@ -44,6 +52,7 @@ impl Clock {
     /// Returns the wall clock reading at `time`.
     #[inline]
     pub fn read_wall(&self, time: Time) -> WallTime {
+        let time = self.wall_stop_time.map_or(time, |stop_time| time.min(stop_time));
         (START_WALL_TIME + time / MILLISECOND).saturating_add_signed(self.wall_offset_ms)
     }
 

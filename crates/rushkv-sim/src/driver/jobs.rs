@@ -46,6 +46,25 @@ impl JobClass {
     }
 }
 
+/// An operation of the engine that can hang alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EngineOperation {
+    /// The reads for requests.
+    Read,
+    /// The writes of checkpoints.
+    Write,
+}
+
+impl EngineOperation {
+    fn get_lane(self) -> JobLane {
+        match self {
+            Self::Read => JobLane::Read,
+            Self::Write => JobLane::EngineWrite,
+        }
+    }
+}
+
 /// Delays the completions of some jobs, as if their threads were descheduled after the last storage operation.
 #[derive(Clone, Copy, Debug)]
 pub struct CompletionDelay {
@@ -173,6 +192,11 @@ impl World {
             );
         }
         let machine = &mut self.machines[index];
+        if let Some((_, end_time)) =
+            machine.engine_stall.filter(|(operation, _)| operation.get_lane() == lane)
+        {
+            completion_time = completion_time.max(end_time);
+        }
         if let Some(delay) = &mut machine.completion_delay
             && delay.class == JobClass::from_lane(lane)
             && delay.job_count > 0

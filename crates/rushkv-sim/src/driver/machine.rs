@@ -73,6 +73,8 @@ pub struct Machine {
     pub disk_delay: (Time, Time),
     /// The jobs whose results are still to be delayed.
     pub completion_delay: Option<CompletionDelay>,
+    /// The engine operation that hangs, and until when.
+    pub engine_stall: Option<(super::EngineOperation, Time)>,
     /// The time for which each job of the bulk lane waits for a core, because of its low priority.
     pub bulk_job_delay: Time,
     /// A freeze that waits for its call of `read_clock`.
@@ -96,6 +98,7 @@ impl Machine {
             is_powered: true,
             disk_delay: (0, 0),
             completion_delay: None,
+            engine_stall: None,
             bulk_job_delay: 0,
             clock_freeze: None,
             random,

@@ -31,7 +31,7 @@ use deferral::DeferredTurns;
 pub use device::Device;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-pub use jobs::{CompletionDelay, JobClass};
+pub use jobs::{CompletionDelay, EngineOperation, JobClass};
 use machine::Input;
 pub use machine::{ClockFreeze, Machine};
 pub use network::{LinkEffect, LinkRule, Network};

@@ -1,9 +1,9 @@
 //! The effect of each kind of fault and outage.
 
 use rushkv_manager::admin::AdminRequest;
-use rushkv_types::{PartitionId, StoreState};
+use rushkv_types::{Duration, PartitionId, StoreState};
 
-use super::{Injector, Scope, Timer};
+use super::{Injector, MAX_WALL_CLOCK_SKEW_MS, Scope, Timer};
 use crate::clients::Polling;
 use crate::cluster::DiskLineage;
 use crate::driver::{
@@ -105,6 +105,7 @@ impl Injector {
                 });
             }
             FaultKind::StallDisk => scope.world.stall_disk(machine, end_time),
+            FaultKind::StallEngine(operation) => hardware.engine_stall = Some((operation, end_time)),
             FaultKind::SlowDiskMs(delay_ms) => hardware.disk_delay = (delay_ms * MILLISECOND, end_time),
             FaultKind::DelayCompletions { class, job_count } => {
                 hardware.completion_delay = Some(CompletionDelay { class, job_count, end_time });
@@ -133,7 +134,15 @@ impl Injector {
                 *offset_ms += shift_ms;
                 self.max_wall_clock_lag_ms =
                     self.max_wall_clock_lag_ms.max((*offset_ms).min(0).unsigned_abs());
+                if shift_ms > MAX_WALL_CLOCK_SKEW_MS as i64 {
+                    self.forward_jumps.push((end_time, Duration::from_millis(shift_ms.unsigned_abs())));
+                }
                 self.set_timer(scope.world, end_time, Timer::RevertWallClock(machine, shift_ms));
+            }
+            FaultKind::StopWallClock if self.reserve_wall_clock_shift(i64::MIN, now, end_time) => {
+                scope.world.clocks[machine].wall_stop_time = Some(now);
+                self.max_wall_clock_lag_ms = self.max_wall_clock_lag_ms.max((end_time - now) / MILLISECOND);
+                self.set_timer(scope.world, end_time, Timer::ResumeWallClock(machine));
             }
             FaultKind::Drain if scope.cluster.get_servers().contains(&machine) => {
                 self.send_drain_request(scope, machine, true);

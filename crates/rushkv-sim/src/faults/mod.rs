@@ -11,13 +11,16 @@ mod targets;
 use std::collections::BTreeSet;
 
 pub use policy::MAX_WALL_CLOCK_SKEW_MS;
-use rushkv_types::{Configuration, Random, StoreId};
+use rushkv_types::{Configuration, Duration, Random, StoreId};
 
 use crate::clients::{Clients, Operator, Polling};
 use crate::cluster::Cluster;
 use crate::driver::{Device, Endpoint, MICROSECOND, MILLISECOND, SECOND, Step, Time, World};
 use crate::plan::{Fault, Plan, StopKind};
 use crate::report::Violation;
+
+/// How long after its correction a wrong clock may still count: the transit and the lifetime of a sample.
+const MAX_SAMPLE_DELAY: Time = 2 * SECOND;
 
 /// The parts of the simulation that a fault acts on.
 pub struct Scope<'a> {
@@ -40,6 +43,7 @@ enum Timer {
     StartNode(Endpoint),
     FreeDisk(Endpoint),
     RevertWallClock(Endpoint, i64),
+    ResumeWallClock(Endpoint),
     ActivateServer(Endpoint),
     /// Repeats `admin remove` until the given time, and then replaces the disk.
     ContinueRemoval(Endpoint, Time),
@@ -105,6 +109,10 @@ pub struct Injector {
     pub max_wall_clock_lag_ms: u64,
     /// The stops of monotonic clocks so far.
     clock_stops: ClockStops,
+    /// The end and the size of each shift of a wall clock ahead so far.
+    forward_jumps: Vec<(Time, Duration)>,
+    /// The times of the writes whose TTL may end late, each with its delay.
+    pub late_ttl_origins: Vec<(Time, Duration)>,
 }
 
 impl Injector {
@@ -125,18 +133,21 @@ impl Injector {
             cut_links: Vec::new(),
             max_wall_clock_lag_ms: 0,
             clock_stops: ClockStops::default(),
+            forward_jumps: Vec::new(),
+            late_ttl_origins: Vec::new(),
         }
     }
 
-    /// Returns by how much, and until when, stopped clocks may delay an expiry. After a stop, a server that compares only
-    /// two clocks cannot tell which one has jumped, and counts TTLs from the later.
+    /// Returns by how much, and until when, stopped monotonic clocks may delay an expiry.
     pub fn compute_expiry_delay(&self) -> (Time, Time) {
-        match self.clock_stops {
-            ClockStops { max_duration: 1.., .. } if self.wall_clock_jump_end > 0 => {
-                (self.clock_stops.max_duration + 3_600 * SECOND, Time::MAX)
-            }
-            ClockStops { max_duration, end_time } => (max_duration, end_time + SECOND),
-        }
+        (self.clock_stops.max_duration, self.clock_stops.end_time + SECOND)
+    }
+
+    /// Permits a TTL that starts at `time` to end late, if a wall clock has just been ahead. A server that compares only two
+    /// clocks cannot tell which one is wrong, and counts TTLs from the later.
+    fn record_tied_write(&mut self, time: Time) {
+        let jumps = self.forward_jumps.iter().filter(|(end_time, _)| time <= end_time + MAX_SAMPLE_DELAY);
+        self.late_ttl_origins.extend(jumps.map(|&(_, shift)| (time, shift)));
     }
 
     /// Starts the schedule now. Every fault ends by `end_time`.
@@ -193,6 +204,7 @@ impl Injector {
             Timer::RevertWallClock(endpoint, shift_ms) => {
                 scope.world.clocks[endpoint].wall_offset_ms -= shift_ms
             }
+            Timer::ResumeWallClock(machine) => scope.world.clocks[machine].wall_stop_time = None,
             Timer::ActivateServer(server) => self.send_drain_request(scope, server, false),
             Timer::ContinueRemoval(server, end_time) => self.continue_removal(scope, server, end_time),
             Timer::ContinuePolling(polling) => self.continue_polling(scope, polling),
@@ -203,6 +215,9 @@ impl Injector {
     /// Drains the probe hits, and schedules the faults that they trigger.
     pub fn handle_probe_hits(&mut self, world: &mut World) {
         for hit in std::mem::take(&mut world.probe_hits) {
+            if hit.name == "replication_write_with_tied_clocks" {
+                self.record_tied_write(hit.time);
+            }
             let mut triggered_faults = Vec::new();
             self.armed_faults.retain_mut(|(index, seen_probes)| {
                 let trigger = self.faults[*index].trigger.as_ref().expect("an armed fault has a trigger");

@@ -1,9 +1,10 @@
 //! Expiry while clocks are wrong or commits are late.
 
 use rushkv_check::history::Reply;
+use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 
-use crate::harness::{CRASH, MANAGERS, Script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_lease};
 
 const HOUR_MS: i64 = 3_600_000;
 const KEY_SCAN: &str = "RKV.PARTITION 0 SCAN 0 MATCH {s}* COUNT 1000";
@@ -127,6 +128,154 @@ fn clocks_that_jump_one_after_another_form_no_majority() {
         script.inject_fault(&[second], FaultKind::ShiftWallClockMs(HOUR_MS), 300);
         script.run_load(600);
         assert_eq!(script.execute_command("EXISTS {s}:k"), "1");
+    });
+}
+
+/// Runs `steps` without and with a lease.
+fn run_in_both_lease_modes(steps: impl Fn(&mut Script)) {
+    run_script(&steps);
+    run_adjusted_script(use_lease, &steps);
+}
+
+/// Sets the wall clock of `machine` without the injector, which permits only one wrong clock at a time.
+fn set_wall_clock_error(script: &mut Script, machine: Endpoint, error_ms: i64) {
+    script.simulation.world.clocks[machine].wall_offset_ms = error_ms;
+}
+
+/// Returns the true time at which the key `{s}:k` expires, in milliseconds since the start of the simulation.
+fn read_deadline(script: &mut Script) -> i64 {
+    let start_time = script.simulation.world.clocks[MANAGERS[0]].read_wall(0) as i64;
+    script.execute_command("PEXPIRETIME {s}:k").parse::<i64>().unwrap() - start_time
+}
+
+/// Runs `steps` on a cluster whose history is not checked, because the model lacks their commands.
+fn run_unchecked_script(steps: impl Fn(&mut Script)) {
+    for seed in 1..=4 {
+        steps(&mut Script::start_cluster(seed, |_| {}));
+        steps(&mut Script::start_cluster(seed, use_lease));
+    }
+}
+
+/// Requires a TTL that is set now to end no earlier than it should.
+#[track_caller]
+fn assert_complete_ttl(script: &mut Script) {
+    let expected = (script.simulation.world.now / 1_000_000) as i64 + 60_000;
+    script.execute_command("SET {s}:k v PX 60000");
+    let deadline = read_deadline(script);
+    assert!(deadline >= expected - 10, "the deadline is {deadline} ms; expected at least {expected} ms");
+}
+
+#[test]
+fn idle_primary_with_a_fast_clock_sweeps_no_key_early() {
+    run_unchecked_script(|script| {
+        let primary = script.get_primary();
+        script.execute_command("SET {s}:k v PX 40000");
+        for step in 1..=385 {
+            set_wall_clock_error(script, primary, step * 8 - 4);
+            script.run_for(50);
+            set_wall_clock_error(script, primary, step * 8);
+            script.run_for(50);
+        }
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+    });
+}
+
+#[test]
+fn idle_primary_sweeps_an_expired_key() {
+    run_in_both_lease_modes(|script| {
+        let primary = script.get_primary();
+        script.run_for(20_000);
+        script.execute_command("SET {s}:k v PX 5000");
+        script.run_for(4_000);
+        let version = script.get_replica(primary).commit_version;
+        script.wait_until(|script| script.get_replica(primary).commit_version > version);
+    });
+}
+
+#[test]
+fn two_clocks_that_jump_ahead_expire_no_key() {
+    for indexes in [[0, 1], [1, 2]] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            script.execute_command("SET {s}:k v PX 600000");
+            for error_ms in [HOUR_MS, 0] {
+                indexes.iter().for_each(|&index| set_wall_clock_error(script, members[index], error_ms));
+                script.run_load(4_000);
+                assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+            }
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_jump_back_shorten_no_ttl() {
+    for indexes in [[0, 1], [1, 2]] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            indexes.iter().for_each(|&index| set_wall_clock_error(script, members[index], -HOUR_MS));
+            script.run_load(4_000);
+            assert_complete_ttl(script);
+        });
+    }
+}
+
+#[test]
+fn wall_clock_that_stops_with_the_monotonic_clocks_shortens_no_ttl() {
+    // The index of the stopped wall clock, the suspended members, and whether the third member is down.
+    let cases: [(usize, &[usize], bool); 5] =
+        [(0, &[0], false), (0, &[0, 1, 2], false), (0, &[0], true), (0, &[0, 1], true), (1, &[0, 1], true)];
+    for (index, suspended_indexes, has_two_clocks) in cases {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            if has_two_clocks {
+                script.inject_fault(&members[2..], CRASH, 60_000);
+                script.run_load(2_000);
+            }
+            script.execute_command("SET {s}:other v");
+            let machines: Vec<_> = suspended_indexes.iter().map(|&index| members[index]).collect();
+            script.inject_fault(&machines, FaultKind::Suspend, 5_000);
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 10_000);
+            // The request precedes the frames that show the stop.
+            script.impair_link(&members[1..], &members[..1], LinkEffect::Hold, 5_005);
+            script.run_for(4_999);
+            set_wall_clock_error(script, members[index], -5_000);
+            for _ in 0..4 {
+                assert_complete_ttl(script);
+                script.run_load(800);
+            }
+        });
+    }
+}
+
+#[test]
+fn one_of_two_clocks_that_jumps_ahead_changes_no_ttl_once_the_manager_has_answered() {
+    for index in [0, 1] {
+        run_in_both_lease_modes(|script| {
+            let members = script.get_members();
+            script.inject_fault(&members[2..], CRASH, 6_000);
+            script.run_load(2_000);
+            script.inject_fault(&[members[index]], FaultKind::ShiftWallClockMs(HOUR_MS), 3_000);
+            script.run_load(30);
+            assert_timely_expiry(script, 700);
+        });
+    }
+}
+
+#[test]
+fn primary_whose_wall_clock_stands_still_serves_writes() {
+    run_in_both_lease_modes(|script| {
+        let members = script.get_members();
+        script.impair_link(&members, &members, LinkEffect::DelayMs(5), 12_000);
+        script.run_load(500);
+        script.inject_fault(&members[..1], FaultKind::StopWallClock, 11_000);
+        script.run_for(200);
+        let write = script.submit_command("SET {s}:k v PX 2000");
+        let duration_ms = script.wait_until(|script| script.is_finished(write));
+        assert!(duration_ms < 1_000, "the write took {duration_ms} ms; expected less than 1,000 ms");
+        for expected in ["1", "0"] {
+            script.run_for(1_500);
+            assert_eq!(script.execute_command("EXISTS {s}:k"), expected);
+        }
     });
 }
 

@@ -12,6 +12,7 @@ mod clocks;
 mod cluster_scans;
 mod cluster_status;
 mod disks;
+mod engine_stalls;
 mod fences;
 mod harness;
 mod isolation;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rushkv_commands::{Key, match_glob_until};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, Version};
+use rushkv_types::{Duration, Instant, JobProgress, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
 use super::offload::RequestResult;
@@ -36,7 +36,7 @@ const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) enum Completion {
     /// A cache, and the request that was executed on it, if any.
     Opened(Promotion, Box<Cache>, Option<Box<RequestResult>>),
-    Loaded(Vec<(Promotion, Load, Loaded)>),
+    Loaded(Vec<(Promotion, Load, Loaded)>, JobProgress),
     KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
     KeysLoaded(Promotion, Vec<(Load, Loaded)>),
@@ -78,8 +78,13 @@ impl Store {
         self.partitions.resize_with(self.partitions.len().max(id.to_index() + 1), || None);
         self.partitions[id] = Some(Box::new(partition));
         let (hash_seed, chunk_entries) = (self.random.draw_u64(), self.settings.chunk_entries);
+        let progress = JobProgress::default();
+        self.submitted_reads.push(progress.clone());
         submit_job(host, JobLane::Read, move |engine| {
+            progress.begin_step();
             let mut cache = Box::new(open_cache(engine, replica, applied_version, hash_seed)?);
+            // The replay has no bound on its duration.
+            drop(progress);
             let mut workspace = Workspace::new(chunk_entries);
             replay_payloads(&mut cache, payloads, &mut workspace)?;
             Ok(Completion::Opened(promotion, cache, None))
@@ -139,7 +144,7 @@ impl Store {
             Ok(Ok(Completion::Opened(promotion, cache, execution))) => {
                 self.open_partition(host, promotion, cache, execution)
             }
-            Ok(Ok(Completion::Loaded(results))) => {
+            Ok(Ok(Completion::Loaded(results, _progress))) => {
                 self.submitted_load_count -= results.len();
                 results
                     .into_iter()
@@ -193,14 +198,22 @@ impl Store {
         let mut queued_loads = self.queued_loads.drain(..load_count);
         while queued_loads.len() > 0 {
             let loads: Vec<_> = queued_loads.by_ref().take(job_size).collect();
+            let progress = JobProgress::default();
+            self.submitted_reads.push(progress.clone());
             submit_job(host, JobLane::Read, move |engine| {
                 let results = loads.into_iter().map(|(promotion, load): (Promotion, Load)| {
+                    progress.begin_step();
                     let loaded = load.read_engine(engine, promotion.replica, whole_load_elements)?;
                     Ok((promotion, load, loaded))
                 });
-                results.collect::<StorageResult<_>>().map(Completion::Loaded)
+                Ok(Completion::Loaded(results.collect::<StorageResult<_>>()?, progress))
             });
         }
+    }
+
+    /// Takes the progress of the read jobs that were submitted since the previous call. Each step is one bounded read.
+    pub fn take_submitted_reads(&mut self) -> impl Iterator<Item = JobProgress> {
+        self.submitted_reads.drain(..)
     }
 
     pub(super) fn is_current(&self, promotion: Promotion) -> bool {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::{Environment, Key, MutationBuffer, Request};
-use rushkv_types::{PartitionId, Random, Version};
+use rushkv_types::{JobProgress, PartitionId, Random, Version};
 
 pub use self::backup::compute_untouched_time;
 pub(crate) use self::offload::Execution;
@@ -54,6 +54,7 @@ pub struct Store {
     /// The loads that have not been submitted, and the number of those that jobs are running.
     queued_loads: VecDeque<(Promotion, Load)>,
     submitted_load_count: usize,
+    submitted_reads: Vec<JobProgress>,
     /// The last attempt to run loads on the event loop completed all of them.
     are_loads_cached: bool,
     /// The caches that the end of this turn hands to jobs.
@@ -95,6 +96,7 @@ impl Store {
             ready_tickets: Vec::new(),
             queued_loads: VecDeque::new(),
             submitted_load_count: 0,
+            submitted_reads: Vec::new(),
             are_loads_cached: false,
             queued_offloads: Vec::new(),
             job_memory: JobMemory::new(transient_bytes),
@@ -217,6 +219,12 @@ impl Store {
     /// the original write if an enveloped request was repeated, or else 0.
     pub fn get_reply_version(&self) -> Version {
         self.reply_version
+    }
+
+    /// Returns whether [`Self::delete_expired_keys`] has not been called since a [`StoreEvent::KeysExpired`].
+    pub fn has_expired_keys(&self, id: PartitionId) -> bool {
+        let partition = self.partitions.get(id.to_index()).and_then(Option::as_ref);
+        partition.is_some_and(|partition| !partition.expired_keys.is_empty())
     }
 
     /// Deletes the keys that [`StoreEvent::KeysExpired`] announced, unless they have been written meanwhile.
