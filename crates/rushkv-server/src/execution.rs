@@ -217,13 +217,7 @@ impl Server {
         }
         match route {
             Route::Serve if self.refuse_new_data(host, request) => return None,
-            Route::Serve
-                if is_write
-                    && request.commands.iter().any(Command::may_start_ttl)
-                    && !self.replicator.confirm_ttl_origin(*partition, header.ready_at) =>
-            {
-                return Some(Wait::Route(*partition));
-            }
+            Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
             Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
@@ -280,6 +274,13 @@ impl Server {
             Some(Wait::WriteCapacity(partition)) if is_large => Some(Wait::LongQueue(partition)),
             wait => wait,
         }
+    }
+
+    /// Returns whether `request` starts no TTL, or the backups have confirmed the time since its arrival.
+    #[inline]
+    fn confirm_ttl_origin(&mut self, Request { header, commands, .. }: &Request<'_>) -> bool {
+        !commands.iter().any(|command| command.is_write() && command.may_start_ttl())
+            || self.replicator.confirm_ttl_origin(header.partition, header.ready_at)
     }
 
     #[inline]

@@ -184,9 +184,9 @@ fn idle_primary_with_a_fast_clock_sweeps_no_key_early() {
 fn idle_primary_sweeps_an_expired_key() {
     run_in_both_lease_modes(|script| {
         let primary = script.get_primary();
-        script.run_for(20_000);
-        script.execute_command("SET {s}:k v PX 5000");
-        script.run_for(4_000);
+        script.execute_command("SET {s}:k v PX 60000");
+        // By then a checkpoint has stored the key, and the keys of the load are gone.
+        script.run_for(59_000);
         let version = script.get_replica(primary).commit_version;
         script.wait_until(|script| script.get_replica(primary).commit_version > version);
     });
