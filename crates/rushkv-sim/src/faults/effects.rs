@@ -130,19 +130,10 @@ impl Injector {
             FaultKind::ShiftWallClockMs(shift_ms)
                 if self.reserve_wall_clock_shift(shift_ms, now, end_time) =>
             {
-                let offset_ms = &mut scope.world.clocks[machine].wall_offset_ms;
-                *offset_ms += shift_ms;
-                self.max_wall_clock_lag_ms =
-                    self.max_wall_clock_lag_ms.max((*offset_ms).min(0).unsigned_abs());
-                if shift_ms > MAX_WALL_CLOCK_SKEW_MS as i64 {
-                    self.forward_jumps.push((end_time, Duration::from_millis(shift_ms.unsigned_abs())));
-                }
-                self.set_timer(scope.world, end_time, Timer::RevertWallClock(machine, shift_ms));
+                self.shift_wall_clock(scope.world, machine, shift_ms, end_time)
             }
             FaultKind::StopWallClock if self.reserve_wall_clock_shift(i64::MIN, now, end_time) => {
-                scope.world.clocks[machine].wall_stop_time = Some(now);
-                self.max_wall_clock_lag_ms = self.max_wall_clock_lag_ms.max((end_time - now) / MILLISECOND);
-                self.set_timer(scope.world, end_time, Timer::ResumeWallClock(machine));
+                self.stop_wall_clock(scope.world, machine, end_time)
             }
             FaultKind::Drain if scope.cluster.get_servers().contains(&machine) => {
                 self.send_drain_request(scope, machine, true);
@@ -153,6 +144,22 @@ impl Injector {
                 scope.world.trace.add_note(now, Some(machine), None, format_args!("the fault does not apply"))
             }
         }
+    }
+
+    fn shift_wall_clock(&mut self, world: &mut World, machine: Endpoint, shift_ms: i64, end_time: Time) {
+        let offset_ms = &mut world.clocks[machine].wall_offset_ms;
+        *offset_ms += shift_ms;
+        self.max_wall_clock_lag_ms = self.max_wall_clock_lag_ms.max((*offset_ms).min(0).unsigned_abs());
+        if shift_ms > MAX_WALL_CLOCK_SKEW_MS as i64 {
+            self.forward_jumps.push((end_time, Duration::from_millis(shift_ms.unsigned_abs())));
+        }
+        self.set_timer(world, end_time, Timer::RevertWallClock(machine, shift_ms));
+    }
+
+    fn stop_wall_clock(&mut self, world: &mut World, machine: Endpoint, end_time: Time) {
+        world.clocks[machine].wall_stop_time = Some(world.now);
+        self.max_wall_clock_lag_ms = self.max_wall_clock_lag_ms.max((end_time - world.now) / MILLISECOND);
+        self.set_timer(world, end_time, Timer::ResumeWallClock(machine));
     }
 
     pub(super) fn continue_polling(&mut self, scope: &mut Scope<'_>, polling: Polling) {
