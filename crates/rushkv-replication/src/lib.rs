@@ -23,6 +23,7 @@ mod clock;
 mod cluster;
 mod health;
 mod jobs;
+mod memory_use;
 mod protocol;
 mod replicator;
 mod settings;

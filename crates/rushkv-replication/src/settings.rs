@@ -6,6 +6,8 @@ use rushkv_types::{Address, Duration, StoreInfo};
 /// The timer resolution while any peer is watched or any partition has work in progress, and otherwise.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(4);
 pub(crate) const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A lower bound would limit the throughput of a healthy link.
+const MIN_UNACKNOWLEDGED_BYTES: u64 = 1 << 20;
 
 /// The timeouts of failure detection. They decide how long an outage lasts, and any values are safe.
 #[derive(Clone, Copy, Debug)]
@@ -74,7 +76,7 @@ pub struct ReplicationSettings {
     pub checkpoint_bytes: u64,
     /// The longest interval between checkpoints of a changing store.
     pub checkpoint_interval: Duration,
-    /// Memory for applied entries that are kept for absent replicas.
+    /// Memory for applied entries that are kept for absent replicas. Learners that make progress get four times as much.
     pub retained_log_bytes: u64,
     /// The size of one snapshot chunk.
     pub chunk_bytes: usize,
@@ -126,7 +128,19 @@ impl ReplicationSettings {
         if self.lease_period.is_zero() { Duration::ZERO } else { self.lease_period + extension }
     }
 
-    /// Returns the size of the entries at which a log replica makes its partition hold new writes.
+    /// Returns the size of the entries that all members together may lack before the partitions of the slowest hold new writes.
+    #[inline]
+    pub(crate) fn get_max_unacknowledged_bytes(&self) -> u64 {
+        (self.checkpoint_bytes / 2).max(MIN_UNACKNOWLEDGED_BYTES)
+    }
+
+    /// Returns the size of the entries that all primaries together keep for learners that make progress.
+    #[inline]
+    pub(crate) fn get_max_learner_log_bytes(&self) -> u64 {
+        self.retained_log_bytes * 4
+    }
+
+    /// Returns the size of the entries at which the log replicas of a server make their partitions hold new writes.
     pub(crate) fn get_max_log_replica_bytes(&self) -> u64 {
         self.checkpoint_bytes * 2
     }

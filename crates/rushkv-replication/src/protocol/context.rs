@@ -12,6 +12,7 @@ use crate::cluster::confirmation::ManagerConfirmation;
 use crate::cluster::manager_link::ManagerLink;
 use crate::health::server::ServerHealth;
 use crate::jobs::Completion;
+use crate::memory_use::MemoryUse;
 use crate::snapshot::incoming::PieceQueue;
 use crate::snapshot::pacing::CopyScheduler;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub checkpoint: CheckpointState,
     pub copies: CopyScheduler,
     pub pieces: PieceQueue,
+    pub memory_use: MemoryUse,
     pub health: ServerHealth,
     /// The partitions that the next tick visits. All others cost nothing per tick.
     pub watched: Vec<PartitionId>,
@@ -78,6 +80,7 @@ impl Context {
             checkpoint: CheckpointState::default(),
             copies: CopyScheduler::default(),
             pieces: PieceQueue::default(),
+            memory_use: MemoryUse::default(),
             health: ServerHealth::default(),
             header_waiters: Vec::new(),
             wake_at: Instant::NEVER,

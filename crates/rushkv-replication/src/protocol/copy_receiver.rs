@@ -16,7 +16,8 @@ use super::state::ReplicaState;
 use crate::jobs::Completion;
 use crate::snapshot::incoming::{IncomingCopy, Piece, compute_import_rate, import_piece};
 use crate::snapshot::messages::{SnapshotChunk, SnapshotOffer, SnapshotRequest};
-use crate::snapshot::pacing::{COPY_TIMEOUT, WINDOW_CHUNKS, get_window_chunks};
+use crate::snapshot::pacing::{BUFFER_SLOTS, LARGE_COPY_BYTES, MAX_UNRESERVED_BYTES};
+use crate::snapshot::pacing::{COPY_TIMEOUT, WINDOW_CHUNKS, compute_buffer_bytes, get_window_chunks};
 use crate::snapshot::pacing::{RECEIVER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
 
 const PIECE_CHUNKS: usize = 32;
@@ -26,8 +27,39 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(3200);
 
 impl IncomingCopy {
+    /// Returns whether the copy must write a piece before it confirms or requests another chunk.
+    fn is_buffer_full(&self, context: &Context) -> bool {
+        let piece_bytes = compute_buffer_bytes(PIECE_CHUNKS as u64, context.settings.chunk_bytes);
+        let buffered_bytes: usize = self.chunks.iter().map(|(bytes, _)| bytes.len()).sum();
+        self.chunks.len() >= PIECE_CHUNKS || buffered_bytes >= piece_bytes
+    }
+
+    /// Returns whether the server has memory for another chunk of this copy.
+    fn acquire_buffer(&mut self, context: &mut Context) -> bool {
+        let requested_bytes = self.limit_index * context.settings.chunk_bytes as u64;
+        if self.offer.size_bytes >= LARGE_COPY_BYTES || requested_bytes < MAX_UNRESERVED_BYTES {
+            return true;
+        }
+        // Most small copies end within the chunks that they have requested.
+        self.has_buffer_slot = self.has_buffer_slot
+            || (self.next_index == self.limit_index
+                && acquire_slots(
+                    &mut context.copies.used_buffer_slots,
+                    1,
+                    BUFFER_SLOTS,
+                    self.offer.is_urgent,
+                ));
+        self.has_buffer_slot
+    }
+
+    /// Returns what the request of a chunk costs. A small snapshot is charged its own size, not a whole window of chunks.
+    fn estimate_chunk_bytes(&self, context: &Context) -> usize {
+        context.settings.chunk_bytes.min((self.offer.size_bytes / WINDOW_CHUNKS) as usize)
+    }
+
     fn release_slots(&self, context: &mut Context) {
         context.copies.used_receiver_slots -= compute_slot_count(self.offer.size_bytes);
+        context.copies.used_buffer_slots -= u32::from(self.has_buffer_slot);
     }
 
     pub fn abort_copy(self, context: &mut Context) {
@@ -89,6 +121,8 @@ impl Follower {
             offer,
             replica: context.allocate_replica_id(),
             chunks: Vec::new(),
+            has_buffer_slot: false,
+            confirmed_index: 0,
             next_index: 0,
             limit_index: 0,
             has_last_chunk: false,
@@ -138,6 +172,8 @@ impl Follower {
         if copy.next_index != chunk.index {
             return;
         }
+        let excess_bytes = chunk.bytes.len().saturating_sub(copy.estimate_chunk_bytes(context));
+        context.copies.charge_bandwidth(excess_bytes, copy.offer.is_urgent);
         copy.chunks.push((chunk.bytes.to_vec(), chunk.checksum));
         copy.next_index += 1;
         copy.has_last_chunk = chunk.is_last;
@@ -152,23 +188,27 @@ impl Follower {
         let now = context.get_run_time();
 
         let Some(copy) = &mut self.copy else { return };
-        let is_waiting = copy.next_index < copy.limit_index && !copy.has_last_chunk;
+        let is_full = copy.is_buffer_full(context);
+        let is_waiting = copy.next_index < copy.limit_index && !copy.has_last_chunk && !is_full;
         let is_retry = is_waiting && now - copy.progressed_at >= copy.retry_interval;
         if is_retry || !is_waiting {
             copy.progressed_at = now;
         }
-        let previous_limit = copy.limit_index;
-        // A small snapshot is charged its own size, not a whole window of chunks.
-        let chunk_bytes = context.settings.chunk_bytes.min((copy.offer.size_bytes / WINDOW_CHUNKS) as usize);
+        let previous_indexes = (copy.confirmed_index, copy.limit_index);
+        if !is_full {
+            copy.confirmed_index = copy.next_index;
+        }
+        let chunk_bytes = copy.estimate_chunk_bytes(context);
         while copy.limit_index < copy.next_index + get_window_chunks(copy.offer.is_urgent)
             && !copy.has_last_chunk
-            && copy.chunks.len() < PIECE_CHUNKS
+            && !is_full
+            && copy.acquire_buffer(context)
             && context.copies.acquire_bandwidth(chunk_bytes, copy.offer.is_urgent)
         {
             copy.limit_index += 1;
         }
-        if is_reply || is_retry || copy.limit_index > previous_limit {
-            let IncomingCopy { next_index, limit_index, .. } = **copy;
+        if is_reply || is_retry || (copy.confirmed_index, copy.limit_index) != previous_indexes {
+            let IncomingCopy { confirmed_index: next_index, limit_index, .. } = **copy;
             let request = SnapshotRequest { attempt: copy.offer.attempt, next_index, limit_index, is_retry };
             let peer = self.primary;
             state.send_message(context, peer, Message::SnapshotRequest(request));
@@ -177,7 +217,7 @@ impl Follower {
 
     fn queue_piece(&mut self, state: &mut ReplicaState, context: &mut Context) {
         let Some(copy) = &mut self.copy else { return };
-        let is_complete = copy.chunks.len() >= if copy.has_last_chunk { 1 } else { PIECE_CHUNKS };
+        let is_complete = !copy.chunks.is_empty() && (copy.has_last_chunk || copy.is_buffer_full(context));
         let imports = &mut context.pieces.importing_replicas;
         let is_importing = imports.contains(&copy.replica);
         let has_capacity = !is_importing || (copy.offer.is_urgent && imports.len() < MAX_IMPORT_COUNT);
@@ -188,7 +228,7 @@ impl Follower {
         let piece = Piece { partition, replica, chunks: std::mem::take(&mut copy.chunks) };
         if piece.chunks.len() as u64 == copy.next_index {
             copy.is_first_piece_pending = true;
-            if copy.offer.is_urgent || !copy.has_last_chunk {
+            if copy.offer.is_urgent || !copy.has_last_chunk || copy.has_buffer_slot {
                 context.pieces.next_write_at = context.clock.run_time;
             }
             return context.pieces.pieces.push(piece);

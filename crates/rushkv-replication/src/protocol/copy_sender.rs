@@ -22,7 +22,7 @@ use crate::health::classifier::Health;
 use crate::jobs::Completion;
 use crate::snapshot::messages::{SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::snapshot::outgoing::{Chunk, OutgoingCopy, Segment, list_segments, read_segment};
-use crate::snapshot::pacing::{COPY_TIMEOUT, WINDOW_CHUNKS, get_window_chunks};
+use crate::snapshot::pacing::{COPY_TIMEOUT, WINDOW_CHUNKS, compute_buffer_bytes, get_window_chunks};
 use crate::snapshot::pacing::{SENDER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
 
 /// The reads in progress of one urgent copy. A paced copy has one.
@@ -70,7 +70,11 @@ impl Progress {
             if is_disconnected { Some(state.log.get_base().version) } else { self.acknowledged.log_start };
         let is_outdated = copy.get_snapshot_version().is_some_and(|version| Some(version) < min_version);
         if !is_outdated && context.get_run_time() - copy.heard_at <= COPY_TIMEOUT {
-            return self.transmit_copy(state, context, is_urgent);
+            // A faster copy ends before the writes of its partition have to slow down.
+            let is_outrun = is_disconnected
+                && self.is_progressing(context.get_run_time())
+                && context.is_learner_log_above(1);
+            return self.transmit_copy(state, context, is_urgent || is_outrun);
         }
         context.count_event("replication_copy_abandoned");
         self.release_copy(context);
@@ -141,7 +145,9 @@ impl Progress {
                 Message::SnapshotOffer(SnapshotOffer { attempt, last_entry, size_bytes, is_urgent });
             context.peers.queue_message(self.peer, &Envelope { partition, primary_epoch, message });
         }
+        let (window_chunks, chunk_bytes) = (get_window_chunks(is_urgent), context.settings.chunk_bytes);
         while copy.next_index < copy.limit_index
+            && copy.count_bytes_before(copy.next_index) < compute_buffer_bytes(window_chunks, chunk_bytes)
             && let Some(chunk) = copy.chunks.get((copy.next_index - copy.first_index) as usize)
             && context.copies.acquire_bandwidth(chunk.bytes.len(), is_urgent)
         {
@@ -161,10 +167,12 @@ impl Progress {
                 break;
             }
         }
-        if copy.chunks.len() >= (get_window_chunks(is_urgent) + WINDOW_CHUNKS) as usize {
+        let max_chunk_count = window_chunks + WINDOW_CHUNKS;
+        if copy.chunks.len() as u64 >= max_chunk_count
+            || copy.count_bytes_before(u64::MAX) >= compute_buffer_bytes(max_chunk_count, chunk_bytes)
+        {
             return;
         }
-        let chunk_bytes = context.settings.chunk_bytes;
         let (read_count, chunk_count) =
             if is_urgent { (URGENT_READ_COUNT, 2 * SEGMENT_CHUNKS) } else { (1, WINDOW_CHUNKS as usize) };
         for segment in copy.segments.iter_mut().take(read_count) {
@@ -289,6 +297,7 @@ impl Primary {
             return;
         }
         copy.heard_at = context.get_run_time();
+        let has_progress = request.next_index > copy.first_index;
         while copy.first_index < request.next_index
             && let Some(chunk) = copy.chunks.pop_front()
         {
@@ -298,6 +307,9 @@ impl Primary {
         copy.next_index =
             if request.is_retry { copy.first_index } else { copy.next_index.max(copy.first_index) };
         copy.limit_index = copy.limit_index.max(request.limit_index);
+        if has_progress {
+            self.followers[index].progressed_at = Some(context.get_run_time());
+        }
         self.advance_copy(state, context, index);
     }
 }

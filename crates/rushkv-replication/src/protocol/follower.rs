@@ -42,6 +42,7 @@ pub(crate) struct Follower {
     pub has_held_request: bool,
     pub copy: Option<Box<IncomingCopy>>,
     pub last_copy_attempt: u64,
+    pub next_space_report_at: RunTime,
 }
 
 impl Follower {
@@ -134,7 +135,7 @@ impl Follower {
             durable_version: matched_version.min(state.durable_version),
             commit_version: state.commit_version,
             log_start: state.log_start.map(|_| state.applied_version),
-            free_log_bytes: state.compute_free_log_bytes(context),
+            free_log_bytes: state.compute_free_log_bytes(context, self.succession_index.is_some()),
         };
         state.send_message(context, self.primary, Message::Acknowledge(acknowledgement));
     }
@@ -162,6 +163,7 @@ impl Follower {
     /// Runs the follower's timers, and returns whether it needs another tick.
     pub fn run_tick(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
         let is_copying = self.drive_incoming_copy(state, context);
+        self.report_free_space(state, context);
         // The frames tell a primary that does not know of its appointment where to fetch the map.
         let is_unmatched = self.succession_index.is_some() && self.matched_version.is_none();
         if is_unmatched {

@@ -25,6 +25,13 @@ use crate::storage::shared_log::LogRecord;
 /// Writes are admitted at the rate that would use up the free space of a log replica within this time.
 const LOG_SPACE_LIFETIME: Duration = Duration::from_secs(20);
 const MAX_PACING_DELAY: Duration = Duration::from_secs(1);
+/// The same for long writes, which leave most of the space to the short ones.
+const LONG_WRITE_SPACE_LIFETIME: Duration = Duration::from_secs(40);
+const MAX_LONG_WRITE_DELAY: Duration = Duration::from_secs(7);
+/// One long write may take at most this fraction of the free space.
+const LONG_WRITE_SPACE_DIVISOR: u64 = 4;
+/// A log replica repeats its free space at this interval, because other partitions change it.
+const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(100);
 
 impl ReplicaState {
     pub fn is_log_replica(&self) -> bool {
@@ -32,11 +39,20 @@ impl ReplicaState {
     }
 
     /// Returns [`super::messages::Acknowledgement::free_log_bytes`].
+    ///
+    /// The log replicas of a server share one bound, and each may reach half of an equal share whatever the others hold. One
+    /// that is no member yet ignores the others, because its partition is down until it has caught up.
     #[inline]
-    pub fn compute_free_log_bytes(&self, context: &Context) -> Option<u64> {
+    pub fn compute_free_log_bytes(&self, context: &Context, is_member: bool) -> Option<u64> {
         let max_bytes = self.log_start.map(|_| context.settings.get_max_log_replica_bytes())?;
-        Some(max_bytes.saturating_sub(self.log.get_bytes_after(self.applied_version)))
-            .filter(|&free| free < max_bytes / 2)
+        let (own_bytes, memory_use) = (self.log.get_bytes_after(self.applied_version), &context.memory_use);
+        let (used_bytes, replica_count) = match is_member {
+            true => (memory_use.log_replica_bytes.max(own_bytes), memory_use.log_replica_count.max(1)),
+            false => (own_bytes, 1),
+        };
+        let reserved_bytes = (max_bytes / 2 / replica_count).saturating_sub(own_bytes);
+        (used_bytes > max_bytes / 2)
+            .then(|| (max_bytes.saturating_sub(used_bytes) / replica_count).max(reserved_bytes))
     }
 
     /// Makes this full, obsolete replica part of the history of a log replica that a forced recovery has appointed, if
@@ -76,6 +92,14 @@ impl ReplicaState {
 }
 
 impl Follower {
+    /// Tells the primary the free space of this log replica, if that is due.
+    pub fn report_free_space(&mut self, state: &ReplicaState, context: &mut Context) {
+        if state.log_start.is_some() && context.get_run_time() >= self.next_space_report_at {
+            self.next_space_report_at = context.get_run_time() + FREE_SPACE_INTERVAL;
+            self.send_acknowledgement(state, context);
+        }
+    }
+
     /// Makes this learner a log replica whose log follows `base`, unless its log already reaches that entry.
     pub fn start_log(&mut self, state: &mut ReplicaState, context: &mut Context, base: EntryId) {
         if !state.contains_entry(context, base) {
@@ -94,6 +118,7 @@ impl Follower {
                 state.log.get_id(state.applied_version).expect("the applied entry is in the log");
             state.log_start.get_or_insert(LogStart { stored_entry });
             state.restart_log(context, base);
+            state.request_tick(context);
             let (partition, recovery_epoch) =
                 (state.partition, state.get_configuration(context).recovery_epoch);
             state.recovery_epoch = recovery_epoch;
@@ -133,13 +158,27 @@ impl Primary {
         }
     }
 
+    /// Returns the size of the largest long write that the log replicas can take now, or `None` if they set no limit.
+    pub fn compute_long_write_limit(&self, now: RunTime) -> Option<u64> {
+        let is_due = now >= self.next_long_write_at;
+        self.free_log_bytes.map(|free_bytes| if is_due { free_bytes / LONG_WRITE_SPACE_DIVISOR } else { 0 })
+    }
+
+    /// Delays the next long write by the share of the free space that one of `byte_count` bytes takes.
+    pub fn pace_long_writes(&mut self, byte_count: usize, now: RunTime) {
+        if let Some(free_bytes) = self.free_log_bytes {
+            let delay = LONG_WRITE_SPACE_LIFETIME.mul_f64(byte_count as f64 / free_bytes.max(1) as f64);
+            self.next_long_write_at = now + delay.min(MAX_LONG_WRITE_DELAY);
+        }
+    }
+
     /// Starts a log replica, or asks the manager for a store that can be one, if no member has worked for a while.
     pub fn review_log_replicas(&mut self, state: &ReplicaState, context: &mut Context, best_health: Health) {
         let now = context.get_run_time();
         self.free_log_bytes =
             self.iter_required().filter_map(|member| member.acknowledged.free_log_bytes).min();
         let is_progressing = state.commit_version > self.recent_commit_version
-            || state.commit_version == state.log.get_last().version;
+            || (state.commit_version == state.log.get_last().version && !self.has_held_write);
         let is_working = best_health == Health::Healthy
             || (best_health < Health::Unreachable && is_progressing && self.is_serving);
         self.blocked_since = (!is_working).then(|| self.blocked_since.unwrap_or(now));

@@ -5,7 +5,7 @@
 //! every entry that may have committed, and commits and leases need it from then on.
 
 use rushkv_types::control::{ChangeReason, Proposal};
-use rushkv_types::{Duration, Instant, StoreId};
+use rushkv_types::{Duration, Instant, StoreId, Version};
 use smallvec::SmallVec;
 
 use super::context::Context;
@@ -17,9 +17,10 @@ use crate::health::policy::{
     Candidate, Change, Fitness, Membership, PrimaryView, choose_change, is_admissible,
 };
 
-/// How long commits wait for a nearly level learner, and the time until they do so again.
-const JOIN_TIMEOUT: Duration = Duration::from_millis(10);
-const JOIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Commits wait for a nearly level learner for this long plus twice its lag.
+const MIN_JOIN_TIMEOUT: Duration = Duration::from_millis(10);
+/// They do so again after this many such timeouts.
+const JOIN_RETRY_FACTOR: u32 = 10;
 
 impl ReplicaState {
     /// Sends `change` to the manager, or repeats it if that is due. Returns whether it is a new proposal.
@@ -115,7 +116,7 @@ impl Primary {
         if !has_change {
             self.successor = None;
         }
-        self.update_joiners(state, context, &joiners);
+        self.update_joiners(state, context, &joiners, required_version);
         let has_failed_member =
             self.iter_required().any(|follower| !follower.get_health(context).is_working());
         has_change || has_learner || has_failed_member || fitness != Fitness::Fit
@@ -146,25 +147,36 @@ impl Primary {
         }
     }
 
-    /// Makes commits wait briefly for each nearly level learner for which `eligible_flags` is true, so that it gets level.
-    fn update_joiners(&mut self, state: &mut ReplicaState, context: &mut Context, eligible_flags: &[bool]) {
+    /// Makes commits wait briefly for each learner with a short lag for which `eligible_flags` is true, so that it gets level.
+    fn update_joiners(
+        &mut self,
+        state: &mut ReplicaState,
+        context: &mut Context,
+        eligible_flags: &[bool],
+        required_version: Version,
+    ) {
         let (now, mut has_stopped_waiting) = (context.get_run_time(), false);
-        let near_version = self.recent_commit_version.max(self.first_version);
+        // No healthy peer has a longer round trip and sync.
+        let max_lag = context.settings.timeouts.max_failure_timeout.max(context.health.common_timeout) * 2;
         for (learner, &is_eligible) in self.followers.iter_mut().zip(eligible_flags) {
             match learner.role {
-                CommitRole::Joining(since) if !is_eligible || now - since > JOIN_TIMEOUT => {
-                    (learner.role, learner.next_join_at) = (CommitRole::Learning, now + JOIN_RETRY_DELAY);
-                    has_stopped_waiting = true;
+                CommitRole::Joining(deadline) if !is_eligible || now > deadline => {
+                    (learner.role, has_stopped_waiting) = (CommitRole::Learning, true);
                 }
-                CommitRole::Learning
-                    if is_eligible
-                        && now >= learner.next_join_at
-                        && learner.acknowledged.durable_version >= near_version =>
-                {
-                    learner.role = CommitRole::Joining(now);
-                    context.count_event("replication_learner_joining");
+                CommitRole::Learning if is_eligible && now >= learner.next_join_at => {
+                    let (version, sampled_at) = *learner.lag_sample.get_or_insert((required_version, now));
+                    if learner.acknowledged.durable_version < version {
+                        continue;
+                    }
+                    learner.lag_sample = None;
+                    if now - sampled_at <= max_lag {
+                        let timeout = (now - sampled_at) * 2 + MIN_JOIN_TIMEOUT;
+                        learner.role = CommitRole::Joining(now + timeout);
+                        learner.next_join_at = now + timeout * (JOIN_RETRY_FACTOR + 1);
+                        context.count_event("replication_learner_joining");
+                    }
                 }
-                _ => {}
+                _ => learner.lag_sample = None,
             }
         }
         if has_stopped_waiting {

@@ -90,7 +90,7 @@ pub(crate) struct Acknowledgement {
     pub commit_version: Version,
     /// On a log replica, the version that its snapshot must reach.
     pub log_start: Option<Version>,
-    /// What a log replica may still store, once that is less than half of its bound.
+    /// What a log replica may still store, once the log replicas of its server have used half of their bound.
     pub free_log_bytes: Option<u64>,
 }
 

@@ -18,6 +18,8 @@ use crate::wall_clock::WallSample;
 
 /// Output buffers above this capacity are released after use.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
+/// A frame takes no further entry from this size on, which keeps it far below `MAX_FRAME_BYTES`.
+const MAX_OUTPUT_BYTES: usize = 8 << 20;
 /// The wall clock of a frame whose echo is older than this, plus the timeout, is not sampled.
 const MAX_SAMPLED_ECHO_AGE: Duration = Duration::from_millis(125);
 
@@ -40,6 +42,8 @@ pub(crate) struct Peer {
     pub grantor: LeaseGrantor,
     pub monitor: PeerMonitor,
     pub write_pacer: WritePacer,
+    /// The uncommitted entries of the local primaries that this member has not synced.
+    pub unacknowledged_bytes: u64,
     pub wall_sample: Option<WallSample>,
     clock_comparison: ClockComparison,
     output: Vec<u8>,
@@ -58,13 +62,19 @@ pub(crate) struct HeaderChanges {
 }
 
 impl Peer {
-    /// Returns the limit of writes while the engine of this peer is behind. They never wait for a failed peer.
+    /// Returns the limit of writes while the engine of this peer is behind. The report of a silent peer is outdated.
     pub fn get_write_limit(&self) -> Option<WriteLimit> {
-        self.monitor.report.write_limit.filter(|_| self.health.is_working())
+        self.monitor.report.write_limit.filter(|_| self.health != Health::Unreachable)
     }
 
     pub fn has_full_disk(&self) -> bool {
-        self.monitor.report.is_disk_full && self.health.is_working()
+        self.monitor.report.is_disk_full && self.health != Health::Unreachable
+    }
+
+    /// Returns whether further entries must wait for a later frame.
+    #[inline]
+    pub fn is_output_full(&self) -> bool {
+        self.output.len() >= MAX_OUTPUT_BYTES
     }
 
     #[inline]
@@ -232,6 +242,10 @@ impl Peers {
         })
     }
 
+    pub fn reset_unacknowledged_bytes(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.unacknowledged_bytes = 0);
+    }
+
     pub fn drop_leases(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.holder.drop_lease());
     }
@@ -322,5 +336,20 @@ impl Index<PeerIndex> for Peers {
 impl IndexMut<PeerIndex> for Peers {
     fn index_mut(&mut self, index: PeerIndex) -> &mut Peer {
         &mut self.peers[index]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_of_a_slow_member_apply() {
+        let write_limit = Some(WriteLimit::from_free_memory(0));
+        let mut peer = Peer { health: Health::Slow, ..Peer::default() };
+        peer.monitor.report = SelfReport { is_disk_full: true, write_limit, ..SelfReport::default() };
+        assert_eq!((peer.has_full_disk(), peer.get_write_limit()), (true, write_limit));
+        peer.health = Health::Unreachable;
+        assert_eq!((peer.has_full_disk(), peer.get_write_limit()), (false, None));
     }
 }

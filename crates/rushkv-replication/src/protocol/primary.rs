@@ -39,6 +39,17 @@ pub(crate) struct Lag {
     pub since: RunTime,
 }
 
+/// Slows the writes of a partition until its learner has caught up.
+#[derive(Default)]
+pub(crate) struct LearnerPacer {
+    pub started_at: RunTime,
+    pub ends_at: RunTime,
+    /// The time until which the writes so far have used up the rate.
+    pub busy_until: RunTime,
+    /// The last entry is part of a write of several entries, which holds all other writes until it ends.
+    pub is_inside_write: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Primary {
     /// The version of the empty entry that this primary appended at its appointment.
@@ -58,6 +69,9 @@ pub(crate) struct Primary {
     /// The least [`super::messages::Acknowledgement::free_log_bytes`] of a required follower, and the next write that it allows.
     pub free_log_bytes: Option<u64>,
     pub paced_until: RunTime,
+    /// The same for long writes.
+    pub next_long_write_at: RunTime,
+    pub learner_pacer: LearnerPacer,
     pub lag: Option<Lag>,
     /// Since when no required follower has been healthy, and none has let the partition serve.
     pub blocked_since: Option<RunTime>,
@@ -92,6 +106,8 @@ impl Primary {
             && state.log.get_bytes_after(state.commit_version) < MAX_UNCOMMITTED_BYTES
             && context.log.file.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
             && self.is_within_write_limits(context)
+            && self.is_within_unacknowledged_limit(context)
+            && self.learner_pacer.permits_write(context.get_run_time())
             && !context.log.file.is_out_of_space()
             && context.health.failure.is_none()
             && self.has_log_space(context.get_run_time())
@@ -131,6 +147,8 @@ impl Primary {
         let entry = state.append_entry(context, state.primary_epoch, payload);
         self.write_count += 1;
         self.pace_writes(payload, context.get_run_time());
+        self.learner_pacer.charge_write(context, payload);
+        self.charge_unacknowledged_entry(context, payload.len());
         self.followers.iter_mut().for_each(|follower| follower.send_entries(state, context));
         state.request_tick(context);
         entry
@@ -211,6 +229,7 @@ impl Primary {
             has_work |= follower.drive_stream(state, context);
         }
         let is_copying = self.drive_copies(state, context);
+        self.review_learner_pacing(state, context);
         if !self.is_reconciled {
             // A fence may have expired.
             self.advance_commit(state, context);

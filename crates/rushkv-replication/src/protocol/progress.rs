@@ -31,7 +31,7 @@ pub(crate) enum CommitRole {
     Required,
     /// A learner that delays no commit.
     Learning,
-    /// A nearly level learner that commits have waited for since the given time.
+    /// A nearly level learner that commits wait for until the given time.
     Joining(RunTime),
 }
 
@@ -46,6 +46,10 @@ pub(crate) struct Progress {
     pub copy: Option<Box<OutgoingCopy>>,
     /// When the follower last made progress or was probed.
     pub active_at: RunTime,
+    /// When the follower, as a learner, last confirmed a new entry or chunk.
+    pub progressed_at: Option<RunTime>,
+    /// A commit point and its time. The time until the learner has synced it is its lag.
+    pub lag_sample: Option<(Version, RunTime)>,
     /// The learner may not delay commits again before this time.
     pub next_join_at: RunTime,
     /// The follower's requests for a confirmation that the lease does not cover yet, each with its arrival.
@@ -64,6 +68,8 @@ impl Progress {
             acknowledged: Acknowledgement::default(),
             copy: None,
             active_at: now,
+            progressed_at: None,
+            lag_sample: None,
             next_join_at: now,
             held_rounds: Vec::new(),
             reading_until: now,
@@ -95,7 +101,9 @@ impl Progress {
                 (self.next_version, self.stream) = (log.get_base().version + 1, Stream::Probing);
                 return;
             };
-            if !self.is_required() && !self.acquire_catch_up_budget(state, context, payload.len()) {
+            if context.peers[self.peer].is_output_full()
+                || (!self.is_required() && !self.acquire_catch_up_budget(state, context, payload.len()))
+            {
                 return;
             }
             if self.acknowledged.durable_version + 1 == version {
@@ -158,14 +166,16 @@ impl Progress {
         }
         if received.durable_version > known.durable_version {
             self.active_at = context.get_run_time();
+            self.progressed_at = (self.role != CommitRole::Required).then_some(self.active_at);
         }
         if received.epoch > known.epoch {
             // A learner may have dropped and recreated its replica between two epochs.
             *known = received;
         } else {
             // A follower becomes a log replica only by skipping entries, so at one version it can only gain a snapshot.
+            // Its free space also depends on the other log replicas of its server, and it repeats that value.
             if (received.matched_version, received.log_start.is_none())
-                > (known.matched_version, known.log_start.is_none())
+                >= (known.matched_version, known.log_start.is_none())
             {
                 (known.log_start, known.free_log_bytes) = (received.log_start, received.free_log_bytes);
             }

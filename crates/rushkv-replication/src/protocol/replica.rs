@@ -59,11 +59,13 @@ impl Replica {
 
     /// Runs the replica's timers, and returns whether it needs another tick.
     pub fn run_tick(&mut self, context: &mut Context) -> bool {
-        match &mut self.role {
+        let has_work = match &mut self.role {
             Role::Primary(primary) => primary.run_tick(&mut self.state, context),
             Role::Follower(follower) => follower.run_tick(&mut self.state, context),
             Role::Detached => false,
-        }
+        };
+        // Each tick measures the memory of a log replica.
+        has_work || self.state.log_start.is_some()
     }
 }
 

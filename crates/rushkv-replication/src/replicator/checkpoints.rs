@@ -10,7 +10,7 @@ use rushkv_types::{Duration, JobProgress, Version};
 use crate::clock::RunTime;
 use crate::jobs::Completion;
 use crate::protocol::context::Context;
-use crate::protocol::progress::Stream;
+use crate::protocol::progress::Progress;
 use crate::protocol::replica::Replica;
 use crate::protocol::roles::is_fully_replicated;
 use crate::protocol::state::ReplicaState;
@@ -61,14 +61,7 @@ impl Replica {
     /// learner that is catching up.
     fn get_learner_floor(&self) -> Version {
         let followers = self.as_primary().into_iter().flat_map(|primary| &primary.followers);
-        let floors =
-            followers.filter(|follower| !follower.is_required()).filter_map(|learner| match learner.stream {
-                Stream::Replicating | Stream::Probing => Some(learner.acknowledged.matched_version),
-                Stream::Disconnected => {
-                    learner.copy.as_ref().map(|copy| copy.get_snapshot_version().unwrap_or(Version::NONE))
-                }
-            });
-        floors.min().unwrap_or(Version::MAX)
+        followers.filter_map(Progress::get_log_floor).min().unwrap_or(Version::MAX)
     }
 
     fn has_working_learner(&self, context: &Context) -> bool {
@@ -239,21 +232,31 @@ impl Replicator {
             }
             retained_bytes += replica.state.log.get_bytes_through(replica.state.applied_version);
         });
-        // Over budget, entries go in the order: unused by a responsive learner, then all.
-        for is_last_resort in [false, true] {
+        // Over budget, entries go in the order: unused by a working learner, unused by one that makes progress, then all.
+        let (now, settings) = (context.get_run_time(), &context.settings);
+        let get_progressing_floor = |replica: &Replica| {
+            replica
+                .as_primary()
+                .and_then(|primary| primary.find_progressing_floor(now))
+                .unwrap_or(Version::MAX)
+        };
+        let get_working_floor = |replica: &Replica| match replica.has_working_learner(context) {
+            true => replica.get_learner_floor(),
+            false => get_progressing_floor(replica),
+        };
+        let mut trim_above = |max_bytes: u64, get_floor: &dyn Fn(&Replica) -> Version| {
             self.replicas.visit_all(|replica| {
-                if retained_bytes > context.settings.retained_log_bytes {
-                    let floor = if is_last_resort || !replica.has_working_learner(context) {
-                        Version::MAX
-                    } else {
-                        replica.get_learner_floor()
-                    };
-                    retained_bytes -= replica.state.log.get_bytes_through(replica.state.applied_version);
-                    replica.state.log.trim_through(replica.state.applied_version.min(floor));
-                    retained_bytes += replica.state.log.get_bytes_through(replica.state.applied_version);
+                if retained_bytes > max_bytes {
+                    let (floor, state) = (get_floor(replica), &mut replica.state);
+                    retained_bytes -= state.log.get_bytes_through(state.applied_version);
+                    state.log.trim_through(state.applied_version.min(floor));
+                    retained_bytes += state.log.get_bytes_through(state.applied_version);
                 }
             });
-        }
+        };
+        trim_above(settings.retained_log_bytes, &get_working_floor);
+        trim_above(settings.retained_log_bytes, &get_progressing_floor);
+        trim_above(settings.get_max_learner_log_bytes(), &|_| Version::MAX);
     }
 
     fn estimate_sizes(&mut self, now: RunTime) {

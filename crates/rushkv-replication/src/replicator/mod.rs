@@ -6,6 +6,7 @@ mod completions;
 mod configurations;
 mod log_markers;
 mod map_relay;
+mod memory_use;
 mod registration;
 mod requests;
 mod survey;

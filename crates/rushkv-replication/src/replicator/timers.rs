@@ -40,6 +40,7 @@ impl Replicator {
             self.run_housekeeping();
         }
         self.update_health();
+        self.measure_memory_use();
         self.tick_replicas();
         // The replicas may have found a lagging peer or disk, which all partitions act on at once.
         if std::mem::take(&mut self.context.health.has_new_lag) && self.update_health() {

@@ -35,6 +35,10 @@ pub(crate) struct IncomingCopy {
     pub offer: SnapshotOffer,
     pub replica: ReplicaId,
     pub chunks: Vec<(Vec<u8>, u64)>,
+    /// The copy is small, and counts in `CopyScheduler::used_buffer_slots`.
+    pub has_buffer_slot: bool,
+    /// The `next_index` of the last request. It stays behind while the buffer is full, which stops the sender.
+    pub confirmed_index: u64,
     pub next_index: u64,
     pub limit_index: u64,
     pub has_last_chunk: bool,

@@ -2,6 +2,7 @@
 
 use crate::clock::RunTime;
 use crate::snapshot::messages::SnapshotRecord;
+use crate::snapshot::pacing::compute_buffer_bytes;
 use rushkv_types::frame::append_value;
 use rushkv_types::storage::{
     Engine, REPLICA_PREFIX_BYTES, Scan, SnapshotId, StorageResult, get_replica_prefix, get_replica_range,
@@ -53,6 +54,11 @@ impl OutgoingCopy {
     pub fn get_snapshot_version(&self) -> Option<Version> {
         self.snapshot.map(|(_, entry, _)| entry.version)
     }
+
+    /// Returns the size of the unconfirmed chunks before `end_index`.
+    pub fn count_bytes_before(&self, end_index: u64) -> usize {
+        self.chunks.iter().take((end_index - self.first_index) as usize).map(|chunk| chunk.bytes.len()).sum()
+    }
 }
 
 /// Divides a replica of `size_bytes` into segments of at most about `segment_bytes`. An object is never divided.
@@ -90,7 +96,7 @@ pub(crate) fn list_segments(
     segments
 }
 
-/// Reads at most `chunk_count` chunks of `scan`, and returns them as the new state of its segment.
+/// Reads at most `chunk_count` chunks of `scan`, or fewer that fill their buffer, and returns them as the new state of its segment.
 pub(crate) fn read_segment(
     engine: &dyn Engine,
     replica: ReplicaId,
@@ -100,10 +106,12 @@ pub(crate) fn read_segment(
 ) -> StorageResult<Segment> {
     let build_chunk = |bytes: Vec<u8>, is_last| Chunk { checksum: xxh3_64(&bytes), bytes, is_last };
     let (mut chunks, mut bytes, mut next_key) = (Vec::new(), Vec::new(), None);
+    let mut free_bytes = compute_buffer_bytes(chunk_count as u64, chunk_bytes);
     engine.scan_range(scan, &mut |key, value| {
         if bytes.len() >= chunk_bytes {
+            free_bytes = free_bytes.saturating_sub(bytes.len());
             chunks.push(build_chunk(std::mem::take(&mut bytes), false));
-            if chunks.len() == chunk_count {
+            if chunks.len() == chunk_count || free_bytes == 0 {
                 next_key = Some(key.to_vec());
                 return false;
             }

@@ -8,10 +8,14 @@ use crate::settings::TICK_INTERVAL;
 use crate::{CopyPacing, ReplicationSettings};
 
 /// Copies hold slots according to their size: many small ones run at once, but few large ones.
-const LARGE_COPY_BYTES: u64 = 4 << 20;
+pub(crate) const LARGE_COPY_BYTES: u64 = 4 << 20;
 const LARGE_COPY_SLOTS: u32 = 16;
 pub(crate) const SENDER_SLOTS: u32 = 32;
 pub(crate) const RECEIVER_SLOTS: u32 = 64;
+/// The size of a copy is that of its compressed tables, and its chunks may be far larger. A small copy therefore needs one
+/// of the receiver's buffer slots in order to request more than this.
+pub(crate) const MAX_UNRESERVED_BYTES: u64 = 512 << 10;
+pub(crate) const BUFFER_SLOTS: u32 = 4;
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// On a fast disk, a quarter of the log latency is less than its noise. See `journal/copy-pacing.md`.
 const LATENCY_TOLERANCE: Duration = Duration::from_millis(1);
@@ -19,11 +23,19 @@ const LATENCY_TOLERANCE: Duration = Duration::from_millis(1);
 pub(crate) const WINDOW_CHUNKS: u64 = 8;
 /// The same for an urgent copy. On saturated cores, a round trip includes two waits for the scheduler.
 const URGENT_WINDOW_CHUNKS: u64 = 32;
+/// A smaller buffer would save no memory, and cost round trips.
+const MIN_BUFFER_BYTES: usize = 64 << 10;
 /// Either side abandons a copy after this long without a message from the other.
 pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) fn get_window_chunks(is_urgent: bool) -> u64 {
     if is_urgent { URGENT_WINDOW_CHUNKS } else { WINDOW_CHUNKS }
+}
+
+/// Returns the size at which a buffer for `chunk_count` chunks is full. A chunk exceeds `chunk_bytes` by up to one value, so a
+/// count alone bounds nothing.
+pub(crate) fn compute_buffer_bytes(chunk_count: u64, chunk_bytes: usize) -> usize {
+    (chunk_count as usize * chunk_bytes * 3 / 2).max(MIN_BUFFER_BYTES)
 }
 
 /// A copy may make this share of the client requests slow, in addition to 5/4 of the share without a copy.
@@ -85,6 +97,7 @@ pub(crate) fn acquire_slots(used: &mut u32, slot_count: u32, limit: u32, is_urge
 pub(crate) struct CopyScheduler {
     pub used_sender_slots: u32,
     pub used_receiver_slots: u32,
+    pub used_buffer_slots: u32,
     pub last_attempt: u64,
     pub replaced_replica_count: u64,
     /// Bytes per second, for both directions together.
@@ -116,11 +129,16 @@ impl CopyScheduler {
     /// Charges a transfer to the rate limit, and returns whether it may start now.
     pub fn acquire_bandwidth(&mut self, byte_count: usize, is_urgent: bool) -> bool {
         let is_allowed = is_urgent || self.balance > 0;
-        if is_allowed && !is_urgent {
-            self.balance -= byte_count as i64;
+        if is_allowed {
+            self.charge_bandwidth(byte_count, is_urgent);
         }
-        self.has_transferred |= is_allowed;
         is_allowed
+    }
+
+    /// Charges a transfer that has already started to the rate limit.
+    pub fn charge_bandwidth(&mut self, byte_count: usize, is_urgent: bool) {
+        self.balance -= if is_urgent { 0 } else { byte_count as i64 };
+        self.has_transferred = true;
     }
 
     pub fn refill_balance(&mut self, now: RunTime, settings: &ReplicationSettings) {

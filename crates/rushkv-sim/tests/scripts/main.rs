@@ -14,6 +14,7 @@ mod cluster_status;
 mod disks;
 mod engine_stalls;
 mod fences;
+mod flow_control;
 mod harness;
 mod isolation;
 mod large_writes;
