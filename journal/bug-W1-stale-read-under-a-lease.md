@@ -16,4 +16,6 @@
 | `KEYS` took one round trip per partition | Each page had a new arrival. The proxy also read one partition at a time | Pages share the command's arrival, and the proxy reads ahead after partitions with few keys | `one_confirmation_covers_all_partitions_of_a_scan`, `scan_reads_empty_partitions_in_parallel` |
 | A new read waited for all reads that an outage had held | They shared one queue. The simulator's scripts showed it once they used 0 | The backlog moves to another queue | `new_request_does_not_wait_for_all_held_requests` |
 
+The first version ordered blocked requests by the time at which they blocked. `RKV.AWAIT` first waits for a confirmation, so a later `BLPOP` passed it. They are now ordered by arrival.
+
 The first guess for the slow `KEYS` was `find_scan_partition` alone. The measured 32 s came from the proxy, which never calls that function.

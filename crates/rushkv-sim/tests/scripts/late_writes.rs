@@ -210,3 +210,18 @@ fn write_that_waited_out_a_stop_of_the_monotonic_clock_is_applied_only_if_its_co
         assert_eq!([closed, open].map(|session| script.read_session_text(session)), ["TIMEDOUT", "OK"]);
     });
 }
+
+#[test]
+#[should_panic(expected = "the abandoned write was applied")]
+fn known_issue_write_that_waited_out_a_stop_of_all_clocks_is_not_late() {
+    run_script(|script| {
+        let members = script.get_members();
+        let (session, machines) = (script.open_session(members[0]), [MANAGERS, members].concat());
+        script.inject_fault(&machines, FaultKind::Suspend, 2_000);
+        script.run_for(100);
+        machines.iter().for_each(|&machine| script.simulation.world.clocks[machine].wall_offset_ms -= 2_000);
+        script.send_lines(session, "SET {late} 1");
+        script.simulation.world.shut_down_client_output(session);
+        assert_ne!(script.read_session_text(session), "OK", "the abandoned write was applied");
+    });
+}

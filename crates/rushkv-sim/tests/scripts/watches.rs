@@ -116,3 +116,14 @@ fn watch_on_a_server_that_slot_maps_may_lack_fails_if_its_connection_closes() {
         assert_eq!([closed, open].map(|session| script.read_session_text(session)), ["TRYAGAIN", "OK"]);
     });
 }
+
+/// Imitates a library that reloads its slot map after a failover, and sends the transaction to the new primary.
+#[test]
+#[should_panic(expected = "the transaction ignored its watch")]
+fn known_issue_transaction_that_follows_a_failover_loses_its_watch() {
+    run_script(|script| {
+        watch_key_and_replace_primary(script);
+        let session = script.open_session(script.get_primary());
+        assert_eq!(execute_transaction(script, session), "null", "the transaction ignored its watch");
+    });
+}
