@@ -61,6 +61,21 @@ impl StoreSettings {
         let limit = self.memory_limit.as_ref().map_or(usize::MAX, |limit| limit.load(Ordering::Relaxed));
         self.memory_bytes.min(limit)
     }
+
+    /// Returns the size of the results after which a job of loads ends.
+    pub(crate) fn get_max_load_job_bytes(&self) -> usize {
+        self.max_inline_bytes.saturating_mul(2)
+    }
+
+    /// Returns the size of the loads after which a request that still misses moves to a job.
+    pub(crate) fn get_max_inline_load_bytes(&self) -> usize {
+        self.max_inline_bytes.saturating_mul(4)
+    }
+
+    /// Returns the budget for the loads of all requests on the event loop. The requests in jobs share an equal one.
+    pub(crate) fn get_transient_bytes(&self) -> usize {
+        (self.memory_bytes / 8).max(self.max_inline_bytes.saturating_mul(8))
+    }
 }
 
 impl Default for StoreSettings {

@@ -6,9 +6,6 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// A request of at most this size is never aborted.
-const EXEMPT_BYTES: usize = if cfg!(test) { 64 << 10 } else { 1 << 20 };
-
 #[derive(Default)]
 struct Totals {
     /// The size of the requests without the overdraft.
@@ -23,12 +20,14 @@ struct Totals {
 #[derive(Clone)]
 pub(crate) struct JobMemory {
     budget_bytes: usize,
+    /// A request of at most this size is never aborted.
+    exempt_bytes: usize,
     totals: Arc<Mutex<Totals>>,
 }
 
 impl JobMemory {
-    pub fn new(budget_bytes: usize) -> Self {
-        Self { budget_bytes, totals: Arc::default() }
+    pub fn new(budget_bytes: usize, exempt_bytes: usize) -> Self {
+        Self { budget_bytes, exempt_bytes, totals: Arc::default() }
     }
 
     pub fn get_budget_bytes(&self) -> usize {
@@ -102,7 +101,9 @@ impl Reservation {
             return totals.overdraft_bytes = Some(new_bytes);
         }
         totals.shared_bytes += new_bytes - old_bytes;
-        if new_bytes <= old_bytes.max(EXEMPT_BYTES) || totals.shared_bytes <= self.memory.budget_bytes {
+        if new_bytes <= old_bytes.max(self.memory.exempt_bytes)
+            || totals.shared_bytes <= self.memory.budget_bytes
+        {
             return;
         }
         if totals.is_overdraft_offered && totals.overdraft_bytes.is_none() {

@@ -31,6 +31,7 @@ mod garbage;
 mod job_memory;
 mod layout;
 mod load;
+mod load_memory;
 mod memory_engine;
 mod object;
 mod overlay;

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use crate::cache::{Cache, KeyHash};
 use crate::fragments::FragmentJoiner;
 use crate::load::{Load, Loaded};
+use crate::load_memory::{LoadCharge, PinnedLoads};
 use crate::object::Workspace;
 use crate::payload::{PartitionState, Payload};
 use crate::pin::Horizon;
@@ -115,7 +116,8 @@ pub(crate) struct Partition {
     /// The size of the cache while a job has it.
     offloaded_bytes: usize,
     /// The loads that finished while the partition was closed.
-    pub deferred_loads: Vec<(Load, Loaded)>,
+    pub deferred_loads: Vec<(Load, Loaded, LoadCharge)>,
+    pub pinned_loads: PinnedLoads,
     pub committed_version: Version,
     pub persisted_version: Version,
     /// The last version that has a payload.
@@ -152,6 +154,7 @@ impl Partition {
             is_open: false,
             offloaded_bytes: 0,
             deferred_loads: Vec::new(),
+            pinned_loads: PinnedLoads::default(),
             committed_version: last_version,
             persisted_version: applied_version,
             written_version: last_version,

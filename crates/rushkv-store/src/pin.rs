@@ -3,7 +3,7 @@
 //! Correctness rests on one invariant: *whatever the cache does not know has the same value in the engine and
 //! in the committed state, and has had it since the oldest unfinished read began.* So knowledge that a write
 //! created stays until that write was persisted before every unfinished read. Progress needs a second rule:
-//! loaded knowledge stays until every request that was waiting at the time of the load has finished.
+//! loaded knowledge stays until the requests that waited for the load, and all older ones, have finished.
 
 use rushkv_types::Version;
 
@@ -14,7 +14,7 @@ use crate::Ticket;
 pub(crate) struct Pin {
     /// The last write that changed it.
     pub version: Version,
-    /// The newest ticket that existed when a load last filled it.
+    /// The newest ticket that has waited for a load which filled it.
     pub ticket: Ticket,
 }
 

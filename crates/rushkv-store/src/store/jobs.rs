@@ -9,6 +9,7 @@ use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, Instant, JobProgress, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
+use super::loads::LoadJobResult;
 use super::offload::RequestResult;
 use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
@@ -18,15 +19,6 @@ use crate::partition::{Partition, Promotion, open_cache, replay_payloads};
 use crate::scan::{self, SweepPage};
 use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntries};
 
-/// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
-const LOAD_JOBS_PER_TURN: usize = 8;
-const MAX_LOADS_PER_JOB: usize = 32;
-/// A turn with more loads than this leaves all of them to jobs. The event loop is then busy.
-const MAX_INLINE_LOADS: usize = 32;
-/// While loads need no device read, waking a thread for fewer than this many costs more than it saves.
-const MIN_CACHED_LOADS_PER_JOB: usize = 16;
-/// Enough to occupy every thread of the read lane. Further loads wait in the store, which can still reorder them.
-const MAX_SUBMITTED_LOADS: usize = 512;
 /// A key scan with a longer pattern may take seconds, so it must not occupy a thread that background work needs.
 const MAX_BULK_PATTERN_BYTES: usize = 128;
 /// The pause after a step of the sweep in which at least a tenth of the keys had expired.
@@ -36,7 +28,7 @@ const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) enum Completion {
     /// A cache, and the request that was executed on it, if any.
     Opened(Promotion, Box<Cache>, Option<Box<RequestResult>>),
-    Loaded(Vec<(Promotion, Load, Loaded)>, JobProgress),
+    Loaded(LoadJobResult),
     KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
     KeysLoaded(Promotion, Vec<(Load, Loaded)>),
@@ -144,12 +136,7 @@ impl Store {
             Ok(Ok(Completion::Opened(promotion, cache, execution))) => {
                 self.open_partition(host, promotion, cache, execution)
             }
-            Ok(Ok(Completion::Loaded(results, _progress))) => {
-                self.submitted_load_count -= results.len();
-                results
-                    .into_iter()
-                    .for_each(|(promotion, load, loaded)| self.finish_load(promotion, load, loaded));
-            }
+            Ok(Ok(Completion::Loaded(result))) => self.finish_load_job(result),
             Ok(Ok(Completion::KeysScanned(promotion, ticket, page))) => {
                 // The page of a cancelled scan is incomplete.
                 let is_cancelled =
@@ -167,48 +154,6 @@ impl Store {
             Ok(Ok(Completion::KeysLoaded(promotion, results))) => self.finish_warm_up_job(promotion, results),
         }
         None
-    }
-
-    /// Performs the queued loads that need no device read, which saves each of them two wake-ups of a thread. Returns
-    /// whether there were any.
-    pub(super) fn run_inline_loads(&mut self, host: &mut dyn Host) -> bool {
-        let queued_count = self.queued_loads.len();
-        if !(1..=MAX_INLINE_LOADS).contains(&queued_count) {
-            return false;
-        }
-        for _ in 0..queued_count {
-            let (promotion, load) = self.queued_loads.pop_front().expect("each queued load is visited once");
-            match load.read_inline(host, promotion.replica, self.settings.whole_load_elements) {
-                Some(loaded) => self.finish_load(promotion, load, loaded),
-                None => self.queued_loads.push_back((promotion, load)),
-            }
-        }
-        let loaded_count = queued_count - self.queued_loads.len();
-        self.statistics.inline_load_count += loaded_count as u64;
-        self.are_loads_cached = loaded_count == queued_count;
-        loaded_count > 0
-    }
-
-    pub(super) fn submit_loads(&mut self, host: &mut dyn Host) {
-        let load_count = self.queued_loads.len().min(MAX_SUBMITTED_LOADS - self.submitted_load_count);
-        self.submitted_load_count += load_count;
-        let min_job_size = if self.are_loads_cached { MIN_CACHED_LOADS_PER_JOB } else { 1 };
-        let job_size = load_count.div_ceil(LOAD_JOBS_PER_TURN).clamp(min_job_size, MAX_LOADS_PER_JOB);
-        let whole_load_elements = self.settings.whole_load_elements;
-        let mut queued_loads = self.queued_loads.drain(..load_count);
-        while queued_loads.len() > 0 {
-            let loads: Vec<_> = queued_loads.by_ref().take(job_size).collect();
-            let progress = JobProgress::default();
-            self.submitted_reads.push(progress.clone());
-            submit_job(host, JobLane::Read, move |engine| {
-                let results = loads.into_iter().map(|(promotion, load): (Promotion, Load)| {
-                    progress.begin_step();
-                    let loaded = load.read_engine(engine, promotion.replica, whole_load_elements)?;
-                    Ok((promotion, load, loaded))
-                });
-                Ok(Completion::Loaded(results.collect::<StorageResult<_>>()?, progress))
-            });
-        }
     }
 
     /// Takes the progress of the read jobs that were submitted since the previous call. Each step is one bounded read.
@@ -242,7 +187,9 @@ impl Store {
             self.finish_request_job(host, id, *result);
         }
         self.commit_version(id, Version::NONE);
-        deferred_loads.into_iter().for_each(|(load, loaded)| self.finish_load(promotion, load, loaded));
+        deferred_loads
+            .into_iter()
+            .for_each(|(load, loaded, _charge)| self.finish_load(promotion, load, loaded));
     }
 
     fn finish_request_job(&mut self, host: &mut dyn Host, id: PartitionId, result: RequestResult) {
@@ -268,22 +215,6 @@ impl Store {
         } else {
             self.finish_wait(id, ticket);
         }
-    }
-
-    fn finish_load(&mut self, promotion: Promotion, load: Load, loaded: Loaded) {
-        if !self.is_current(promotion) {
-            return;
-        }
-        let partition = get_partition_mut(&mut self.partitions, promotion.partition);
-        if !partition.is_open {
-            return partition.deferred_loads.push((load, loaded));
-        }
-        let last_ticket = self.last_ticket;
-        let tickets = self.update_partition(promotion.partition, |partition, workspace| {
-            loaded.merge_into(&mut partition.cache, load.get_key(), last_ticket, workspace);
-            partition.loads.remove(&load).expect("a load in flight is registered")
-        });
-        tickets.into_iter().for_each(|ticket| self.finish_wait(promotion.partition, ticket));
     }
 
     /// Merges the expired headers like loads, so that the deletions see whether the keys have been written since.

@@ -64,6 +64,7 @@ impl Store {
                 && partition.waiters.get(&ticket).is_some_and(|waiter| waiter.wait_count == 0)
             {
                 partition.waiters.remove(&ticket);
+                partition.pinned_loads.remove_request(ticket);
             }
         }
         let has_loaded = self.run_inline_loads(host);

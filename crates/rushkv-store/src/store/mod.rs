@@ -5,6 +5,7 @@ mod clearing;
 mod fragmenting;
 mod job_loads;
 mod jobs;
+mod loads;
 mod maintenance;
 mod memory_queue;
 mod offload;
@@ -24,7 +25,6 @@ use self::offload::Offload;
 pub use self::prefetch::PREFETCH_KEYS;
 use crate::cache::Cache;
 use crate::job_memory::JobMemory;
-use crate::load::Load;
 use crate::object::Workspace;
 use crate::partition::{Partition, PreparedWrite, Promotion, Waiter, is_large_write};
 use crate::payload::PartitionState;
@@ -33,9 +33,8 @@ use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
 /// The buffers keep at most this capacity after a large request.
 const MAX_BUFFER_BYTES: usize = 1 << 20;
-/// The requests in jobs share this fraction of the cache's budget, but at least [`MIN_TRANSIENT_BYTES`].
-const TRANSIENT_MEMORY_DIVISOR: usize = 8;
-const MIN_TRANSIENT_BYTES: usize = if cfg!(test) { 1 << 20 } else { 16 << 20 };
+/// The number of requests that can run in jobs at once. Each is guaranteed its share of their budget.
+const MAX_JOB_COUNT: usize = 16;
 
 /// The cached data and the pending writes of all partitions that one server answers reads for.
 pub struct Store {
@@ -51,12 +50,8 @@ pub struct Store {
     events: VecDeque<(PartitionId, StoreEvent)>,
     /// The tickets that end with this turn unless their requests wait again.
     ready_tickets: Vec<(PartitionId, Ticket)>,
-    /// The loads that have not been submitted, and the number of those that jobs are running.
-    queued_loads: VecDeque<(Promotion, Load)>,
-    submitted_load_count: usize,
+    loads: loads::LoadQueue,
     submitted_reads: Vec<JobProgress>,
-    /// The last attempt to run loads on the event loop completed all of them.
-    are_loads_cached: bool,
     /// The caches that the end of this turn hands to jobs.
     queued_offloads: Vec<(Promotion, Box<Cache>, Offload)>,
     job_memory: JobMemory,
@@ -83,7 +78,7 @@ impl Store {
         assert!(settings.chunk_entries >= 2, "chunk_entries is {}, below 2", settings.chunk_entries);
         assert!(settings.fragment_count >= 2, "fragment_count is {}, below 2", settings.fragment_count);
         assert!(settings.page_elements >= 1, "page_elements is 0");
-        let transient_bytes = (settings.memory_bytes / TRANSIENT_MEMORY_DIVISOR).max(MIN_TRANSIENT_BYTES);
+        let transient_bytes = settings.get_transient_bytes();
         Self {
             workspace: Workspace::new(settings.chunk_entries),
             settings,
@@ -94,12 +89,10 @@ impl Store {
             last_ticket: 0,
             events: VecDeque::new(),
             ready_tickets: Vec::new(),
-            queued_loads: VecDeque::new(),
-            submitted_load_count: 0,
+            loads: loads::LoadQueue::new(transient_bytes),
             submitted_reads: Vec::new(),
-            are_loads_cached: false,
             queued_offloads: Vec::new(),
-            job_memory: JobMemory::new(transient_bytes),
+            job_memory: JobMemory::new(transient_bytes, transient_bytes / MAX_JOB_COUNT),
             memory_queue: memory_queue::MemoryQueue::default(),
             scan_cancellations: BTreeMap::new(),
             fragmented_writes: BTreeMap::new(),
@@ -154,7 +147,10 @@ impl Store {
             let view = CacheView::new(&partition.cache, sees_pending, self.compute_view_limits(waiter));
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
-            if result.is_err() && view.is_exhausted() {
+            if result.is_err()
+                && (view.is_exhausted()
+                    || call.ticket.is_some_and(|ticket| self.exceeds_inline_loads(call.partition, ticket)))
+            {
                 return self.offload_request(call, request, seed);
             }
             let dependency = view.dependency.get();
@@ -401,7 +397,9 @@ impl Store {
     #[cold]
     fn block_request(&mut self, call: Call) -> Ticket {
         let ticket = self.begin_wait(call.partition, call.ticket, 1);
-        get_partition_mut(&mut self.partitions, call.partition).blocked_tickets.push(ticket);
+        let partition = get_partition_mut(&mut self.partitions, call.partition);
+        partition.pinned_loads.remove_request(ticket);
+        partition.blocked_tickets.push(ticket);
         ticket
     }
 
@@ -413,28 +411,6 @@ impl Store {
             tickets.sort_unstable();
             tickets.into_iter().for_each(|ticket| self.finish_wait(id, ticket));
         }
-    }
-
-    fn wait_for_loads(&mut self, call: Call, loads: Vec<Load>, seed: u64) -> Ticket {
-        assert!(!loads.is_empty(), "a miss names what is missing");
-        self.statistics.miss_count += 1;
-        let ticket = self.begin_wait(call.partition, call.ticket, loads.len());
-        let partition = get_partition_mut(&mut self.partitions, call.partition);
-        let waiter = partition.waiters.get_mut(&ticket).expect("the wait has begun");
-        waiter.seed = Some(seed);
-        // A request that needs several rounds of loads must not wait for a backlog in each of them.
-        let has_waited = waiter.attempt_count > 1;
-        for load in loads {
-            let tickets = partition.loads.entry(load).or_insert_with_key(|load| {
-                match has_waited {
-                    true => self.queued_loads.push_front((partition.promotion, load.clone())),
-                    false => self.queued_loads.push_back((partition.promotion, load.clone())),
-                }
-                Default::default()
-            });
-            tickets.push(ticket);
-        }
-        ticket
     }
 }
 

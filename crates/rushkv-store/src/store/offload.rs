@@ -183,8 +183,9 @@ impl Store {
             self.memory_queue.grant.take_if(|(granted_ticket, _)| call.ticket == Some(*granted_ticket));
         let reservation =
             Arc::new(grant.map_or_else(|| self.job_memory.create_reservation(), |grant| grant.1));
-        get_partition_mut(&mut self.partitions, call.partition).cancellation =
-            Some((ticket, reservation.cancellation.clone()));
+        let partition = get_partition_mut(&mut self.partitions, call.partition);
+        partition.pinned_loads.remove_request(ticket);
+        partition.cancellation = Some((ticket, reservation.cancellation.clone()));
         let offloaded = OffloadedRequest {
             request,
             environment,

@@ -93,12 +93,19 @@ impl Store {
             let (ticket, whole_load_elements) =
                 (self.begin_wait(id, None, 1), self.settings.whole_load_elements);
             self.warm_up.ticket = Some(ticket);
+            let max_bytes = self.settings.get_max_load_job_bytes();
             submit_job(host, JobLane::Bulk, move |engine| {
-                let results = loads.into_iter().map(|load| {
-                    load.read_engine(engine, promotion.replica, whole_load_elements)
-                        .map(|loaded| (load, loaded))
-                });
-                Ok(Completion::KeysLoaded(promotion, results.collect::<Result<_, _>>()?))
+                let (mut results, mut loaded_bytes) = (Vec::new(), 0);
+                for load in loads {
+                    let loaded = load.read_engine(engine, promotion.replica, whole_load_elements)?;
+                    loaded_bytes += loaded.get_byte_count();
+                    results.push((load, loaded));
+                    // The remaining keys are left to their first requests.
+                    if loaded_bytes > max_bytes {
+                        break;
+                    }
+                }
+                Ok(Completion::KeysLoaded(promotion, results))
             });
         }
     }

@@ -92,7 +92,12 @@ fn long_members_leave_the_cache_after_their_removal_or_eviction() {
 
 #[test]
 fn long_reads_of_many_partitions_share_one_budget() {
-    let settings = StoreSettings { memory_bytes: BUDGET_BYTES, max_inline_work: 2_000, ..Default::default() };
+    let settings = StoreSettings {
+        memory_bytes: BUDGET_BYTES,
+        max_inline_work: 2_000,
+        max_inline_bytes: 128 << 10,
+        ..Default::default()
+    };
     let mut harness = Harness::new(settings, 1);
     let items = format!(" {}", "x".repeat(200)).repeat(100);
     (0..300).for_each(|_| drop(harness.run_command(&format!("RPUSH list{items}"))));
@@ -107,16 +112,46 @@ fn long_reads_of_many_partitions_share_one_budget() {
 
 #[test]
 fn scripts_run_concurrently_only_if_their_heaps_fit_in_the_budget() {
-    let mut harness = open_harness(8 * BUDGET_BYTES);
+    let mut harness = open_harness(16 * BUDGET_BYTES);
     let ids = promote_copies(&mut harness, 4);
     let source = "local text, values = string.rep('a', 100000), {}
         for index = 1, ARGV[1] do values[index] = text .. index end
         for index = 1, 200000 do end return #values";
-    for (value_count, expected_concurrency) in [("5", 4), ("100", 1)] {
+    for (value_count, expected_concurrency) in [("5", 4), ("200", 1)] {
         let words = ["EVAL_RO", source, "1", "key", value_count].map(str::to_owned);
         let reads: Vec<_> = ids.iter().map(|&id| (id, words.to_vec())).collect();
         let results = run_concurrent_reads(&mut harness, &reads);
         assert_eq!(results.replies, vec![format!(":{value_count}\r\n"); 4]);
         assert_eq!(results.peak_reply_count, expected_concurrency);
     }
+}
+
+/// Returns a harness with 200 uncached strings of 500 kB, and their keys.
+fn create_large_strings() -> (Harness, Vec<String>) {
+    let settings =
+        StoreSettings { memory_bytes: BUDGET_BYTES, max_inline_bytes: 512 << 10, ..Default::default() };
+    let mut harness = Harness::new(settings, 1);
+    let keys: Vec<_> = (0..200).map(|index| format!("{{t}}{index}")).collect();
+    keys.iter().for_each(|key| drop(harness.run_command(&format!("SETRANGE {key} 500000 x"))));
+    restart_cold(&mut harness);
+    (harness, keys)
+}
+
+#[test]
+fn short_requests_load_large_values_within_a_budget() {
+    let (mut harness, keys) = create_large_strings();
+    let reads: Vec<_> = keys.iter().map(|key| (PARTITION, split_words(&format!("TTL {key}")))).collect();
+    let results = run_concurrent_reads(&mut harness, &reads);
+    assert_eq!(results.replies, [":-1\r\n"; 200]);
+    assert!(results.peak_used_bytes < 2 * BUDGET_BYTES, "{} bytes", results.peak_used_bytes);
+}
+
+#[test]
+fn request_for_many_large_values_is_refused_before_it_has_loaded_them_all() {
+    let (mut harness, keys) = create_large_strings();
+    let build_read = |keys: &[String]| (PARTITION, split_words(&format!("EXISTS {}", keys.join(" "))));
+    let results = run_concurrent_reads(&mut harness, &[build_read(&keys), build_read(&keys)]);
+    assert!(results.replies.iter().all(|reply| reply.starts_with("-ERR uncached data size")));
+    assert!(results.peak_used_bytes < 3 * BUDGET_BYTES, "{} bytes", results.peak_used_bytes);
+    assert_eq!(run_concurrent_reads(&mut harness, &[build_read(&keys[100..114])]).replies, [":14\r\n"]);
 }
