@@ -147,10 +147,7 @@ impl Store {
             let view = CacheView::new(&partition.cache, sees_pending, self.compute_view_limits(waiter));
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
-            if result.is_err()
-                && (view.is_exhausted()
-                    || call.ticket.is_some_and(|ticket| self.exceeds_inline_loads(call.partition, ticket)))
-            {
+            if result.is_err() && (view.is_exhausted() || self.has_loaded_too_much(call)) {
                 return self.offload_request(call, request, seed);
             }
             let dependency = view.dependency.get();
@@ -190,6 +187,10 @@ impl Store {
     fn needs_job(&self, call: Call, request: &Request<'_>) -> bool {
         self.memory_queue.is_granted(call.ticket)
             || (request.is_write() && count_argument_bytes(request) > self.settings.max_inline_bytes)
+    }
+
+    fn has_loaded_too_much(&self, call: Call) -> bool {
+        call.ticket.is_some_and(|ticket| self.exceeds_inline_loads(call.partition, ticket))
     }
 
     /// Returns the limits of an attempt on the event loop. `waiter` is that of the request, if it has waited before.
