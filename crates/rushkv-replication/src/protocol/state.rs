@@ -114,7 +114,7 @@ impl ReplicaState {
         if self.is_obsolete(context) {
             return false;
         }
-        // `check_message` has compared the committed entries that are still in memory.
+        // `check_message` has compared `entry` with the committed entries.
         entry.version <= self.commit_version || self.log.get_id(entry.version) == Some(entry)
     }
 

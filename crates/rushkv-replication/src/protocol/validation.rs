@@ -41,10 +41,7 @@ impl Replica {
         if entry.version > self.state.commit_version {
             return entry.epoch <= self.state.primary_epoch && entry.version <= MAX_VERSION;
         }
-        let Some(committed) = self.state.log.get_id(entry.version).filter(|&committed| committed != entry)
-        else {
-            return true;
-        };
+        let Some(committed) = self.state.log.find_conflict(entry) else { return true };
         if self.state.is_obsolete(context) {
             return true;
         }

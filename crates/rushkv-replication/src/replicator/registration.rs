@@ -324,10 +324,10 @@ impl Replicator {
             } else if earlier_run.is_some() || last_entry.version > Version::NONE {
                 let is_damaged = replica.is_obsolete(context)
                     || earlier_run.is_some_and(|member| {
-                        // A rebuild lists every earlier incarnation under the revision that it was promised.
+                        // A rebuild lists every earlier incarnation under its revision, which a later rebuild may keep.
                         member.incarnation < context.checkpoint.first_intact_incarnation
                             || self.log_markers.has_lost_records
-                                && member.incarnation == self.promise.min_revision
+                                && member.incarnation.is_multiple_of(LOST_HISTORY_INCREMENT)
                     });
                 positions.push(ReplicaPosition {
                     partition: replica.partition,

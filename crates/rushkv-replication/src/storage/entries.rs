@@ -118,6 +118,15 @@ impl EntryLog {
         }
     }
 
+    /// Returns an entry of this log that cannot be in one log with `entry`. Epochs never decrease along a log, so the
+    /// base also excludes every earlier version of a later epoch.
+    pub fn find_conflict(&self, entry: EntryId) -> Option<EntryId> {
+        if entry.version < self.base.version {
+            return (entry.epoch > self.base.epoch).then_some(self.base);
+        }
+        self.get_id(entry.version).filter(|&own| own != entry)
+    }
+
     pub fn get_entry(&self, version: Version) -> Option<(Epoch, &[u8])> {
         self.find_block(version).map(|block| (block.epoch, block.get_payload(version)))
     }
@@ -212,6 +221,18 @@ mod tests {
     use rushkv_types::Random;
 
     use super::*;
+
+    #[test]
+    fn trimmed_log_conflicts_with_an_earlier_version_of_a_later_epoch() {
+        let build_id = |epoch, version| EntryId { epoch: Epoch(epoch), version: Version(version) };
+        let mut log = EntryLog::new(build_id(2, 10));
+        log.push_entry(Epoch(3), &[]);
+        assert_eq!(log.find_conflict(build_id(3, 9)), Some(build_id(2, 10)));
+        assert_eq!(log.find_conflict(build_id(4, 11)), Some(build_id(3, 11)));
+        for entry in [build_id(1, 5), build_id(2, 9), build_id(2, 10), build_id(3, 11), build_id(4, 12)] {
+            assert_eq!(log.find_conflict(entry), None, "{entry:?}");
+        }
+    }
 
     #[test]
     fn random_operations_match_a_vector() {

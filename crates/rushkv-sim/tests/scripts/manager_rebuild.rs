@@ -248,6 +248,11 @@ fn logs_that_were_known_to_be_damaged_are_no_witnesses_after_a_rebuild() {
     request_rebuild(&mut script, first, options).unwrap();
     let problem = expect_refusal(&mut script);
     assert!(problem.contains("are damaged"), "{problem}");
+    // A further rebuild keeps the members of the first.
+    erase_managers(&mut script);
+    request_rebuild(&mut script, first, RebuildOptions::default()).unwrap();
+    let problem = expect_refusal(&mut script);
+    assert!(problem.contains("are damaged"), "{problem}");
 }
 
 #[test]
