@@ -16,6 +16,12 @@
 - **Limiting only the handshake.** A fragmented `KeyUpdate` after it is buffered in the same way.
 - **A fixed byte budget for unauthenticated connections.** A client that pipelines `AUTH` and its requests is unauthenticated until its first turn, so a busy server would close such clients without need.
 
+## A bug that the fix exposed
+
+With the first version, a write took 0.6 s beside 15,800 idle connections, and sometimes the primary lost its role. A closed connection lingers for 2 s, and repeated its `shutdown` after each
+event, which raised the next event. So every lingering connection had always kept the loop spinning, and thousands of them stalled it. It now shuts down once
+(`closed_client_that_keeps_its_socket_open_causes_no_turns`). My first guess, too many closes in one turn, was wrong, but that bound has stayed.
+
 ## What remains
 
 A sustained flood can fill a listen backlog. Where `max-clients` or the limit on open files is below the limit on unauthenticated connections, those can still take every free slot for 30 s each;

@@ -44,6 +44,7 @@ pub struct Stream {
     /// The end of the input or an error has been signalled, and no further event will repeat that.
     is_read_closed: bool,
     has_failed: bool,
+    is_output_finished: bool,
 }
 
 impl Stream {
@@ -70,6 +71,7 @@ impl Stream {
             is_writable: true,
             is_read_closed: false,
             has_failed: false,
+            is_output_finished: false,
         })
     }
 
@@ -159,7 +161,11 @@ impl Stream {
     pub fn finish_output(&mut self) -> io::Result<()> {
         self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
         self.flush_tls()?;
-        if self.has_unsent_bytes() { Ok(()) } else { self.socket.shutdown(Shutdown::Write) }
+        // Each shutdown raises an event, so repeating it after each event would never end.
+        if self.has_unsent_bytes() || std::mem::replace(&mut self.is_output_finished, true) {
+            return Ok(());
+        }
+        self.socket.shutdown(Shutdown::Write)
     }
 }
 

@@ -161,6 +161,24 @@ fn closed_client_receives_its_last_reply_despite_unread_input() {
 }
 
 #[test]
+fn closed_client_that_keeps_its_socket_open_causes_no_turns() {
+    let node = RunningNode::start(Security::default());
+    let mut socket = node.connect_client();
+    socket.write_all(b"q").unwrap();
+    assert_eq!(std::io::read_to_string(&socket).unwrap(), "closing");
+    std::thread::sleep(Duration::from_millis(200));
+    wait_until(|| {
+        node.handle.fetch_report().is_some_and(|report| {
+            let metrics = report.encode_metrics();
+            let (_, rest) = metrics.split_once("\nrushkv_turn_duration_seconds_count ").unwrap();
+            let turn_count: u64 = rest.lines().next().unwrap().parse().unwrap();
+            assert!(turn_count < 100, "the idle node has run {turn_count} turns");
+            true
+        })
+    });
+}
+
+#[test]
 fn clients_beyond_the_limit_are_refused() {
     let node = RunningNode::start(Security::default());
     let [_first, _second, third] = [(); 3].map(|()| node.connect_client());
