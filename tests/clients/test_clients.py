@@ -12,6 +12,7 @@ import functools
 import json
 import operator
 import os
+import select
 import signal
 import socket
 import ssl
@@ -24,8 +25,10 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from dev_cluster import DevCluster, Node, fetch_metrics, wait_until
+from dev_cluster import TIMEOUT_SECONDS, DevCluster, Node, fetch_metrics, wait_until
+from known_issue import known_issue
 from redis import Redis
+from redis.cluster import LoadBalancingStrategy, RedisCluster
 
 PROGRAMS = {
     "redis-py": [sys.executable, "redis_py.py"],
@@ -73,17 +76,22 @@ class Load:
 
 class StockClientTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.cluster = self.enterContext(DevCluster(server_count=4, is_secure=True))
+        self.cluster = self.enterContext(DevCluster(server_count=4, is_secure=True, options=["--faults"]))
         self.credentials = self.cluster.secrets / "clients/default"
         self.uses_replicas = False
 
     def start_program(self, name: str) -> "subprocess.Popen[str]":
-        command = [*PROGRAMS[name], self.cluster.address, str(self.credentials)]
+        command = [
+            *PROGRAMS.get(name, ["node", f"node/{name}.mjs"]),
+            self.cluster.address,
+            str(self.credentials),
+        ]
         command += ["replicas"] if self.uses_replicas else []
         process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.enterContext(process)
         self.addCleanup(process.kill)
         assert process.stdout is not None
+        self.assertTrue(select.select([process.stdout], [], [], TIMEOUT_SECONDS)[0], f"{name} is not ready")
         self.assertEqual(process.stdout.readline(), "ready\n", f"{name} failed its checks")
         return process
 
@@ -143,6 +151,53 @@ class StockClientTest(unittest.TestCase):
     def test_frozen_primary(self) -> None:
         self.check_failover(Node.keep_frozen)
 
+    def test_isolated_primary(self) -> None:
+        self.check_failover(lambda node: node.keep_fault("block *"))
+
+    def test_node_redis_starts_with_a_dead_server_in_its_slot_map(self) -> None:
+        with contextlib.ExitStack() as stack:
+            for manager in self.cluster.managers:
+                stack.enter_context(manager.keep_frozen())
+            self.cluster.servers[-1].stop_process()
+            process = self.start_program("node-redis-load")
+        wait_until(lambda: execute_request(process, "") == "[]", "requests without errors")
+
+    def test_concurrent_requests_of_node_redis_survive_a_graceful_stop(self) -> None:
+        self.cluster.run_admin("balance", "pause")
+        process = self.start_program("node-redis-load")
+        self.assertEqual(execute_request(process, ""), "[]")
+        self.cluster.servers[-1].stop_process(signal.SIGTERM)
+        self.assertEqual(execute_request(process, ""), "[]")
+
+    @known_issue
+    def test_ioredis_keeps_the_order_of_writes_through_a_failover(self) -> None:
+        process, primary = self.start_program("ioredis-order"), self.cluster.fetch_primary("numbers")
+        with primary.keep_stopped():
+            self.wait_for_primaries(primary, False)
+            time.sleep(1)  # The library reloads the slot map while it has writes to repeat.
+        numbers = list(map(int, process.communicate()[0].split()))
+        self.assertEqual(numbers, sorted(numbers))
+
+    def test_replica_only_reads_reach_the_primary_if_they_need_it(self) -> None:
+        host, port = self.cluster.servers[0].address.split(":")
+        client = RedisCluster(
+            host,
+            int(port),
+            password=(self.credentials / "password").read_text().strip(),
+            ssl=True,
+            ssl_ca_certs=str(self.credentials / "ca.pem"),
+            load_balancing_strategy=LoadBalancingStrategy.RANDOM_REPLICA,
+        )
+        self.enterContext(client)
+
+        def is_expired(key: str) -> bool:
+            return client.get(key) is None
+
+        for index in range(20):
+            client.set(f"session:{index}", "user", px=10)
+            # A backup leaves a key to the primary until its expiry is logged.
+            wait_until(functools.partial(is_expired, f"session:{index}"), "the expiry of a session")
+
     def wait_for_backup_read(self, load: Load) -> None:
         def count_backup_reads() -> float:
             return fetch_metrics(self.cluster.servers)["backup_reads_total"]
@@ -190,9 +245,9 @@ class StockClientTest(unittest.TestCase):
         move_primaries()
         counts = execute_line("scan finish")
         print(f"{self._testMethodName}: {counts}")
-        # These libraries close the connection of a server that has lost all its slots.
-        for name in ("ioredis", "node-redis"):
-            counts[name] = expected[name] if counts[name].startswith("error") else counts[name]
+        # This library closes the connection of a server that has lost all its slots.
+        if counts["node-redis"].startswith("error"):
+            counts["node-redis"] = expected["node-redis"]
         self.assertEqual(counts, expected)
         execute_line("scan start")
         self.assertEqual(execute_line("scan finish"), expected)

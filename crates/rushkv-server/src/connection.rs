@@ -8,6 +8,7 @@ use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::input_ages::InputAges;
 use crate::reply_queue::ReplyQueue;
 use crate::scan_coverage::ClientRevisions;
+use crate::stock_redirects::AnnouncedPrimaries;
 use crate::tasks::Task;
 use crate::transaction::Transaction;
 
@@ -131,6 +132,7 @@ pub(crate) struct Connection {
     /// The connection's share of the total memory, as of its last flush.
     pub charged_bytes: usize,
     pub revisions: ClientRevisions,
+    pub announced_primaries: AnnouncedPrimaries,
     pub description: ClientDescription,
 }
 

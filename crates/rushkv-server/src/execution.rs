@@ -220,6 +220,11 @@ impl Server {
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
             Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve => {}
+            Route::Hold | Route::AwaitConfirmation
+                if !sees_pending && self.redirect_if_isolated(host, header) =>
+            {
+                return None;
+            }
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
             Route::Redirect(_) => {

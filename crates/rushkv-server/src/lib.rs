@@ -49,6 +49,7 @@ mod server;
 mod settings;
 mod slow_log;
 mod statistics;
+mod stock_redirects;
 mod tasks;
 mod topology;
 mod transaction;

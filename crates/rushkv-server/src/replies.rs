@@ -150,7 +150,9 @@ impl Server {
             }
         } else {
             let (primary_host, port) = split_address(route.address);
-            self.send_error(host, origin, format!("MOVED {slot} {primary_host}:{port}"));
+            let target = format!("{slot} {primary_host}:{port}");
+            let code = self.choose_redirect_code(origin, partition);
+            self.send_error(host, origin, format!("{code} {target}"));
         }
     }
 

@@ -25,6 +25,8 @@ const HEALTH_LIFETIME: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TopologyReply {
     Slots,
+    /// [`Self::Slots`] with a further range that names this server and has no slots.
+    SlotsWithEmptyRange,
     Shards,
     Nodes,
     Info,
@@ -84,7 +86,9 @@ impl Topology {
         if has_store_change || !changed_partitions.is_empty() {
             self.replies.clear();
         } else if self.replica_port_offset.is_some() {
-            self.replies.retain(|&(kind, _), _| kind != TopologyReply::Slots);
+            self.replies.retain(|&(kind, _), _| {
+                !matches!(kind, TopologyReply::Slots | TopologyReply::SlotsWithEmptyRange)
+            });
         }
         changed_partitions
     }
@@ -127,7 +131,10 @@ impl Topology {
             let mut reply = Vec::new();
             let writer = &mut ReplyWriter::new(&mut reply, protocol);
             match kind {
-                TopologyReply::Slots => write_slots(writer, map, self.replica_port_offset),
+                TopologyReply::Slots => write_slots(writer, map, self.replica_port_offset, None),
+                TopologyReply::SlotsWithEmptyRange => {
+                    write_slots(writer, map, self.replica_port_offset, Some(own_store))
+                }
                 TopologyReply::Shards => write_shards(writer, map, is_down),
                 TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store, is_down)),
                 TopologyReply::Info => writer.write_verbatim(format_info(
@@ -192,11 +199,17 @@ fn get_endpoint(map: &ClusterMap, store: StoreId) -> (&str, u64) {
     split_address(map.stores.get(&store).map_or("", |record| &record.info.client_address))
 }
 
-fn write_slots(writer: &mut ReplyWriter<'_>, map: &ClusterMap, replica_port_offset: Option<NonZero<u16>>) {
-    let (ranges, member_count) = match replica_port_offset {
+fn write_slots(
+    writer: &mut ReplyWriter<'_>,
+    map: &ClusterMap,
+    replica_port_offset: Option<NonZero<u16>>,
+    empty_range_owner: Option<StoreId>,
+) {
+    let (mut ranges, member_count) = match replica_port_offset {
         Some(_) => (collect_replicated_ranges(map), REPLICA_COUNT),
         None => (collect_slot_ranges(map, |configuration| [configuration.primary.store; _]), 1),
     };
+    ranges.extend(empty_range_owner.map(|store| ([store; _], 1..1)));
     writer.write_array_header(ranges.len());
     for (stores, range) in ranges {
         writer.write_array_header(2 + member_count);

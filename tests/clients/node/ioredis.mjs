@@ -22,7 +22,15 @@ const scans = client.nodes('master').map((node) => node.scanStream({ match: 'io:
 assert.deepEqual(new Set((await Promise.all(scans)).flat(2)), new Set(keys));
 
 async function* scanPages() {
-  for (const node of client.nodes('master')) yield* node.scanStream();
+  for (const node of client.nodes('master')) {
+    // A refresh of the slot map closes the library's own connection to a server without slots.
+    const connection = node.duplicate().on('error', () => {});
+    try {
+      yield* connection.scanStream();
+    } finally {
+      connection.disconnect();
+    }
+  }
 }
 
 await serveRequests(client, (key, requestId) => client.call('RKV.ONCE', key, requestId, 'INCR', key), scanPages);

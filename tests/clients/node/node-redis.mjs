@@ -1,20 +1,6 @@
 import assert from 'node:assert/strict';
-import { createCluster } from 'redis';
-import { ca, password, seeds, serveRequests, username, usesReplicas } from './common.mjs';
-
-const client = createCluster({
-  rootNodes: seeds.map((socket) => ({ socket })),
-  topologyRefreshOnReconnectionAttemptStrategy: 200,
-  useReplicas: usesReplicas,
-  defaults: {
-    username,
-    password,
-    pingInterval: 300,
-    socket: { tls: true, ca, socketTimeout: 1000, connectTimeout: 1000, reconnectStrategy: () => 100 },
-  },
-});
-client.on('error', () => {});
-await client.connect();
+import { serveRequests } from './common.mjs';
+import { client } from './node-redis-client.mjs';
 
 await client.hSet('{node}:profile', { name: 'Ada' });
 assert.deepEqual({ ...(await client.hGetAll('{node}:profile')) }, { name: 'Ada' });

@@ -21,17 +21,23 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
     let own_store = server.replicator.get_member().store;
     let (map_revision, subcommand) = (server.replicator.get_map().revision, call.get_subcommand());
     if matches!(&*subcommand, "slots" | "shards" | "nodes") {
+        // After an error, a library asks another server. `NODES` is also for operators, who need it during an outage.
+        server.get_partition_count()?;
+        if &*subcommand != "nodes" && server.is_isolated() {
+            return Err("CLUSTERDOWN this server reaches neither a manager nor its backups, so its slot map may be outdated".into());
+        }
         let revisions = &mut server.get_caller(call).revisions;
         (revisions.topology, revisions.has_requested_topology) = (map_revision, true);
     }
     server.get_caller(call).revisions.has_requested_epoch |= &*subcommand == "info";
     let (information_kind, own_epoch) =
         (choose_information_reply(server), server.scan_coverage.get_gain_revision());
+    let slots_kind = choose_slots_reply(server, call);
     let mut write_topology = |writer: &mut ReplyWriter<'_>, kind| {
         server.topology.write_reply(writer, kind, server.replicator.get_map(), (own_store, own_epoch))
     };
     match (&*call.get_subcommand(), &call.arguments[2..]) {
-        ("slots", []) => write_topology(&mut call.writer, TopologyReply::Slots),
+        ("slots", []) => write_topology(&mut call.writer, slots_kind),
         ("shards", []) => write_topology(&mut call.writer, TopologyReply::Shards),
         ("nodes", []) => write_topology(&mut call.writer, TopologyReply::Nodes),
         ("info", []) => write_topology(&mut call.writer, information_kind),
@@ -44,6 +50,16 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
         }
     }
     Ok(())
+}
+
+/// node-redis destroys the connection to a server that has left the slot map, and with it the requests in flight. It
+/// reloads the map from the server that has redirected it, so that server stays in its own map. Other libraries index
+/// the ranges by their bounds, and might misread the empty one.
+fn choose_slots_reply(server: &mut Server, call: &Invocation<'_>) -> TopologyReply {
+    let lists_own_server = server.get_caller(call).description.library_name.starts_with("node-redis")
+        && server.iter_led_partitions(PartitionId::FIRST).next().is_none()
+        && server.replicator.get_map().is_current(server.replicator.get_member());
+    if lists_own_server { TopologyReply::SlotsWithEmptyRange } else { TopologyReply::Slots }
 }
 
 /// Without reports of a manager, the partitions that this server leads stand for all.

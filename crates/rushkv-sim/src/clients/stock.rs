@@ -108,7 +108,8 @@ impl StockClient {
             link.input.drain(..length);
             let request = link.pending.front_mut().ok_or_else(|| format!("reply {reply} has no request"))?;
             if request.route_index >= self.partition_count {
-                if reply.get_error_code() == Some("MOVED") || self.random.draw_chance(1, READ_ROUTE_LIFETIME)
+                if matches!(reply.get_error_code(), Some("MOVED" | "ASK"))
+                    || self.random.draw_chance(1, READ_ROUTE_LIFETIME)
                 {
                     self.routes[request.route_index] = None;
                 }

@@ -85,3 +85,50 @@ fn comparison_ends_if_its_entry_cannot_commit() {
         assert!(script.simulation.operator.sessions[&session].0.starts_with(b"-TRYAGAIN"));
     });
 }
+
+#[test]
+fn server_without_a_map_refuses_topology_requests() {
+    run_script(|script| {
+        let [_, _, server] = script.get_members();
+        script.inject_fault(&[server], CRASH, 100);
+        script.cut_link(&[server], &MANAGERS, 7_000);
+        script.run_for(5_000);
+        let session = script.open_session(server);
+        for command in ["CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES"] {
+            assert_eq!(script.execute_in_session(session, command), "CLUSTERDOWN");
+        }
+    });
+}
+
+#[test]
+fn isolated_primary_sends_clients_away_and_withholds_its_slot_map() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        script.run_for(1_000);
+        script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 7_000);
+        assert_eq!(script.execute_in_session(session, "GET {s}:a"), "TRYAGAIN");
+        script.run_for(1_100);
+        for (command, expected) in
+            [("GET {s}:a", "MOVED"), ("SET {s}:a 1", "MOVED"), ("CLUSTER SLOTS", "CLUSTERDOWN")]
+        {
+            assert_eq!(script.execute_in_session(session, command), expected);
+        }
+        script.run_for(4_000);
+        assert_occurrences(script, session, &[("CLUSTER SLOTS", "16383", 1)]);
+    });
+}
+
+#[test]
+fn server_without_slots_stays_in_its_slot_map_for_node_redis() {
+    run_script(|script| {
+        let [primary, backup, _] = script.get_members();
+        for (server, library, expected_range_count) in
+            [(backup, "node-redis", 2), (backup, "ioredis", 1), (primary, "node-redis", 1)]
+        {
+            let session = script.open_session(server);
+            script.execute_in_session(session, &format!("CLIENT SETINFO LIB-NAME {library}"));
+            assert_occurrences(script, session, &[("CLUSTER SLOTS", &"0".repeat(24), expected_range_count)]);
+        }
+    });
+}

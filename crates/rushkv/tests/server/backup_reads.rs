@@ -71,6 +71,20 @@ fn backup_answers_with_the_latest_write_also_while_its_primary_is_frozen() {
 }
 
 #[test]
+fn backup_names_the_primary_with_moved_once_and_then_sends_its_reads_there_with_ask() {
+    let cluster = start_single_partition_cluster(&LONG_TIMEOUTS);
+    let primary = find_primary(&cluster);
+    let mut reader = PlainClient::connect(&find_backups(&cluster, &primary)[0]);
+    let script = "EVAL_RO return(1) 1 key";
+    reader.assert_replies(&[("READONLY", "OK"), (script, "-MOVED")]);
+    // Each new revision of the map causes one more `MOVED`.
+    let reply = (0..10).map(|_| reader.execute_command(script)).find(|reply| !reply.starts_with("-MOVED"));
+    assert_eq!(reply, Some(format!("-ASK 12539 {primary}")));
+    reader.assert_replies(&[("DEL key", "-MOVED")]);
+    PlainClient::connect(&primary).assert_replies(&[("ASKING", "OK"), (script, "1")]);
+}
+
+#[test]
 fn primary_answers_reads_while_both_backups_are_frozen() {
     let cluster = start_single_partition_cluster(&[]);
     let primary = find_primary(&cluster);
