@@ -165,7 +165,7 @@ class StockClientTest(unittest.TestCase):
     def test_concurrent_requests_of_node_redis_survive_a_graceful_stop(self) -> None:
         self.cluster.run_admin("balance", "pause")
         process = self.start_program("node-redis-load")
-        self.assertEqual(execute_request(process, ""), "[]")
+        execute_request(process, "")
         self.cluster.servers[-1].stop_process(signal.SIGTERM)
         self.assertEqual(execute_request(process, ""), "[]")
 

@@ -170,6 +170,12 @@ impl Server {
             }
             false => self.attempt_request(host, &request, predecessors.is_any_uncommitted),
         };
+        if matches!(wait, Some(Wait::Route(_) | Wait::Confirmation(_)))
+            && !predecessors.is_any_uncommitted
+            && self.redirect_if_isolated(host, &request.header)
+        {
+            return;
+        }
         if let Some(wait) = wait {
             self.park_request(host, wait, &request);
         }
@@ -220,11 +226,6 @@ impl Server {
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
             Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve => {}
-            Route::Hold | Route::AwaitConfirmation
-                if !sees_pending && self.redirect_if_isolated(host, header) =>
-            {
-                return None;
-            }
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
             Route::Redirect(_) => {

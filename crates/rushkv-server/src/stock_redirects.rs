@@ -37,14 +37,13 @@ impl Server {
         !backups.is_empty() && backups.iter().all(is_silent)
     }
 
-    /// Redirects a request to a backup instead of holding it, if its partition makes this server isolated. Returns
+    /// Redirects a new request to a backup instead of holding it, if its partition makes this server isolated. Returns
     /// whether it did. Some libraries reload the slot map only after a redirect or a failed connect.
-    #[cold]
+    #[inline]
     pub(crate) fn redirect_if_isolated(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
-        let RequestHeader { origin, partition, slot, ticket, .. } = *header;
+        let RequestHeader { origin, partition, slot, .. } = *header;
         let is_permitted = matches!(origin.destination, Destination::Next | Destination::Reserved(_))
             && origin.watch_role == WatchRole::None
-            && ticket.is_none()
             && self.topology.is_health_outdated(self.now)
             && self.is_map_primary(partition)
             && self.are_backups_silent(partition)
