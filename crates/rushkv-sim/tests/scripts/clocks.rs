@@ -207,6 +207,18 @@ fn two_clocks_that_jump_ahead_expire_no_key() {
     }
 }
 
+/// The readings equal those after a suspension of all machines, after which the key must expire.
+#[test]
+#[should_panic(expected = "the key expired early")]
+fn known_issue_all_clocks_that_jump_ahead_expire_a_key() {
+    run_unchecked_script(|script| {
+        script.execute_command("SET {s}:k v PX 600000");
+        script.get_members().into_iter().for_each(|member| set_wall_clock_error(script, member, HOUR_MS));
+        script.run_load(4_000);
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+    });
+}
+
 #[test]
 fn two_clocks_that_jump_back_shorten_no_ttl() {
     for indexes in [[0, 1], [1, 2]] {

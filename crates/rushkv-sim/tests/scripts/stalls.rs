@@ -94,3 +94,18 @@ fn primary_evicts_nobody_while_the_answers_that_its_own_stall_has_held_arrive() 
         assert_eq!(script.count_probe("replication_eviction_proposed"), 0);
     });
 }
+
+#[test]
+fn primary_with_a_slow_disk_hands_over_to_its_only_backup() {
+    for delay_ms in [30, 90] {
+        run_script(|script| {
+            let [primary, _, backup] = script.get_members();
+            script.inject_fault(&[backup], FaultKind::Freeze, 9_000);
+            script.run_load(3_000);
+            script.inject_fault(&[primary], FaultKind::SlowDiskMs(delay_ms), 6_000);
+            script.set_load_enabled(true);
+            let duration_ms = script.wait_until(|script| script.get_primary() != primary);
+            assert!(duration_ms < 5_000, "the handover took {duration_ms} ms; expected less than 5,000 ms");
+        });
+    }
+}
