@@ -48,6 +48,8 @@ pub struct BlockedCommand<'a> {
     pub protocol: Protocol,
     /// Is updated before each poll.
     pub input_state: &'a Cell<InputState>,
+    /// Is set when the command first waits for its keys.
+    pub has_blocked: &'a Cell<bool>,
     /// Whether the command has ended early because of `input_state`.
     pub was_interrupted: bool,
 }
@@ -70,6 +72,7 @@ impl BlockedCommand<'_> {
             if let Some(reply) = self.attempt_command(slot, command, frame).await? {
                 return Ok(reply);
             }
+            self.has_blocked.set(true);
             let is_ready = tokio::select! {
                 biased;
                 () = self.wait_for_input_state(|state| state != InputState::Open) => None,

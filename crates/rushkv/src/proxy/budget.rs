@@ -157,6 +157,12 @@ impl MemoryAccount {
         }
     }
 
+    /// Returns how much input a connection may read before it can execute it. Such bytes take at most an eighth of the
+    /// budget, which is half of the share from which [`Self::wait_for_spare_memory`] closes connections.
+    pub fn get_read_ahead_bytes(&self) -> usize {
+        (self.budget.limit_bytes / 8).saturating_sub(self.budget.used_bytes.get())
+    }
+
     /// Records that the connection has `usage`, and closes the largest connections while the limit is exceeded.
     pub fn set_charge(&self, usage: Usage) {
         self.budget.replace_charge(&self.charge, Some(usage));

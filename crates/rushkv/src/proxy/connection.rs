@@ -256,14 +256,21 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.authentication_timer.update_state(self.session.is_authenticated());
         let request_bytes = request.frame.len() + request.argument_count * ARGUMENT_BYTES;
         let session_bytes = self.session.get_transaction_bytes() + self.session.requests.get_memory_bytes();
-        // Only a read reveals that a blocked client has left.
-        let max_input_bytes = if request.can_block { MAX_BACKLOG_BYTES } else { 0 };
-        let input_state = Cell::new(InputState::Open);
+        let (input_state, has_blocked) = (Cell::new(InputState::Open), Cell::new(false));
         let mut half_close_timer = pin!(sleep_until(self.busy_since + HALF_CLOSE_PERIOD));
-        let mut execution = pin!(self.session.execute_exclusive_request(&request.frame, &input_state));
+        let mut execution =
+            pin!(self.session.execute_exclusive_request(&request.frame, &input_state, &has_blocked));
         let reply = poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
             _ = self.socket.poll_output(context)?;
+            // Only a read reveals that the client has left. A pop that has not blocked must not cause an eviction.
+            let had_blocked = has_blocked.get();
+            let max_input_bytes = match request.can_block {
+                false => 0,
+                true if had_blocked => MAX_BACKLOG_BYTES,
+                true => (self.socket.input.get_bytes().len() + self.account.get_read_ahead_bytes())
+                    .clamp(CHUNK_BYTES, MAX_BACKLOG_BYTES),
+            };
             while !self.socket.input.is_closed
                 && self.socket.input.get_bytes().len() < max_input_bytes
                 && self.socket.poll_input(context)?.is_ready()
@@ -280,7 +287,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // Only a blocked command waits without a timeout.
             let buffered_bytes = if request.can_block { total_bytes } else { socket_bytes };
             self.account.set_charge(Usage { total_bytes, buffered_bytes });
-            execution.as_mut().poll(context).map(io::Result::Ok)
+            let result = execution.as_mut().poll(context);
+            if has_blocked.get() != had_blocked {
+                context.waker().wake_by_ref();
+            }
+            result.map(io::Result::Ok)
         })
         .await?;
         self.socket.output.adopt_reply(reply);
@@ -348,19 +359,20 @@ mod tests {
 
     /// Returns the client's end of an in-memory connection to a proxy that knows no server.
     fn open_connection(requires_authentication: bool) -> DuplexStream {
-        open_connection_with(requires_authentication, Vec::new(), &MemoryBudget::new(256 << 20))
+        open_connection_with(1, requires_authentication, Vec::new(), &MemoryBudget::new(256 << 20))
     }
 
     fn open_connection_with(
+        id: u64,
         requires_authentication: bool,
         servers: Vec<String>,
         budget: &Rc<MemoryBudget>,
     ) -> DuplexStream {
         let (address, cluster) = (([127, 0, 0, 1], 0).into(), ClientConfig::new(servers));
         let backends = Backends::new(&Frontend { address, cluster, tls: None, requires_authentication });
-        let session = Session::new(1, Rc::new(backends), Rc::new(ThreadMetrics::new(None)), false);
+        let session = Session::new(id, Rc::new(backends), Rc::new(ThreadMetrics::new(None)), false);
         let (client, stream) = tokio::io::duplex(CHUNK_BYTES);
-        budget.spawn_connection(1, |account| serve_connection(stream, session, account));
+        budget.spawn_connection(id, |account| serve_connection(stream, session, account));
         client
     }
 
@@ -385,7 +397,7 @@ mod tests {
         let test = async {
             let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let servers = vec![silent_server.local_addr().unwrap().to_string()];
-            let mut client = open_connection_with(true, servers, &MemoryBudget::new(256 << 20));
+            let mut client = open_connection_with(1, true, servers, &MemoryBudget::new(256 << 20));
             let start_time = Instant::now();
             client.write_all(&b"AUTH a b\r\n".repeat(50)).await.unwrap();
             client.read_to_end(&mut Vec::new()).await.unwrap();
@@ -402,11 +414,33 @@ mod tests {
                 account.set_charge(Usage { total_bytes: 70 << 20, buffered_bytes: 0 });
                 sleep(Duration::from_secs(60)).await;
             });
-            let (mut client, mut request) = (open_connection_with(false, Vec::new(), &budget), Vec::new());
+            let (mut client, mut request) = (open_connection_with(1, false, Vec::new(), &budget), Vec::new());
             rushkv_resp::encode_request(&mut request, &["ECHO", &"x".repeat(1 << 10)]);
             // The connection's own buffers exceed a quarter of the budget.
             let pipeline = request.repeat(80 << 10);
             timeout(Duration::from_secs(120), client.write_all(&pipeline)).await.unwrap().unwrap();
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pipelines_behind_pops_that_have_not_blocked_get_backpressure() {
+        let test = async {
+            let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let servers = vec![silent_server.local_addr().unwrap().to_string()];
+            let budget = MemoryBudget::new(256 << 20);
+            // Ten of these exceed the budget.
+            let pipeline = [&b"BLPOP jobs 0\r\n"[..], &b"PING\r\n".repeat(5 << 20)].concat();
+            let mut clients: Vec<_> =
+                (0..10).map(|id| open_connection_with(id, false, servers.clone(), &budget)).collect();
+            for client in &mut clients {
+                _ = timeout(Duration::from_millis(100), client.write_all(&pipeline)).await;
+            }
+            for client in &mut clients {
+                let mut reply = [0; 9];
+                client.read_exact(&mut reply).await.expect("the proxy has closed the connection");
+                assert_eq!(&reply, b"-TRYAGAIN");
+            }
         };
         LocalSet::new().run_until(test).await;
     }

@@ -233,11 +233,12 @@ impl Session {
     }
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
-    /// reply. A blocked command ends when `input_state` changes.
+    /// reply. A command that blocks sets `has_blocked`, and ends when `input_state` changes.
     pub async fn execute_exclusive_request(
         &mut self,
         frame: &[u8],
         input_state: &Cell<InputState>,
+        has_blocked: &Cell<bool>,
     ) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
@@ -245,7 +246,7 @@ impl Session {
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let result = self.execute_exclusive_command(command, frame, input_state).await;
+        let result = self.execute_exclusive_command(command, frame, input_state, has_blocked).await;
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
         match result {
             Ok(()) => std::mem::take(&mut self.reply),
@@ -258,6 +259,7 @@ impl Session {
         command: Command<'_>,
         frame: &[u8],
         input_state: &Cell<InputState>,
+        has_blocked: &Cell<bool>,
     ) -> CommandResult {
         match (command.spec.name, self.client.clone()) {
             ("reset", _) => {
@@ -285,6 +287,7 @@ impl Session {
                     client: &client,
                     protocol: self.protocol,
                     input_state,
+                    has_blocked,
                     was_interrupted: false,
                 };
                 let result = blocked.execute_command(command, frame).await;
