@@ -4,7 +4,10 @@
 //! at a time, in the order of their arrival. Before each, the short requests that have arrived meanwhile run. A
 //! short request thus waits for one long request, however many are queued. See `journal/long-requests.md`.
 
-use rushkv_types::{Duration, PartitionId};
+use std::collections::BTreeMap;
+
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{Duration, Instant, PartitionId};
 
 use crate::Server;
 use crate::waiting::Wait;
@@ -14,6 +17,26 @@ use crate::waiting::Wait;
 pub(crate) const NATIVE_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A long request yields to the loads and pipelines of short requests for at most this part of `hold_timeout`.
 const YIELD_TIMEOUT_DIVISOR: u32 = 4;
+/// How long a connection refuses large calls behind consecutive scripts. It exceeds the time limit of one script.
+const MAX_SCRIPT_REFUSAL_DURATION: Duration = Duration::from_secs(5);
+
+/// Limits the refusals of large calls behind scripts. The next script passes a refused call, so consecutive scripts
+/// would starve it. A connection that holds its calls instead may pause, but keeps their order.
+#[derive(Default)]
+pub(crate) struct ScriptRefusals {
+    /// When the hold queue of each connection was first and last full behind a script.
+    periods: BTreeMap<ConnectionId, (Instant, Instant)>,
+}
+
+impl ScriptRefusals {
+    /// Records that the hold queue of `connection` is full behind a script. Returns whether it may refuse the call.
+    pub(crate) fn admit_refusal(&mut self, connection: ConnectionId, now: Instant) -> bool {
+        self.periods.retain(|_, (_, last_time)| now - *last_time < MAX_SCRIPT_REFUSAL_DURATION);
+        let (first_time, last_time) = self.periods.entry(connection).or_insert((now, now));
+        *last_time = now;
+        now - *first_time < MAX_SCRIPT_REFUSAL_DURATION
+    }
+}
 
 impl Server {
     pub(crate) fn must_queue_large_write(&self, partition: PartitionId) -> bool {
@@ -43,5 +66,23 @@ impl Server {
                 self.long_queue_idle_times.insert(partition, idle_since);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn consecutive_scripts_refuse_large_calls_only_for_a_limited_time() {
+        let mut refusals = ScriptRefusals::default();
+        let mut admit_refusal =
+            |id, seconds| refusals.admit_refusal(id, Instant::ZERO + Duration::from_secs(seconds));
+        assert_eq!(
+            [0, 4, 5, 9, 13].map(|seconds| admit_refusal(1, seconds)),
+            [true, true, false, false, false]
+        );
+        assert!(admit_refusal(2, 13), "another connection has its own period");
+        assert!(admit_refusal(1, 18), "a new period starts after 5 s without a full hold queue");
     }
 }

@@ -21,7 +21,7 @@ use crate::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::blocking::BlockedRequests;
 use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::connection::Barrier;
-use crate::long_requests::NATIVE_QUEUE_TIMEOUT;
+use crate::long_requests::{NATIVE_QUEUE_TIMEOUT, ScriptRefusals};
 use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
@@ -99,6 +99,7 @@ pub(crate) struct WaitingRequests {
     pub runnable: VecDeque<ParkedRequest>,
     pub blocked: BlockedRequests,
     sequences: HashMap<(ConnectionId, PartitionId), Sequence>,
+    script_refusals: ScriptRefusals,
     request_count: usize,
 }
 
@@ -119,6 +120,7 @@ impl WaitingRequests {
             runnable: VecDeque::new(),
             blocked: BlockedRequests::default(),
             sequences: create_hash_map(seed),
+            script_refusals: ScriptRefusals::default(),
             request_count: 0,
         }
     }
@@ -415,9 +417,11 @@ impl Server {
             _ => false,
         };
         // Large writes occupy their partition in turn, and are paced best by a pause. Only a script takes seconds.
-        let waits_for_job = || {
+        let mut waits_for_job = || {
             self.store.is_partition_occupied(partition)
-                && (request.frames.len() < LARGE_TRANSFER_BYTES || self.waiting.has_running_script(partition))
+                && (request.frames.len() < LARGE_TRANSFER_BYTES
+                    || self.waiting.has_running_script(partition)
+                        && self.waiting.script_refusals.admit_refusal(origin.connection, self.now))
         };
         if connection.is_hold_queue_full(limits, request.frames.len()) && (is_held || waits_for_job()) {
             host.count_event("server_hold_queue_full");
