@@ -195,3 +195,29 @@ async fn writes_behind_a_long_script_do_not_pause_the_connection_of_other_partit
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_holds_more_blocking_calls_of_a_client_than_fit_on_one_connection() {
+    const WAIT_COUNT: usize = 5000;
+    let cluster = TestCluster::start(3);
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    let start_wait = |index| {
+        let mut commands = Vec::new();
+        rushkv_resp::encode_request(&mut commands, &["RKV.AWAIT", &format!("{{jobs}}{index}"), "0"]);
+        let request = Request { slot: compute_slot(b"jobs"), commands: &commands, ..Request::default() };
+        client.get_waiting_client().submit_request(request)
+    };
+    let _waits: Vec<_> = (0..WAIT_COUNT).map(start_wait).collect();
+    wait_until(TIMEOUT, || {
+        let has_all_waits = |address: &String| {
+            let info = PlainClient::connect(address).execute_command("INFO");
+            info.contains(&format!("parked_requests:{WAIT_COUNT}\r"))
+        };
+        anyhow::ensure!(
+            cluster.list_addresses().iter().any(has_all_waits),
+            "no server holds {WAIT_COUNT} calls"
+        );
+        Ok(())
+    })
+    .unwrap();
+}

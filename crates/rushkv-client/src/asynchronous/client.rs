@@ -13,6 +13,9 @@ use super::config::ClientConfig;
 use super::driver::{Driver, Responder, TaskGuard, send_response};
 use crate::{BatchId, CallError, ClientCounters, Request, WriteId};
 
+/// The unfinished calls of one waiting client. A server holds twice as many per connection, and refuses further ones.
+const MAX_WAITING_CALL_COUNT: usize = 2048;
+
 /// Carries the arguments of [`crate::Pipeline::complete_batch`].
 pub type BatchSender = mpsc::UnboundedSender<(BatchId, Result<Vec<u8>, CallError>)>;
 
@@ -61,9 +64,10 @@ impl Client {
     }
 
     /// Returns a client with its own connections, for blocking commands. On this one they would look like the late
-    /// replies of an overloaded server, and use up the calls that a server holds during a failover.
+    /// replies of an overloaded server, and use up the calls that a server holds during a failover. Call it for
+    /// each command, because it returns another client once one is full.
     pub fn get_waiting_client(&self) -> &Client {
-        self.waiting_client.get_or_init(|| {
+        let client = self.waiting_client.get_or_init(|| {
             let mut config = self.driver.config.clone();
             // Only a primary blocks.
             let settings = &mut config.settings;
@@ -71,7 +75,9 @@ impl Client {
             // The latency of a blocking command says nothing about the server's load.
             settings.max_queue_delay = Duration::MAX;
             Self::new(config)
-        })
+        });
+        let call_count = client.driver.lock_core().get_call_count();
+        if call_count < MAX_WAITING_CALL_COUNT { client } else { client.get_waiting_client() }
     }
 
     /// Starts a call that is already encoded. Dropping the future does not cancel the call.
