@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::{fs, io};
 
 use rushkv_types::storage::{PartSource, StorageError, StorageResult};
+use rust_rocksdb::event_listener::{BackgroundErrorStatus, DBBackgroundErrorReason, EventListener};
 use rust_rocksdb::{DBCompressionType, IngestExternalFileOptions, Options};
 
 use super::shards::{LEVEL_COUNT, Table};
@@ -66,7 +67,7 @@ impl RocksEngine {
         let result = self.database.ingest_external_file_opts(&options, paths.iter().collect());
         drop(snapshot);
         self.tables.refresh_tables();
-        // RocksDB may have started another `MANIFEST` since, so this also follows a failure.
+        // A compaction may have started another `MANIFEST` since, so this also follows a failure.
         let marker_result = lock_mutex(&self.marker).record_commits(&self.database);
         result.map_err(convert_error)?;
         // `NoSpace` would promise that the write is absent.
@@ -105,7 +106,23 @@ impl EngineSettings {
     }
 }
 
+/// Turns off RocksDB's own recovery from a full disk. Each failed write and compaction resumes the database itself, and a
+/// thread that races with those can leave a recovery marked as running, for which closing the database waits for ever.
+struct ManualRecovery;
+
+impl EventListener for ManualRecovery {
+    fn on_error_recovery_begin(
+        &self,
+        _: DBBackgroundErrorReason,
+        _: &BackgroundErrorStatus,
+        is_automatic: &mut bool,
+    ) {
+        *is_automatic = false;
+    }
+}
+
 pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings) {
+    options.add_event_listener(ManualRecovery);
     options.set_use_direct_io_for_flush_and_compaction(settings.uses_direct_io);
     // Each input of a compaction has a buffer of this size.
     options.set_compaction_readahead_size(256 << 10);
