@@ -90,8 +90,8 @@ fn long_members_leave_the_cache_after_their_removal_or_eviction() {
     assert_eq!(harness.run_command("ZCARD queue"), ":500\r\n");
 }
 
-#[test]
-fn long_reads_of_many_partitions_share_one_budget() {
+/// Returns a harness with a list of about 7 MB in each of `keys`.
+fn create_long_lists(keys: &[&str]) -> Harness {
     let settings = StoreSettings {
         memory_bytes: BUDGET_BYTES,
         max_inline_work: 2_000,
@@ -100,7 +100,15 @@ fn long_reads_of_many_partitions_share_one_budget() {
     };
     let mut harness = Harness::new(settings, 1);
     let items = format!(" {}", "x".repeat(200)).repeat(100);
-    (0..300).for_each(|_| drop(harness.run_command(&format!("RPUSH list{items}"))));
+    for key in keys {
+        (0..300).for_each(|_| drop(harness.run_command(&format!("RPUSH {key}{items}"))));
+    }
+    harness
+}
+
+#[test]
+fn long_reads_of_many_partitions_share_one_budget() {
+    let mut harness = create_long_lists(&["list"]);
     let ids = promote_copies(&mut harness, 12);
     let reads: Vec<_> = ids.into_iter().map(|id| (id, split_words("LPOS list absent"))).collect();
     let results = run_concurrent_reads(&mut harness, &reads);
@@ -154,4 +162,16 @@ fn request_for_many_large_values_is_refused_before_it_has_loaded_them_all() {
     assert!(results.replies.iter().all(|reply| reply.starts_with("-ERR uncached data size")));
     assert!(results.peak_used_bytes < 3 * BUDGET_BYTES, "{} bytes", results.peak_used_bytes);
     assert_eq!(run_concurrent_reads(&mut harness, &[build_read(&keys[100..114])]).replies, [":14\r\n"]);
+}
+
+#[test]
+#[should_panic(expected = "exceeds the budget")]
+fn known_issue_long_read_adds_its_loads_to_a_full_cache() {
+    let mut harness = create_long_lists(&["cached", "uncached"]);
+    restart_cold(&mut harness);
+    harness.run_command("LPOS cached absent");
+    let read = (PARTITION, split_words("LPOS uncached absent"));
+    // The job holds the cache of the only partition, so eviction cannot make room for its loads.
+    let peak_bytes = run_concurrent_reads(&mut harness, &[read]).peak_used_bytes;
+    assert!(peak_bytes <= BUDGET_BYTES / 2 * 3, "a cache of {peak_bytes} bytes exceeds the budget");
 }
