@@ -125,7 +125,7 @@ fn check_former_majority(remaining_count: usize, managers: &[ManagerStatus]) -> 
     }
 }
 
-/// Says why a leader refuses a rebuild. It keeps its role although the disks of its followers are stalled.
+/// Says why a leader refuses a rebuild. It keeps its role for a few seconds after its followers' disks stall.
 pub fn describe_rebuild_refusal(managers: &[ManagerStatus]) -> String {
     let stalled = managers.iter().filter(|manager| manager.state == "stalled");
     let advice: String =

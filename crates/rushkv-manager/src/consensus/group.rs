@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use rushkv_types::control::{MAX_MANAGER_COUNT, ManagerGroup};
 use rushkv_types::driver::Host;
-use rushkv_types::{Address, ClusterId, ClusterMap, Duration, Instant};
+use rushkv_types::{Address, ClusterId, ClusterMap, Duration, Instant, Member};
 
 use super::peers::Announcement;
 use super::raft::{Image, LogPoint};
@@ -95,8 +95,9 @@ impl Consensus {
         map: ClusterMap,
     ) {
         let (id, address) = (self.random.draw_u64() | 1, self.settings.address.clone());
-        let serving_count =
-            map.partitions.iter().filter(|partition| map.is_current(partition.primary)).count();
+        // No process has the incarnation that the rebuild gives to the stores that have restarted.
+        let is_running = |member: Member| map.is_current(member) && member.incarnation != map.revision;
+        let serving_count = map.partitions.iter().filter(|partition| is_running(partition.primary)).count();
         let message = format!(
             "manager {address} rebuilt the managers' state; {serving_count} of {} partitions kept their primary",
             map.partitions.len()

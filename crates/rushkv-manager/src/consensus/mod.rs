@@ -41,6 +41,7 @@ const _: () = assert!(MAX_ELECTION_TICKS < MESSAGE_LIFETIME_TICKS);
 /// A write may wait for the previous one, so an equally fast disk can take twice as long.
 const SLOW_DISK_FACTOR: u32 = 3;
 /// A leader whose write takes this long steps down, however slow the others are. Its jobs may hang too.
+/// A follower whose reply takes this long no longer counts for the leader's majority.
 const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Raft messages are dropped while this much output waits for the disk.
@@ -205,7 +206,7 @@ impl Consensus {
             Body::Hello(ref hello) => {
                 self.peers.record_hello(&envelope, hello, is_foreign, now);
                 if is_same_group && hello.has_leader && hello.term == self.raft.get_term() {
-                    self.raft.record_announcement(envelope.sender_id, now);
+                    self.raft.record_announcement(envelope.sender_id, DISK_TIMEOUT, now);
                 }
                 self.handle_hello(host, envelope.group, hello, now);
             }

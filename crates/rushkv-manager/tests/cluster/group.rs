@@ -100,6 +100,28 @@ fn managers_with_slow_disks_keep_their_leader_and_elect_another() {
 }
 
 #[test]
+fn leader_whose_majority_needs_a_stalled_disk_steps_down() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::create(seed, 5, 3, 8);
+        let leader = cluster.find_leader().unwrap();
+        let [stalled, separated @ ..] = [1, 2, 3].map(|offset| (leader + offset) % 5);
+        cluster.managers[stalled].is_disk_stalled = true;
+        for index in separated {
+            cluster.managers[leader].blocked_addresses.push(format!("manager-{index}"));
+            cluster.managers[index].blocked_addresses.push(format!("manager-{leader}"));
+        }
+        let configuration = cluster.servers[0].map.partitions[0].clone();
+        let members: Vec<Member> = configuration.iter_members().collect();
+        let primary = cluster.find_server(configuration.primary.store);
+        cluster.send_proposal(primary, PartitionId(0), &members);
+        cluster.wait_until(6_000, "another manager leads", |cluster| {
+            cluster.find_leader().is_some_and(|index| index != leader)
+        });
+        advance_epoch(&mut cluster);
+    }
+}
+
+#[test]
 fn leader_that_servers_cannot_reach_steps_down() {
     let mut cluster = Cluster::create(9, 3, 3, 8);
     let leader = cluster.find_leader().unwrap();

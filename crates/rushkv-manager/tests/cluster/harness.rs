@@ -64,6 +64,8 @@ pub struct ManagerNode {
     pub manager: Option<Manager>,
     pub disk: MemoryDisk,
     pub is_isolated: bool,
+    /// The addresses to which the manager's frames are lost.
+    pub blocked_addresses: Vec<String>,
     pub is_cut_off_from_servers: bool,
     pub is_frozen: bool,
     pub is_disk_stalled: bool,
@@ -380,7 +382,8 @@ impl Cluster {
             node.inbox.drain(..).for_each(|frame| manager.handle_event(&mut node.host, Event::Frame(&frame)));
             manager.finish_turn(&mut node.host)
         });
-        let frames = std::mem::take(&mut node.host.frames);
+        let mut frames = std::mem::take(&mut node.host.frames);
+        frames.retain(|(address, _)| !node.blocked_addresses.contains(address));
         if !node.is_isolated {
             frames.into_iter().for_each(|(address, frame)| self.send_frame(address, frame));
         }

@@ -283,7 +283,8 @@ fn store_that_a_rebuild_has_left_out_does_not_register() {
     restart_all_servers(&mut script);
     let options =
         RebuildOptions { gone_servers: declare_gone(&script, &[gone]).gone_servers, ..declare_size(4, 1) };
-    request_rebuild(&mut script, gateway, options).unwrap();
+    let message = request_rebuild(&mut script, gateway, options).unwrap();
+    assert!(message.contains("0 of 1 partitions kept their primary"), "{message}");
     let violation = script.simulation.run_until(script.simulation.world.now + 10 * SECOND).unwrap_err();
     assert!(violation.to_string().contains("in which it took no part"), "{violation}");
 }

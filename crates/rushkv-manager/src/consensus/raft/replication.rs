@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_types::{Instant, WallTime};
+use rushkv_types::{Duration, Instant, WallTime};
 
 use super::{Content, ELECTION_TICKS, Entry, LogPoint, Raft, Role, compute_quorum_value};
 use crate::state::{Command, ManagerId};
@@ -110,9 +110,12 @@ impl Raft {
         }
     }
 
-    /// Records that `id` follows this leader. That keeps the leader in its role, but confirms no entry and no read.
-    pub fn record_announcement(&mut self, id: ManagerId, now: Instant) {
-        if let Some(progress) = self.find_progress(id) {
+    /// Records that `id` follows this leader. That keeps the leader in its role until `reply_timeout` after the last reply
+    /// of `id`, but confirms no entry and no read. Another manager may reach a majority whose disks work.
+    pub fn record_announcement(&mut self, id: ManagerId, reply_timeout: Duration, now: Instant) {
+        if let Some(progress) =
+            self.find_progress(id).filter(|progress| now - progress.heard_at < reply_timeout)
+        {
             progress.announced_at = now;
         }
     }
