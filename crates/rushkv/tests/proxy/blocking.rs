@@ -178,3 +178,37 @@ fn consumers_get_each_item_of_a_script_once_while_primaries_die_and_freeze() {
         ("EVALSHA unknown 1 key", "-NOSCRIPT"),
     ]);
 }
+
+#[test]
+#[should_panic(expected = "the client ended its input")]
+fn known_issue_half_closed_pipeline_of_pops_that_never_block_gets_all_items() {
+    let (proxy, _calls) = start_mock_cluster(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        Some(b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n".to_vec())
+    });
+    let mut client = proxy.connect();
+    client.stream.write_all("BLPOP jobs 1\r\n".repeat(10).as_bytes()).unwrap();
+    client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    let replies: Vec<_> = std::iter::from_fn(|| client.read_reply()).collect();
+    assert_eq!(replies, ["[jobs a]"; 10]);
+}
+
+#[test]
+#[should_panic(expected = "the proxy has closed a connection")]
+fn known_issue_pipelines_behind_blocked_commands_get_backpressure() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &["--threads", "1", "--thread-memory", "192MiB"]);
+    let pipeline = "PING\r\n".repeat(5 << 20);
+    let mut clients: Vec<_> = (0..10).map(|_| proxy.connect()).collect();
+    for client in &mut clients {
+        client.stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+        client.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
+        // Backpressure would end this write with a timeout.
+        _ = client.stream.write_all(pipeline.as_bytes());
+    }
+    for client in &clients {
+        client.stream.set_nonblocking(true).unwrap();
+        let error_kind = client.stream.peek(&mut [0]).err().map(|error| error.kind());
+        assert_eq!(error_kind, Some(std::io::ErrorKind::WouldBlock), "the proxy has closed a connection");
+    }
+}
