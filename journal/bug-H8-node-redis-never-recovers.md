@@ -8,7 +8,7 @@
 | Every request timed out while its primary was cut off from the other nodes | The library reloads its map only after `MOVED` or a failed connect, and asks the same server first | An isolated server redirects to a backup, and refuses `CLUSTER SLOTS` and `SHARDS` | `isolated_primary_sends_clients_away_...`, `test_isolated_primary` |
 | `connect()` hung while a server of its first map stayed down | The first connection to a node is retried without limit, and triggers no reload | A documented `node-error` handler ends that attempt and reloads the map | `test_node_redis_starts_with_a_dead_server_in_its_slot_map` |
 
-A server is isolated after 5 s without a report of a manager, if all backups of one of its partitions have been silent for 1 s. So the client needs up to 6 s; in one run its last error came after 2.6 s.
+A server is isolated after 5 s without a report of a manager, if all backups of one of its partitions have been silent for 1 s. So the client needs up to 6 s; in one run its last error came after 5.2 s.
 
 ## Wrong guesses and rejected options
 
