@@ -13,3 +13,7 @@ request arrived. A manager that lacks an entry for 1 s is `stalled`, and a silen
 **Tests.** `idle_follower_with_a_stalled_disk_is_shown_at_once` and `silent_server_is_never_shown_as_up`.
 
 **Cost.** A status takes up to one heartbeat interval longer, or 1 s just after a failure, and one small write on each manager.
+
+**Still open.** A tester (a model) showed that the loop passes on an idle cluster in which one server reaches only the managers, as it did before this fix. Idle pairs
+exchange no frames. No fix was attempted: the status would have to make every pair probe, and wait for the results. After `admin verify` the loop does not pass.
+Test: `test_idle_cluster_is_not_healthy_while_a_server_reaches_no_other`.

@@ -10,3 +10,6 @@
 | `drain --cancel` restored an older store | `find_server` took the highest random id | It takes the record that changed last | `cancellation_by_address_restores_the_latest_removed_store` |
 | The removal of a manager failed for ever after a lost reply | An unknown manager was an error | It succeeds if the last 256 events have that removal | `removal_succeeds_only_with_a_majority_of_the_former_voters_and_can_be_repeated` |
 | `rushkv dev` did not start after `admin remove` | Any exit of a child was fatal | The exit of a removed server is only printed | `dev_starts_again_after_the_removal_of_a_server` |
+
+A tester (a model) then showed that the fix of `drain --cancel` could pick a replaced store after a rebuild, which gives all records one revision. A removed store
+now wins that tie. Test: `cancellation_after_a_rebuild_restores_the_removed_store_and_not_a_replaced_one`.

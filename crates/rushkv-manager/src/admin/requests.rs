@@ -329,7 +329,10 @@ fn find_server<'a>(state: &'a ClusterState, name: &str) -> Result<&'a StoreRecor
         [record] => Ok(record),
         [] => gone
             .into_iter()
-            .max_by_key(|record| state.get_store_revision(record.member.store))
+            // A rebuild gives all records one revision.
+            .max_by_key(|record| {
+                (state.get_store_revision(record.member.store), record.state == StoreState::Removed)
+            })
             .ok_or_else(|| format!("no server or manager has the address or id {name}")),
         _ => Err(format!("{} stores have the address {name}; name one by its store id", current.len())),
     }

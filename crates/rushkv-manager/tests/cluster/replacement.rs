@@ -247,6 +247,24 @@ fn cancellation_by_address_restores_the_latest_removed_store() {
 }
 
 #[test]
+fn cancellation_after_a_rebuild_restores_the_removed_store_and_not_a_replaced_one() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::create(seed, 1, 4, 4);
+        cluster.wipe_server(3);
+        cluster.run_for(1_500);
+        cluster.servers[3].is_stopped = true;
+        cluster.run_for(1_500);
+        cluster.run_admin(&AdminRequest::Remove { server: "client-3".to_owned() });
+        cluster.run_for(500);
+        cluster.start_manager_with_disk(0, MemoryDisk::default());
+        cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default()));
+        let reply = cluster.run_admin(&AdminRequest::Activate { server: "client-3".to_owned() });
+        let store = cluster.servers[3].member.store.to_string();
+        assert!(matches!(&reply, AdminReply::Done { message } if message.contains(&store)), "{reply:?}");
+    }
+}
+
+#[test]
 fn copy_that_advertises_the_address_of_its_running_original_does_not_register() {
     let mut cluster = Cluster::create(11, 3, 3, 4);
     let member = cluster.servers[0].member;
