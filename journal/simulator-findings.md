@@ -300,3 +300,9 @@ reference. It now remembers the history of a log replica's engine.
 ## 100,000 seeds with reads at backups
 
 Seeds 300,000,000 to 300,099,999 at 4691321 had three failures: the oracle's error above, a [repair that was not durable yet](manager-old-disks.md), and one [missed deadline](failure-detection.md), which is open.
+
+## A planted bug that the product no longer reached
+
+`abandoned_fragments_are_kept` made a first fragment continue an incomplete sequence. That needs two sequences with no entry between them. The swarm reached this after
+2,333 seeds, probably through the discarded executions of `bug-N-clients-1`; after that fix it missed the bug in 20,000. The planted bug now also keeps the fragments across
+other entries, which is the same rule. `first_fragment_or_any_whole_entry_abandons_an_incomplete_sequence` checks each half directly, because older logs can hold the first case.

@@ -60,3 +60,19 @@ pub(crate) fn join_fragments<'a>(
     }
     Ok(payloads)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_fragment_or_any_whole_entry_abandons_an_incomplete_sequence() {
+        let abandoned = encode_fragment(b"abandoned", 0, 2);
+        let [first, last] = [0, 1].map(|index| encode_fragment(b"complete", index, 2));
+        let join_entries =
+            |entries: &[&[u8]]| join_fragments(entries.iter().copied()).map(|payloads| payloads.concat());
+        assert_eq!(join_entries(&[&abandoned, &first, &last]).unwrap(), b"complete");
+        assert_eq!(join_entries(&[&abandoned, b"", &first, &last]).unwrap(), b"complete");
+        assert!(join_entries(&[&first, b"", &last]).is_err());
+    }
+}
