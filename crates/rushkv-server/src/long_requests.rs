@@ -10,6 +10,8 @@ use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId};
 
 use crate::Server;
+use crate::clients::LARGE_TRANSFER_BYTES;
+use crate::request::ParkedRequest;
 use crate::waiting::Wait;
 
 /// The time for which a native request keeps its position. It is below the client's default call timeout, because a
@@ -40,7 +42,8 @@ impl ScriptRefusals {
 
 impl Server {
     pub(crate) fn must_queue_large_write(&self, partition: PartitionId) -> bool {
-        self.waiting.has_queue(Wait::LongQueue(partition)) || self.replicator.is_log_space_reserved(partition)
+        self.waiting.has_queue(Wait::LongQueue(partition))
+            || self.replicator.compute_long_write_limit(partition).is_some()
     }
 
     /// Starts the first queued long request of each partition in which no other request precedes it.
@@ -60,10 +63,23 @@ impl Server {
             // A read needs neither write capacity nor working backups, so it passes the writes that wait for those.
             let allows_write = ![Wait::Route(partition), Wait::WriteCapacity(partition)]
                 .into_iter()
-                .any(|wait| self.waiting.has_held_request(wait, idle_since))
-                && !self.replicator.is_log_space_reserved(partition);
-            if is_blocked || !self.waiting.start_long_request(partition, allows_write, self.now) {
-                self.long_queue_idle_times.insert(partition, idle_since);
+                .any(|wait| self.waiting.has_held_request(wait, idle_since));
+            let max_write_bytes = self.replicator.compute_long_write_limit(partition);
+            // The size of a request predicts that of its entries only if it carries the data.
+            let fits_log = |request: &ParkedRequest| {
+                max_write_bytes.is_none_or(|max_bytes| {
+                    (LARGE_TRANSFER_BYTES..=max_bytes as usize).contains(&request.get_memory_bytes())
+                })
+            };
+            let is_allowed = |request: &ParkedRequest| {
+                !is_blocked && (!request.is_write || allows_write && fits_log(request))
+            };
+            match self.waiting.start_long_request(partition, is_allowed, self.now) {
+                Some(request) if request.is_write => {
+                    self.replicator.pace_long_writes(partition, request.get_memory_bytes())
+                }
+                Some(_) => {}
+                None => _ = self.long_queue_idle_times.insert(partition, idle_since),
             }
         }
     }

@@ -263,24 +263,22 @@ impl WaitingRequests {
         )
     }
 
-    /// Makes the first long request of `partition` runnable, and restarts its hold timeout. Without `allows_write`,
-    /// only reads count. Returns whether there was one.
+    /// Makes the first long request of `partition` that `is_allowed` accepts runnable, restarts its hold timeout, and returns it.
     pub(crate) fn start_long_request(
         &mut self,
         partition: PartitionId,
-        allows_write: bool,
+        is_allowed: impl Fn(&ParkedRequest) -> bool,
         now: Instant,
-    ) -> bool {
+    ) -> Option<&ParkedRequest> {
         let wait = Wait::LongQueue(partition);
         let requests = &mut self.queues.get_mut(&wait).expect("the partition has a queue").requests;
-        let index = requests.iter().position(|request| allows_write || !request.is_write);
-        let Some(mut request) = index.and_then(|index| requests.remove(index)) else { return false };
+        let mut request = requests.remove(requests.iter().position(is_allowed)?)?;
         if requests.is_empty() {
             self.queues.remove(&wait);
         }
         (request.header.has_passed_long_queue, request.held_since, request.progressed_at) = (true, now, now);
         self.runnable.push_front(request);
-        true
+        self.runnable.front()
     }
 
     #[inline]

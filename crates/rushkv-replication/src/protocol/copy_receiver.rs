@@ -7,6 +7,8 @@
 //! The first piece carries the catalog record through which recovery finds an unfinished copy, so the others wait
 //! for it. They are then imported in any order, and several at once if the copy is urgent.
 
+use std::collections::BTreeMap;
+
 use rushkv_types::{Duration, ReplicaId, Version};
 
 use super::context::Context;
@@ -24,6 +26,7 @@ const PIECE_CHUNKS: usize = 32;
 /// Every copy may have one import in progress. An urgent copy adds more until the server has this many.
 const MAX_IMPORT_COUNT: usize = 3;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_BACKOFF_FACTOR: u32 = 4;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(3200);
 
 impl IncomingCopy {
@@ -121,6 +124,8 @@ impl Follower {
             offer,
             replica: context.allocate_replica_id(),
             chunks: Vec::new(),
+            early_chunks: BTreeMap::new(),
+            retried_index: None,
             has_buffer_slot: false,
             confirmed_index: 0,
             next_index: 0,
@@ -163,21 +168,29 @@ impl Follower {
         if copy.offer.attempt != chunk.attempt {
             return context.count_event("replication_stale_copy_message_ignored");
         }
-        // A duplicate shows that a retry was premature: its chunks had been queued behind those of other copies. Further
-        // retries would fill the link with duplicates.
         if chunk.index < copy.next_index {
-            copy.retry_interval = (copy.retry_interval * 2).min(MAX_RETRY_INTERVAL);
-            context.count_event("replication_duplicate_chunk_received");
+            // The chunk that seemed lost had been queued behind those of other copies. Further retries would fill the link
+            // with duplicates.
+            if copy.retried_index.take_if(|index| *index == chunk.index).is_some() {
+                copy.retry_interval = (copy.retry_interval * RETRY_BACKOFF_FACTOR).min(MAX_RETRY_INTERVAL);
+            }
+            return context.count_event("replication_duplicate_chunk_received");
         }
-        if copy.next_index != chunk.index {
+        if chunk.index >= copy.limit_index || copy.early_chunks.contains_key(&chunk.index) {
             return;
         }
         let excess_bytes = chunk.bytes.len().saturating_sub(copy.estimate_chunk_bytes(context));
         context.copies.charge_bandwidth(excess_bytes, copy.offer.is_urgent);
-        copy.chunks.push((chunk.bytes.to_vec(), chunk.checksum));
-        copy.next_index += 1;
-        copy.has_last_chunk = chunk.is_last;
+        copy.early_chunks.insert(chunk.index, (chunk.bytes.to_vec(), chunk.checksum, chunk.is_last));
         (copy.received_at, copy.progressed_at) = (context.get_run_time(), context.get_run_time());
+        if chunk.index > copy.next_index {
+            return;
+        }
+        while let Some((bytes, checksum, is_last)) = copy.early_chunks.remove(&copy.next_index) {
+            copy.chunks.push((bytes, checksum));
+            copy.next_index += 1;
+            copy.has_last_chunk = is_last;
+        }
         self.queue_piece(state, context);
         self.request_chunks(state, context, true);
     }
@@ -190,9 +203,15 @@ impl Follower {
         let Some(copy) = &mut self.copy else { return };
         let is_full = copy.is_buffer_full(context);
         let is_waiting = copy.next_index < copy.limit_index && !copy.has_last_chunk && !is_full;
-        let is_retry = is_waiting && now - copy.progressed_at >= copy.retry_interval;
+        // A gap shows that a chunk is lost, and not just late.
+        let retry_interval =
+            copy.retry_interval / if copy.early_chunks.is_empty() { 1 } else { RETRY_BACKOFF_FACTOR };
+        let is_retry = is_waiting && now - copy.progressed_at >= retry_interval;
         if is_retry || !is_waiting {
             copy.progressed_at = now;
+        }
+        if is_retry {
+            copy.retried_index = Some(copy.next_index);
         }
         let previous_indexes = (copy.confirmed_index, copy.limit_index);
         if !is_full {

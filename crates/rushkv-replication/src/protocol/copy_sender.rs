@@ -145,7 +145,10 @@ impl Progress {
                 Message::SnapshotOffer(SnapshotOffer { attempt, last_entry, size_bytes, is_urgent });
             context.peers.queue_message(self.peer, &Envelope { partition, primary_epoch, message });
         }
-        let (window_chunks, chunk_bytes) = (get_window_chunks(is_urgent), context.settings.chunk_bytes);
+        // Several large copies together already keep the cores and the link busy, and would each hold five times the memory.
+        let uses_large_buffers = is_urgent && context.copies.used_sender_slots <= SENDER_SLOTS;
+        let (window_chunks, chunk_bytes) =
+            (get_window_chunks(uses_large_buffers), context.settings.chunk_bytes);
         while copy.next_index < copy.limit_index
             && copy.count_bytes_before(copy.next_index) < compute_buffer_bytes(window_chunks, chunk_bytes)
             && let Some(chunk) = copy.chunks.get((copy.next_index - copy.first_index) as usize)
@@ -173,8 +176,11 @@ impl Progress {
         {
             return;
         }
-        let (read_count, chunk_count) =
-            if is_urgent { (URGENT_READ_COUNT, 2 * SEGMENT_CHUNKS) } else { (1, WINDOW_CHUNKS as usize) };
+        let (read_count, chunk_count) = if uses_large_buffers {
+            (URGENT_READ_COUNT, 2 * SEGMENT_CHUNKS)
+        } else {
+            (1, WINDOW_CHUNKS as usize)
+        };
         for segment in copy.segments.iter_mut().take(read_count) {
             if segment.chunks.is_empty()
                 && !segment.is_finished()

@@ -1,23 +1,9 @@
-//! Measures [`crate::memory_use::MemoryUse`], and admits the long writes beside a log replica.
-
-use rushkv_types::PartitionId;
+//! Measures [`crate::memory_use::MemoryUse`].
 
 use crate::Replicator;
 use crate::protocol::replica::{Replica, Role};
 
 impl Replicator {
-    /// Returns the size of the largest long write that `partition` can start now, or `None` if no log replica limits it.
-    pub fn compute_long_write_limit(&self, partition: PartitionId) -> Option<u64> {
-        self.replicas.get(partition)?.as_primary()?.compute_long_write_limit(self.context.get_run_time())
-    }
-
-    /// Records the start of a long write of `byte_count` bytes.
-    pub fn pace_long_writes(&mut self, partition: PartitionId, byte_count: usize) {
-        if let Some((primary, _)) = self.replicas.find_primary(partition) {
-            primary.pace_long_writes(byte_count, self.context.get_run_time());
-        }
-    }
-
     /// Visits only the watched replicas, which include all that hold such memory.
     pub(crate) fn measure_memory_use(&mut self) {
         let context = &mut self.context;

@@ -174,11 +174,16 @@ impl Replicator {
         None
     }
 
-    /// Returns whether a log replica of `partition` keeps its remaining space for short writes.
-    #[inline]
-    pub fn is_log_space_reserved(&self, partition: PartitionId) -> bool {
-        let primary = self.replicas.get(partition).and_then(Replica::as_primary);
-        primary.is_some_and(|primary| primary.free_log_bytes.is_some())
+    /// Returns the size of the largest long write that `partition` can start now, or `None` if no log replica limits it.
+    pub fn compute_long_write_limit(&self, partition: PartitionId) -> Option<u64> {
+        self.replicas.get(partition)?.as_primary()?.compute_long_write_limit(self.context.get_run_time())
+    }
+
+    /// Records the start of a long write of `byte_count` bytes.
+    pub fn pace_long_writes(&mut self, partition: PartitionId, byte_count: usize) {
+        if let Some((primary, _)) = self.replicas.find_primary(partition) {
+            primary.pace_long_writes(byte_count, self.context.get_run_time());
+        }
     }
 
     /// Returns a member of a served partition whose disk has no room for new data.

@@ -22,6 +22,24 @@ pub(crate) struct ReplicaUpdate {
     pub needs_digest: bool,
 }
 
+impl ReplicaUpdate {
+    fn build_record(&self) -> ReplicaRecord {
+        let Self { partition, applied, recovery_epoch, .. } = *self;
+        let tail =
+            self.tail.iter_entries().map(|(entry, payload)| (entry.epoch, ByteBuf::from(payload))).collect();
+        match self.log_start {
+            None => ReplicaRecord::Installed { partition, applied, recovery_epoch, tail },
+            Some(start) => ReplicaRecord::Log {
+                partition,
+                stored: start.stored_entry,
+                base: applied,
+                recovery_epoch,
+                tail,
+            },
+        }
+    }
+}
+
 pub(crate) struct Checkpoint {
     pub store_record: StoreRecord,
     /// Sorted by replica id.
@@ -44,9 +62,8 @@ impl Checkpoint {
                 progress.begin_step();
                 append_part(part)
             };
-            let (mut batch, mut payloads) = (WriteBatch::default(), Vec::new());
-            self.append_catalog(&mut batch);
-            append_part(&batch)?;
+            let mut payloads = Vec::new();
+            PartWriter::write_parts(append_part, 0, |writer| self.write_catalog(writer))?;
             PartWriter::write_parts(append_part, self.tombstone_budget_bytes, |writer| {
                 self.updates.iter().try_for_each(|update| {
                     payloads.clear();
@@ -58,32 +75,17 @@ impl Checkpoint {
         Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
     }
 
-    fn append_catalog(&self, batch: &mut WriteBatch) {
-        let mut records: Vec<(ReplicaId, Option<Vec<u8>>)> = Vec::new();
-        for &replica in &self.retired {
-            batch.delete_range(get_replica_range(replica));
-            records.push((replica, None));
+    /// Encodes one record at a time, because the tails of all replicas together can be large.
+    fn write_catalog(&self, writer: &mut PartWriter<'_>) -> StorageResult<()> {
+        self.retired.iter().for_each(|&replica| writer.delete_range(get_replica_range(replica)));
+        let deletions = self.retired.iter().map(|&replica| (replica, None));
+        let mut records: Vec<_> =
+            deletions.chain(self.updates.iter().map(|update| (update.replica, Some(update)))).collect();
+        records.sort_by_key(|&(replica, _)| replica);
+        for (replica, update) in records {
+            let value = update.map(|update| encode_record(&update.build_record()));
+            writer.push_operation(&[&build_replica_key(replica)], value.as_deref())?;
         }
-        for update in &self.updates {
-            let tail =
-                update.tail.iter_entries().map(|(entry, payload)| (entry.epoch, ByteBuf::from(payload)));
-            let (&ReplicaUpdate { partition, applied, recovery_epoch, .. }, tail) = (update, tail.collect());
-            let record = match update.log_start {
-                None => ReplicaRecord::Installed { partition, applied, recovery_epoch, tail },
-                Some(start) => ReplicaRecord::Log {
-                    partition,
-                    stored: start.stored_entry,
-                    base: applied,
-                    recovery_epoch,
-                    tail,
-                },
-            };
-            records.push((update.replica, Some(encode_record(&record))));
-        }
-        records.sort();
-        for (replica, value) in records {
-            batch.push_operation(&[&build_replica_key(replica)], value.as_deref());
-        }
-        batch.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)));
+        writer.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)))
     }
 }

@@ -298,3 +298,18 @@ fn log_replicas_of_a_server_share_one_bound() {
         script.simulation.world.network.frame_filter = None;
     });
 }
+
+#[test]
+#[should_panic(expected = "the copy has started again")]
+fn known_issue_writes_at_the_minimum_rate_restart_a_slow_copy() {
+    run_adjusted_script(retain_short_log, |script| {
+        let (primary, learner) = (script.get_primary(), start_copy(script, 400, 8_000));
+        script.run_for(100);
+        script.impair_link(&[primary], &[learner], LinkEffect::DelayMs(100), 12_000);
+        script.run_for(1_000);
+        let command = build_set_command(script, PartitionId(0), 0, 200_000);
+        (0..5).for_each(|_| drop(script.execute_command(&command)));
+        script.run_for(100);
+        assert_eq!(script.count_probe("replication_copy_abandoned"), 0, "the copy has started again");
+    });
+}

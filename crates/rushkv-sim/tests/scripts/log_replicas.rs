@@ -319,6 +319,25 @@ fn log_replica_slows_short_writes_down_and_keeps_its_space_from_large_ones() {
 }
 
 #[test]
+fn half_full_log_replica_admits_large_writes_that_fit_one_at_a_time() {
+    let adjust_log = |plan: &mut Plan| {
+        adjust_plan(plan);
+        (plan.tuning.checkpoint_bytes, plan.tuning.segment_bytes) = (4 << 20, 1 << 20);
+    };
+    run_adjusted_script(adjust_log, |script| {
+        admit_log_replica(script, 15_000);
+        let command = format!("SET {{s}}:large0 {}", "y".repeat(300_000));
+        // The last of these is the first beyond half of the bound.
+        (0..15).for_each(|_| drop(script.execute_command(&command)));
+        let write = script.submit_command(&command);
+        let duration_ms = script.wait_until(|script| script.is_finished(write));
+        assert!((2_000..4_000).contains(&duration_ms), "the write took {duration_ms} ms");
+        assert_eq!(script.wait_for_reply(write), "OK");
+        release_snapshots(script);
+    });
+}
+
+#[test]
 fn full_log_replica_holds_writes_but_not_reads() {
     let limit_log = |plan: &mut Plan| {
         adjust_plan(plan);
@@ -333,5 +352,35 @@ fn full_log_replica_holds_writes_but_not_reads() {
         assert_values(script);
         release_snapshots(script);
         assert_eq!(script.wait_for_reply(write), "OK");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write has waited for 10 s")]
+fn known_issue_write_above_a_quarter_of_the_free_log_space_waits_for_the_copy() {
+    run_adjusted_script(adjust_plan, |script| {
+        admit_log_replica(script, 30_000);
+        let command = format!("SET {{s}}:large0 {}", "y".repeat(300_000));
+        (0..4).for_each(|_| drop(script.execute_command(&command)));
+        let write = script.submit_command(&command);
+        script.run_for(10_000);
+        assert!(script.is_finished(write), "the write has waited for 10 s");
+        release_snapshots(script);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the read has waited for 10 s")]
+fn known_issue_log_replica_reaches_no_full_copy_through_a_third_server() {
+    run_adjusted_script(use_five_servers, |script| {
+        let [_, first, second] = script.get_members();
+        let [primary, _, log_replica] = admit_log_replica(script, 2_000);
+        script.inject_fault(&[primary], CRASH, 20_000);
+        script.cut_link(&[log_replica], &[first, second], 20_000);
+        release_snapshots(script);
+        script.run_for(3_000);
+        let read = script.submit_command("GET {s}:new");
+        script.run_for(10_000);
+        assert!(script.is_finished(read), "the read has waited for 10 s");
     });
 }
