@@ -8,6 +8,9 @@
 //!
 //! Execution is deterministic. The time, the version and the random seed come from an [`Environment`].
 
+// Clippy accepts this only at the root of the crate.
+#![allow(clippy::disallowed_macros, reason = "the flag of `containment` is set only during one call")]
+
 mod arguments;
 mod collection;
 mod command;

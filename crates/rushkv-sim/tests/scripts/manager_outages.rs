@@ -133,3 +133,15 @@ fn drain_that_is_interrupted_without_managers_never_takes_effect() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "the write waits for the managers")]
+fn known_issue_restart_of_a_member_without_managers_stops_writes() {
+    let mut script = Script::start_cluster(1, |_| {});
+    script.inject_fault(&MANAGERS, CRASH, 30_000);
+    script.inject_fault(&[script.get_members()[1]], CRASH, 100);
+    script.run_for(1_000);
+    let write = script.submit_command("SET {s}:a 1");
+    script.run_for(10_000);
+    assert!(script.is_finished(write), "the write waits for the managers");
+}
