@@ -160,7 +160,7 @@ pub(crate) struct ParkedRequest {
     pub header: RequestHeader,
     /// The start of the hold timeout: the time at which the request left the long queue, or else arrived.
     pub held_since: Instant,
-    /// The time of the request's latest fragment or wait for output, or else `held_since`.
+    /// The time of the request's latest fragment, grant of memory or wait for output, or else `held_since`.
     pub progressed_at: Instant,
     /// The end of the request's latest wait for output, or else its arrival.
     pub output_ready_at: Instant,

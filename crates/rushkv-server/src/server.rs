@@ -343,7 +343,13 @@ impl Server {
 
     fn handle_store_event(&mut self, host: &mut dyn Host, event: StoreEvent) {
         match event {
-            StoreEvent::Ready(ticket) => self.resume_loaded_request(host, ticket),
+            StoreEvent::Ready(ticket) => {
+                // Under overload, the oldest request gets the memory just before its timeout, and no job would finish.
+                if self.store.has_overdraft_grant(ticket) {
+                    self.waiting.record_progress(ticket, self.now);
+                }
+                self.resume_loaded_request(host, ticket)
+            }
             StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
             StoreEvent::KeysExpired(partition) => self.delete_expired_keys(partition),
             StoreEvent::KeysLoaded(partition) => self.replicator.confirm_preparation(partition),

@@ -29,6 +29,12 @@ impl MemoryQueue {
 }
 
 impl Store {
+    /// Returns whether the [`StoreEvent::Ready`] of `ticket` ends a wait for memory, so that its job starts now.
+    #[inline]
+    pub fn has_overdraft_grant(&self, ticket: Ticket) -> bool {
+        self.memory_queue.is_granted(Some(ticket))
+    }
+
     /// Gives the overdraft to the first request whose partition can start a job, or else offers it to running jobs.
     pub(super) fn assign_overdraft(&mut self, now: Instant) {
         // The loads of the previous holder are now in the cache, and a job would keep them from being evicted.

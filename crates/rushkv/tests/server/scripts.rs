@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::time::{Duration, Instant};
 
 use rushkv_types::{compute_slot, get_partition};
 
@@ -44,10 +45,8 @@ fn script_cache_belongs_to_one_server_and_long_scripts_run_in_jobs() {
     ]);
 }
 
-#[test]
-fn endless_script_with_slow_instructions_is_cancelled_and_delays_no_other_partition() {
-    let settings = ClusterSettings { server_count: 3, partition_count: 64, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
+/// Pauses the balancer. Returns the address of a server, and keys in two partitions of which it is the primary.
+fn find_keys_of_one_primary(cluster: &TestCluster) -> (String, [usize; 2]) {
     cluster.run_admin(&["balance", "pause"]).unwrap();
     let partitions = cluster.fetch_status().unwrap().partitions;
     let address = &partitions[0].primary;
@@ -55,9 +54,17 @@ fn endless_script_with_slow_instructions_is_cancelled_and_delays_no_other_partit
         .map(|index| (get_partition(compute_slot(index.to_string().as_bytes()), 64).to_index(), index))
         .filter(|&(partition, _)| partitions[partition].primary == *address)
         .collect();
-    let [busy_key, idle_key, ..] = keys_by_partition.into_values().collect::<Vec<_>>()[..] else {
+    let [first_key, second_key, ..] = keys_by_partition.into_values().collect::<Vec<_>>()[..] else {
         panic!("{address} leads one partition")
     };
+    (address.clone(), [first_key, second_key])
+}
+
+#[test]
+fn endless_script_with_slow_instructions_is_cancelled_and_delays_no_other_partition() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 64, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_with_settings(settings);
+    let (ref address, [busy_key, idle_key]) = find_keys_of_one_primary(&cluster);
     // The instruction limit alone would end this after many minutes.
     let source = "redis.call('SET', KEYS[1], 1) local a = ('x'):rep(999):rep(4000) local b = a .. 'y' while a < b do end";
     let (mut busy, mut idle) = (PlainClient::connect(address), PlainClient::connect(address));
@@ -72,4 +79,35 @@ fn endless_script_with_slow_instructions_is_cancelled_and_delays_no_other_partit
     let reply = busy.read_reply().unwrap();
     assert!(reply.starts_with("-TIMEDOUT"), "{reply}");
     assert_eq!(execute_with_retries(address, &format!("EXISTS {busy_key}")), "0");
+}
+
+#[test]
+fn script_that_has_waited_for_memory_gets_a_new_hold_timeout() {
+    const HOLD_TIMEOUT: Duration = Duration::from_secs(4);
+
+    let settings = ClusterSettings {
+        server_count: 3,
+        partition_count: 64,
+        extra_arguments: vec!["--memory=256MiB".into()],
+        ..ClusterSettings::default()
+    };
+    let cluster = TestCluster::start_with_settings(settings);
+    let (ref address, keys) = find_keys_of_one_primary(&cluster);
+    // Each heap of 24 MB exceeds the shared budget, and only the timeout ends the loop.
+    let source = "local a, values = ('x'):rep(999):rep(4000), {} \
+        for i = 1, 5 do values[i] = a .. i end while a < values[1] do end";
+    let start_time = Instant::now();
+    let clients = keys.map(|key| {
+        let mut client = PlainClient::connect(address);
+        write!(client.stream, "EVAL \"{source}\" 1 {key}\r\n").unwrap();
+        std::thread::sleep(HOLD_TIMEOUT * 5 / 8);
+        client
+    });
+    for mut client in clients {
+        let reply = client.read_reply().unwrap();
+        assert!(reply.starts_with("-TIMEDOUT"), "{reply}");
+    }
+    // The second script starts when the first has timed out. A timeout from its arrival would end after 6.5 s.
+    let elapsed = start_time.elapsed();
+    assert!(elapsed >= HOLD_TIMEOUT * 15 / 8, "the second script was cancelled after {elapsed:?}");
 }
