@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -270,6 +272,37 @@ fn rate_limit_may_pause_an_export_beyond_its_idle_timeout() {
     let output = command.args(["backup", "--max-rate=64KiB"]).arg(directory.path()).output().unwrap();
     let log = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && !log.contains("restarting partition"), "{log}");
+}
+
+#[test]
+fn backs_up_if_the_first_server_closes_during_the_status_request() {
+    let (source, directory) = (Database::start(3, 8), tempfile::tempdir().unwrap());
+    source.fill_collection("ZADD", INBOX, 10);
+    let (listener, server_address) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), source.cluster.list_addresses().remove(0));
+    let addresses = format!("{},{server_address}", listener.local_addr().unwrap());
+    // Forwards each connection until its first administrative request.
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut server = TcpStream::connect(&server_address).unwrap();
+            let (mut input, mut output) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+            std::thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(size @ 1..) = client.read(&mut buffer)
+                    && !String::from_utf8_lossy(&buffer[..size]).contains("RKV.ADMIN")
+                {
+                    server.write_all(&buffer[..size])?;
+                }
+                client.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    let mut command = Command::new(BINARY);
+    let output =
+        command.args(["admin", "--address", &addresses, "backup"]).arg(directory.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 keys in 8 partitions"));
 }
 
 #[test]

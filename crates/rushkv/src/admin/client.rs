@@ -102,9 +102,8 @@ impl AdminClient {
             client.config.settings.addresses.rotate_left(index);
             async move { client.forward_status_request(duration).await }
         });
-        race_attempts(attempts, duration / 10, |index, _| index == 0)
-            .await
-            .context("no server address is configured")?
+        let is_final = |index, error: &anyhow::Error| index == 0 && !is_connection_loss(error);
+        race_attempts(attempts, duration / 10, is_final).await.context("no server address is configured")?
     }
 
     /// Asks the managers for the status through the first server that answers.
@@ -136,6 +135,12 @@ impl AdminClient {
             reply => bail!("unexpected reply to a status request: {reply:?}"),
         }
     }
+}
+
+/// Returns whether `error` stems from a server that has stopped during a request.
+fn is_connection_loss(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(Error::kind);
+    matches!(kind, Some(ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe))
 }
 
 /// Returns the `cluster_current_epoch` of the server at `address`, which is 0 if it has no map.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
-use rushkv_rdb::{Entry, decode_payload};
+use rushkv_rdb::{Entry, Value, decode_payload};
 use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
 
 use super::changes::{Action, classify_command};
@@ -19,7 +19,7 @@ use super::samples::{Sample, Sampler};
 use super::snapshot::{DIFFERENT_KEY, Snapshot, describe_other_database};
 use super::source::{Shard, Source};
 use super::steps::find_unsupported_cause;
-use super::target::{Expectation, Target};
+use super::target::{Expectation, Failure, Target};
 use super::tracker::{Effect, KeyHash, Tracker, hash_key, may_have_expired, read_wall_time};
 use super::{Import, POLL_INTERVAL};
 
@@ -292,11 +292,12 @@ impl Follower {
 
     fn queue_sample(
         &mut self,
-        Sample { key, payload, expires_at, .. }: Sample,
+        Sample { key, payload, unsupported_type, expires_at, .. }: Sample,
         purpose: Purpose,
     ) -> anyhow::Result<()> {
         let value = payload.as_deref().map(|payload| decode_payload(payload, usize::MAX)).transpose();
         let value = value.with_context(|| format!("cannot decode the key {}", quote_key(&key)))?;
+        let value = value.or(unsupported_type.map(Value::Unsupported));
         let entry = value.map(|value| Entry { key: key.as_slice().into(), value, expires_at });
         let unsupported_cause = entry.as_ref().and_then(find_unsupported_cause);
         let (entry, tag) = (entry.filter(|_| unsupported_cause.is_none()), self.operations.len());
@@ -316,10 +317,10 @@ impl Follower {
 
     /// Executes the queued commands, and then passes the operations to the tracker in their order.
     fn finish_operations(&mut self) -> anyhow::Result<()> {
-        let mut failed_tags = self.target.finish_commands()?.into_iter().peekable();
+        let mut failures = self.target.finish_commands()?.into_iter().peekable();
         let (now, instant) = (read_wall_time(), Instant::now());
         for (tag, operation) in std::mem::take(&mut self.operations).into_iter().enumerate() {
-            let has_failed = failed_tags.next_if_eq(&tag).is_some();
+            let failure = failures.next_if(|failure| failure.tag == tag);
             match operation {
                 Operation::Change(keys, effect) => {
                     if !self.tracker.may_be_expiry(&keys, effect, now) {
@@ -328,7 +329,7 @@ impl Follower {
                     self.status.change_count += 1;
                     self.tracker.record_change(
                         &keys,
-                        if has_failed { Effect::NotReplayed } else { effect },
+                        if failure.is_some() { Effect::NotReplayed } else { effect },
                         now,
                     );
                     keys.iter()
@@ -351,8 +352,12 @@ impl Follower {
                     // The source hides an expired key before the stream deletes it.
                     let is_expiring = may_have_expired(expires_at, now)
                         || (is_absent && self.tracker.may_have_expired(&key, now));
-                    if has_failed && !is_expiring && !self.tracker.is_stale(&key) {
-                        self.record_difference(&key);
+                    match failure.filter(|_| !is_expiring && !self.tracker.is_stale(&key)) {
+                        // After `LREM` or `LINSERT`, no client can read or write the middle of a list that far exceeds
+                        // the cache. Its length and both ends match, so a copy overwrites no application's write.
+                        Some(Failure { is_unreadable: true, .. }) => self.tracker.mark_stale(&key),
+                        Some(_) => self.record_difference(&key),
+                        None => {}
                     }
                 }
             }

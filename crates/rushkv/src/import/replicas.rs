@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use rushkv_client::ClientConfig;
 
 use super::source::{Connection, format_address};
@@ -13,24 +13,35 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 type ReplicationInfo = BTreeMap<String, String>;
 
-/// Fails if a replica at `addresses`, or a replica of one, has left the history `replication_id`. Otherwise it returns
-/// a message for each replica that has not proven the opposite, and adds the replicas that it has found to `addresses`.
+/// Fails if a replica at `addresses`, in `primary_info`, or of another replica has left the primary's history. Otherwise
+/// it returns a message for each that has not proven the opposite, and adds the replicas that it has found to `addresses`.
 pub fn check_replicas(
     addresses: &mut BTreeSet<String>,
-    replication_id: &str,
+    primary_info: &ReplicationInfo,
     config: &ClientConfig,
 ) -> anyhow::Result<Vec<String>> {
-    let (mut unchecked_addresses, mut messages) = (Vec::from_iter(addresses.iter().cloned()), Vec::new());
+    let replication_id = primary_info.get("master_replid").context("INFO lacks master_replid")?;
+    let mut connected_addresses: BTreeSet<_> = list_replica_addresses(primary_info).collect();
+    addresses.extend(connected_addresses.iter().cloned());
+    let (mut unchecked_addresses, mut replies) = (Vec::from_iter(addresses.iter().cloned()), Vec::new());
     while let Some(address) = unchecked_addresses.pop() {
-        let cause = match fetch_replication_info(&address, config) {
+        let reply = fetch_replication_info(&address, config);
+        let follower_info = reply.iter().filter(|info| is_following(info, replication_id));
+        for found_address in follower_info.flat_map(list_replica_addresses) {
+            connected_addresses.insert(found_address.clone());
+            if addresses.insert(found_address.clone()) {
+                unchecked_addresses.push(found_address);
+            }
+        }
+        replies.push((address, reply));
+    }
+    let mut messages = Vec::new();
+    for (address, reply) in replies {
+        let cause = match reply {
+            Ok(info) if is_following(&info, replication_id) => continue,
             Ok(info) => {
-                let found_addresses = list_replica_addresses(&info);
-                unchecked_addresses
-                    .extend(found_addresses.filter(|address| addresses.insert(address.clone())));
-                if is_following(&address, &info, replication_id)? {
-                    continue;
-                }
-                "it has not synchronized with any primary".to_owned()
+                let is_connected = connected_addresses.contains(&address);
+                describe_missing_proof(&address, &info, replication_id, is_connected)?.to_owned()
             }
             Err(error) => format!("{error:#}"),
         };
@@ -43,21 +54,40 @@ fn fetch_replication_info(address: &str, config: &ClientConfig) -> anyhow::Resul
     Connection::open_with_timeout(address, config, REPLY_TIMEOUT)?.fetch_info("replication")
 }
 
-/// `master_replid2` alone is no evidence, because a restart or the release of the backlog clears it.
-fn is_following(address: &str, info: &ReplicationInfo, replication_id: &str) -> anyhow::Result<bool> {
-    let has_value = |name: &str, expected: &str| info.get(name).is_some_and(|value| value == expected);
-    ensure!(has_value("role", "slave"), "it has failed over: its replica {address} has become a primary");
-    if has_value("master_replid", replication_id) {
-        return Ok(true);
+fn has_value(info: &ReplicationInfo, name: &str, expected: &str) -> bool {
+    info.get(name).is_some_and(|value| value == expected)
+}
+
+/// `master_replid2` alone proves nothing, because a restart or the release of the backlog clears it.
+fn is_following(info: &ReplicationInfo, replication_id: &str) -> bool {
+    has_value(info, "role", "slave") && has_value(info, "master_replid", replication_id)
+}
+
+/// Fails if `info`, of a server that does not follow `replication_id`, shows a failover. `is_connected` says whether a
+/// primary or replica of that history still lists `address`.
+fn describe_missing_proof(
+    address: &str,
+    info: &ReplicationInfo,
+    replication_id: &str,
+    is_connected: bool,
+) -> anyhow::Result<&'static str> {
+    let has_left_history = has_value(info, "master_replid2", replication_id);
+    // Behind a tunnel or NAT, the listed address can be that of the primary itself, or of an unrelated server.
+    if has_value(info, "master_replid", replication_id) || (is_connected && !has_left_history) {
+        return Ok("it has not synchronized, or another server has that address");
     }
-    if has_value("master_link_status", "up") || has_value("master_replid2", replication_id) {
+    ensure!(
+        has_value(info, "role", "slave"),
+        "it has failed over: its replica {address} has become a primary"
+    );
+    if has_left_history || has_value(info, "master_link_status", "up") {
         bail!("it has failed over: its replica {address} has left it for a new primary");
     }
-    Ok(false)
+    Ok("it has not synchronized with any primary")
 }
 
 /// Yields the replicas in `info`, without those that have no port, such as an import.
-pub fn list_replica_addresses(info: &ReplicationInfo) -> impl Iterator<Item = String> {
+fn list_replica_addresses(info: &ReplicationInfo) -> impl Iterator<Item = String> {
     info.iter().filter(|(name, _)| name.starts_with("slave")).filter_map(|(_, fields)| {
         let find_field = |prefix: &str| fields.split(',').find_map(|field| field.strip_prefix(prefix));
         let (host, port) = (find_field("ip=")?, find_field("port=")?);

@@ -29,8 +29,10 @@ const KEYS_PER_TRANSACTION: usize = 64;
 pub struct Sample {
     pub offset: u64,
     pub key: Vec<u8>,
-    /// The reply of `DUMP`, unless the key is absent.
+    /// The reply of `DUMP`, unless the key is absent or has an `unsupported_type`.
     pub payload: Option<Vec<u8>>,
+    /// The type of an unsupported key that was too large to read.
+    pub unsupported_type: Option<&'static str>,
     pub expires_at: Option<i64>,
 }
 
@@ -42,6 +44,8 @@ pub struct Sampler {
     queued_keys: VecDeque<(Vec<u8>, usize)>,
     /// How many keys to queue at once. It follows the size of recent keys, so that their sizes are fresh.
     queue_length: usize,
+    /// The size of one request that the source's free memory permitted last.
+    limit_bytes: usize,
     /// The cursor of the verification's scan, until its last page is queued.
     scan_cursor: Option<Vec<u8>>,
 }
@@ -51,7 +55,14 @@ impl Sampler {
     pub fn new(source: &Source, shard_count: usize) -> Self {
         let max_bytes = MAX_SAMPLE_BYTES * FULL_SIZE_SHARD_COUNT / shard_count.max(FULL_SIZE_SHARD_COUNT);
         let source = source.duplicate_client();
-        Self { source, max_bytes, queued_keys: VecDeque::new(), queue_length: 1, scan_cursor: None }
+        Self {
+            source,
+            max_bytes,
+            queued_keys: VecDeque::new(),
+            queue_length: 1,
+            limit_bytes: MIN_REQUEST_BYTES,
+            scan_cursor: None,
+        }
     }
 
     /// Returns whether all queued keys and all keys of the scan have been sampled.
@@ -118,6 +129,9 @@ impl Sampler {
         let sizes: Vec<_> =
             replies.context("cannot read the size of a key")?.into_iter().map(get_size).collect();
         let fitting_count = self.max_bytes * keys.len() / sizes.iter().sum::<usize>();
+        // The names arrive in one reply of `SCAN`, so they must fit one request.
+        let name_bytes: usize = keys.iter().map(|key| key.len() + REPLY_OVERHEAD_BYTES).sum();
+        let fitting_count = fitting_count.min(self.limit_bytes * keys.len() / name_bytes);
         self.queue_length = fitting_count.clamp(1, MAX_SAMPLE_COUNT.min(2 * self.queue_length));
         self.queued_keys.extend(keys.into_iter().zip(sizes));
         Ok(())
@@ -128,23 +142,49 @@ impl Sampler {
         let Some((first_key, first_bytes)) = self.queued_keys.pop_front() else { return Ok((Vec::new(), 0)) };
         // The two samplers of this primary take at most half of the free memory, except for single keys.
         let free_bytes = self.source.fetch_free_memory()?;
-        ensure!(
-            first_bytes <= ALWAYS_READ_KEY_BYTES.max(free_bytes / 2),
-            "reading the key {} of {} could make it evict keys or refuse writes, because only {} of its maxmemory \
-             are free; raise maxmemory until twice the size of the key is free",
-            quote_key(&first_key),
-            format_bytes(first_bytes as u64),
-            format_bytes(free_bytes as u64)
-        );
-        let limit_bytes = (free_bytes / 4).min(self.max_bytes).max(MIN_REQUEST_BYTES);
+        if first_bytes > ALWAYS_READ_KEY_BYTES.max(free_bytes / 2) {
+            let sample = self.sample_type(&first_key)?.with_context(|| {
+                format!(
+                    "reading the key {} of {} could make it evict keys or refuse writes, because only {} of its \
+                     maxmemory are free; raise maxmemory until twice the size of the key is free",
+                    quote_key(&first_key),
+                    format_bytes(first_bytes as u64),
+                    format_bytes(free_bytes as u64)
+                )
+            })?;
+            return Ok((vec![sample], REPLY_OVERHEAD_BYTES));
+        }
+        self.limit_bytes = (free_bytes / 4).min(self.max_bytes).max(MIN_REQUEST_BYTES);
         let (mut keys, mut total_bytes) = (vec![first_key], first_bytes);
         while let Some((key, size)) =
-            self.queued_keys.pop_front_if(|(_, size)| total_bytes + *size <= limit_bytes)
+            self.queued_keys.pop_front_if(|(_, size)| total_bytes + *size <= self.limit_bytes)
         {
             keys.push(key);
             total_bytes += size;
         }
         Ok((self.dump_keys(keys)?, total_bytes))
+    }
+
+    /// Samples `key` without its value. Returns `None` if it has a supported type, and so needs that value.
+    fn sample_type(&mut self, key: &[u8]) -> anyhow::Result<Option<Sample>> {
+        let (commands, mut requests): ([&[&[u8]]; 4], _) =
+            ([&[b"MULTI"], &[b"ROLE"], &[b"TYPE", key], &[b"EXEC"]], Vec::new());
+        commands.iter().for_each(|arguments| encode_request(&mut requests, arguments));
+        let replies =
+            self.source.run_query(|connection| connection.exchange_requests(&requests, commands.len()));
+        let replies = replies.context("cannot read the type of a key")?;
+        let Some([role, type_name]) = replies.last().and_then(Reply::as_array) else {
+            bail!("the reply of EXEC for {} is malformed", quote_key(key))
+        };
+        let unsupported_type = match type_name.as_bytes().context("the reply of TYPE is malformed")? {
+            b"string" | b"list" | b"set" | b"zset" | b"hash" => return Ok(None),
+            b"none" => None,
+            b"stream" => Some("stream"),
+            b"array" => Some("array"),
+            _ => Some("module value"),
+        };
+        let (offset, key) = (parse_offset(role)?, key.to_vec());
+        Ok(Some(Sample { offset, key, payload: None, unsupported_type, expires_at: None }))
     }
 
     /// Reads each of `keys` atomically with the offset. The offsets ascend.
@@ -179,7 +219,7 @@ impl Sampler {
                 };
                 let (payload, expires_at) =
                     (payload.as_bytes().map(<[u8]>::to_vec), (*deadline >= 0).then_some(*deadline));
-                samples.push(Sample { offset, key, payload, expires_at });
+                samples.push(Sample { offset, key, payload, unsupported_type: None, expires_at });
             }
         }
         ensure!(samples.len() == key_count, "it has returned {} of {key_count} keys", samples.len());

@@ -209,7 +209,9 @@ impl SnapshotPart {
         let (mut differences, mut round) = (Findings::default(), Vec::new());
         let mut finish_round =
             |target: &mut Target, round: &mut Vec<(rushkv_rdb::Bytes<'_>, Option<i64>)>| {
-                for (key, expires_at) in target.finish_commands()?.into_iter().map(|tag| &round[tag]) {
+                for (key, expires_at) in
+                    target.finish_commands()?.into_iter().map(|failure| &round[failure.tag])
+                {
                     if !may_have_expired(*expires_at, read_wall_time()) {
                         differences.add_key(DIFFERENT_KEY, key);
                     }

@@ -14,7 +14,7 @@ use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 
 use super::findings::quote_key;
-use super::replicas::{check_replicas, list_replica_addresses};
+use super::replicas::check_replicas;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A source that is silent for this long has failed. It pings its replicas every 10 s by default.
@@ -333,9 +333,7 @@ impl Source {
     /// Fails if a replica of this primary has become a primary. Returns a message for each of which that is unknown.
     pub fn check_promotions(&mut self) -> anyhow::Result<Vec<String>> {
         let info = self.run_query(|connection| connection.fetch_info("replication"))?;
-        let replication_id = info.get("master_replid").context("INFO lacks master_replid")?;
-        self.replica_addresses.extend(list_replica_addresses(&info));
-        check_replicas(&mut self.replica_addresses, replication_id, &self.config)
+        check_replicas(&mut self.replica_addresses, &info, &self.config)
     }
 
     /// Returns the bytes that remain below `maxmemory`, or `usize::MAX` without a limit.

@@ -16,9 +16,17 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const REPLY_ALLOWANCE: ReplyAllowance = ReplyAllowance { total_bytes: 256 << 20, oldest_bytes: 128 << 20 };
 /// The longest outage of a partition that an import survives.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+const CACHE_LIMIT_ERROR: &[u8] = b"ERR uncached data size";
 
 /// The caller's number for a group of commands.
 pub type Tag = usize;
+
+/// A group of commands that has missed an expectation.
+pub struct Failure {
+    pub tag: Tag,
+    /// The cluster has only refused reads that exceed its cache, and all other replies were as expected.
+    pub is_unreadable: bool,
+}
 
 /// What the reply of a command must be.
 pub enum Expectation {
@@ -38,7 +46,7 @@ pub struct Target {
     queued_bytes: usize,
     /// The number of targets that share the limits of one queue.
     limit_divisor: usize,
-    failed_tags: Vec<Tag>,
+    failures: Vec<Failure>,
     buffer: Vec<u8>,
 }
 
@@ -47,8 +55,8 @@ impl Target {
         let mut config = import.cluster.clone().expect("--check uses no cluster");
         (config.settings.call_timeout, config.settings.max_queue_delay) = (CALL_TIMEOUT, Duration::MAX);
         let client = import.runtime.block_on(async { Client::new(config) });
-        let (pipeline, queued_bytes, failed_tags, buffer) = Default::default();
-        Self { import, client, pipeline, queued_bytes, limit_divisor: 1, failed_tags, buffer }
+        let (pipeline, queued_bytes, failures, buffer) = Default::default();
+        Self { import, client, pipeline, queued_bytes, limit_divisor: 1, failures, buffer }
     }
 
     /// Adapts the queue to a caller that uses one slot in `limit_divisor`.
@@ -77,11 +85,15 @@ impl Target {
         Ok(())
     }
 
-    /// Executes all queued commands. Returns the tags of those since the last call that missed their expectation.
-    pub fn finish_commands(&mut self) -> anyhow::Result<Vec<Tag>> {
+    /// Executes all queued commands. Returns one failure per tag that has missed an expectation since the last call.
+    pub fn finish_commands(&mut self) -> anyhow::Result<Vec<Failure>> {
         self.execute_queue()?;
-        self.failed_tags.dedup();
-        Ok(std::mem::take(&mut self.failed_tags))
+        let merge_failures = |group: &[Failure]| Failure {
+            tag: group[0].tag,
+            is_unreadable: group.iter().all(|failure| failure.is_unreadable),
+        };
+        let failures = std::mem::take(&mut self.failures);
+        Ok(failures.chunk_by(|first, second| first.tag == second.tag).map(merge_failures).collect())
     }
 
     fn execute_queue(&mut self) -> anyhow::Result<()> {
@@ -99,7 +111,7 @@ impl Target {
             let mut outcome = Ok(());
             self.pipeline.drain_results(|expectation, result| {
                 if outcome.is_ok() {
-                    outcome = check_result(expectation, result).map(|tag| self.failed_tags.extend(tag));
+                    outcome = check_result(expectation, result).map(|failure| self.failures.extend(failure));
                 }
             });
             outcome?;
@@ -126,15 +138,18 @@ impl Target {
     }
 }
 
-/// Returns the tag of `expectation` if `result` misses it.
-fn check_result(expectation: &Expectation, result: StepResult<'_>) -> anyhow::Result<Option<Tag>> {
+/// Returns a failure if `result` misses `expectation`.
+fn check_result(expectation: &Expectation, result: StepResult<'_>) -> anyhow::Result<Option<Failure>> {
     let reply = result.context("the cluster does not answer")?;
     match (expectation, reply.strip_prefix(b"-")) {
         (Expectation::Required, Some(message)) => {
             bail!("the cluster refused a write: {}", String::from_utf8_lossy(message).trim_end())
         }
-        (Expectation::Attempted(tag), Some(_)) => Ok(Some(*tag)),
-        (Expectation::Reply(tag, expected), _) if **expected != **reply => Ok(Some(*tag)),
+        (Expectation::Attempted(tag), Some(_)) => Ok(Some(Failure { tag: *tag, is_unreadable: false })),
+        (Expectation::Reply(tag, expected), error) if **expected != **reply => {
+            let is_unreadable = error.is_some_and(|message| message.starts_with(CACHE_LIMIT_ERROR));
+            Ok(Some(Failure { tag: *tag, is_unreadable }))
+        }
         _ => Ok(None),
     }
 }

@@ -1,5 +1,6 @@
 //! Faults and limits of the source. A restart or a failover ends a live import, and the import disturbs no source.
 
+use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 
 use libc::{SIGCONT, SIGINT, SIGSTOP};
@@ -134,10 +135,65 @@ fn copies_large_keys_after_small_ones_without_an_eviction() {
 }
 
 #[test]
+fn scans_long_key_names_without_an_eviction() {
+    let script = "EVAL \"for i = 1, 6000 do redis.call('SET', i .. string.rep('x', 4000), i) end\" 0";
+    let (cluster, source) = (TestCluster::start(3), start_limited_source(script, 3 << 20));
+    // The source evicts only before a command, so a client reads until `_sender` is dropped.
+    let (mut client, (_sender, receiver)) = (source.connect(), mpsc::channel::<()>());
+    std::thread::spawn(move || {
+        while receiver.try_recv() == Err(TryRecvError::Empty) {
+            client.execute_command("GET absent");
+        }
+    });
+    let importer = start_import(&cluster, &source);
+    importer.send_signal(SIGINT);
+    importer.assert_exit(0, &["a source of 6001 keys"]);
+    assert_eq!(read_statistic(&source, "evicted_keys"), 0);
+}
+
+#[test]
 fn does_not_read_a_key_that_exceeds_the_free_memory() {
     let source = start_limited_source("SET small 1\nSETRANGE large 8000000 x", 4 << 20);
     let cluster = TestCluster::start(3);
     let importer = Importer::start(&cluster, &["--source", &source.get_address()]);
     importer.assert_exit(1, &["reading the key \"large\"", "raise maxmemory"]);
     assert_eq!(read_statistic(&source, "evicted_keys"), 0);
+}
+
+#[test]
+fn skips_a_stream_that_exceeds_the_free_memory() {
+    let script =
+        "EVAL \"for i = 1, 80 do redis.call('XADD', 'events', '*', 'a', string.rep('x', 100000)) end\" 0";
+    let (cluster, source) =
+        (TestCluster::start(3), start_limited_source(&format!("SET small 1\n{script}"), 4 << 20));
+    let importer = Importer::start(&cluster, &["--source", &source.get_address(), "--skip-unsupported"]);
+    importer.wait_for_output(READY);
+    importer.send_signal(SIGINT);
+    importer.assert_exit(0, &["stream: 1 (\"events\")", "a source of 2 keys"]);
+    assert_eq!(read_statistic(&source, "evicted_keys"), 0);
+    source.run_script("DEL events");
+    assert_identical(&cluster, &[source], 1);
+}
+
+#[test]
+fn replica_at_the_address_of_another_primary_counts_as_unreachable() {
+    for (options, expected_code) in [(&[][..], 1), (&["--ignore-unreachable-replicas"], 0)] {
+        let (cluster, source, unrelated_server) =
+            (TestCluster::start(3), Valkey::start(""), Valkey::start(""));
+        let _replicas = [source.port, unrelated_server.port].map(|port| {
+            let replica = Valkey::start(&format!(
+                "--replicaof 127.0.0.1 {} --replica-announce-port {port}",
+                source.port
+            ));
+            wait_for_replication_state(&replica, "master_link_status:up");
+            replica
+        });
+        source.run_script("SET counter 1");
+        let importer = Importer::start(&cluster, &[&["--source", &source.get_address()], options].concat());
+        importer.wait_for_output(READY);
+        importer.send_signal(SIGINT);
+        let [first_warning, second_warning] = [&source, &unrelated_server]
+            .map(|server| format!("{}: it has not synchronized, or another server", server.get_address()));
+        importer.assert_exit(expected_code, &[&first_warning, &second_warning]);
+    }
 }

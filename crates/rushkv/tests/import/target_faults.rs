@@ -1,4 +1,4 @@
-//! An import stays with its cluster when the server at `--address` dies or is replaced.
+//! Faults and limits of the cluster: the server at `--address` dies or is replaced, or a key exceeds the cache.
 
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use libc::SIGINT;
 
 use crate::READY;
-use crate::common::{BINARY, TestCluster};
+use crate::common::{BINARY, ClusterSettings, TestCluster};
 use crate::proxy::Proxy;
 use crate::support::{Importer, Valkey, assert_identical};
 
@@ -56,4 +56,33 @@ fn stays_with_its_cluster_when_another_takes_the_address() {
     importer.assert_exit(0, &["imported and verified"]);
     assert_identical(&cluster, &[source], 1);
     other_proxy.connect().assert_replies(&[("GET key", "foreign"), ("GET extra", "foreign")]);
+}
+
+#[test]
+fn copies_a_list_whose_middle_exceeds_the_cache_unless_it_differs() {
+    for has_foreign_write in [false, true] {
+        let extra_arguments = ["--memory", "128MiB"].map(str::to_owned).to_vec();
+        let settings = ClusterSettings { server_count: 3, extra_arguments, ..ClusterSettings::default() };
+        let (cluster, source) = (TestCluster::start_with_settings(settings), Valkey::start(""));
+        source.run_script(
+            "RPUSH list first removed\n\
+             EVAL \"for i = 1, 12000 do redis.call('RPUSH', 'list', i .. string.rep('x', 10000)) end\" 0\n\
+             RPUSH list last",
+        );
+        let importer = Importer::start(&cluster, &["--source", &source.get_address()]);
+        importer.wait_for_output(READY);
+        source.run_script("LREM list 1 removed");
+        let proxy = Proxy::start(&cluster, &[]);
+        if has_foreign_write {
+            proxy.connect().assert_replies(&[("LSET list -1 foreign", "OK")]);
+        }
+        importer.send_signal(SIGINT);
+        let (expected_code, expected_text, last_item) = if has_foreign_write {
+            (1, "the cluster differs", "foreign")
+        } else {
+            (0, "imported and verified", "last")
+        };
+        importer.assert_exit(expected_code, &[expected_text]);
+        proxy.connect().assert_replies(&[("LLEN list", "12002"), ("LINDEX list -1", last_item)]);
+    }
 }
