@@ -158,12 +158,17 @@ const BULK_BACKLOG_BYTES: usize = 512 << 10;
 /// A copy of a request that waits.
 pub(crate) struct ParkedRequest {
     pub header: RequestHeader,
-    /// The start of the hold timeout: the time at which the request left the long queue, or else arrived.
+    /// The start of the hold timeout: the time at which the request left the long queue, or else arrived, plus the
+    /// durations of [`Self::reduce_age`].
     pub held_since: Instant,
     /// The time of the request's latest fragment, grant of memory or wait for output, or else `held_since`.
     pub progressed_at: Instant,
     /// The end of the request's latest wait for output, or else its arrival.
     pub output_ready_at: Instant,
+    /// The time since which a RESP request has waited only for turn budget or for its connection's output.
+    pub ready_since: Option<Instant>,
+    /// The sum of the durations of [`Self::reduce_age`].
+    excluded_duration: Duration,
     /// See [`Self::yield_to_lighter_connections`].
     yield_duration: Duration,
     pub is_write: bool,
@@ -189,6 +194,8 @@ impl ParkedRequest {
             held_since: request.header.received_at,
             progressed_at: request.header.received_at,
             output_ready_at: request.header.received_at,
+            ready_since: None,
+            excluded_duration: Duration::ZERO,
             yield_duration: Duration::ZERO,
             is_write: request.is_write(),
             has_script: request.commands.iter().any(|command| command.get_script_command().is_some()),
@@ -198,6 +205,23 @@ impl ParkedRequest {
             bytes,
             shared_frames,
         }
+    }
+
+    /// Excludes `duration` from the hold timeout, and from the age that makes a write late.
+    pub(crate) fn reduce_age(&mut self, duration: Duration) {
+        self.excluded_duration += duration;
+        self.held_since += duration;
+        self.progressed_at = self.progressed_at.max(self.held_since);
+        self.header.start_deadline += duration;
+        self.header.origin.late_at += duration;
+    }
+
+    /// Makes the request the first of its connection and partition at `now`. It is then no older than `predecessor`.
+    pub(crate) fn succeed_request(&mut self, predecessor: &Self, now: Instant) {
+        self.reduce_age(
+            predecessor.header.received_at + predecessor.excluded_duration - self.header.received_at,
+        );
+        self.ready_since = Some(now);
     }
 
     /// Lets later writes pass this one, the longer the more of its connection's requests already wait. A client that

@@ -7,6 +7,9 @@
 //! On a RESP connection, at most one request per partition waits for something outside the connection.
 //! Later ones wait for it as their predecessor. Requests for other partitions pass, and their replies are
 //! delayed in the connection's reply queue. Native calls have no order.
+//!
+//! A pipeline is parked as a whole while its first read waits for a confirmation. Like input in the buffer, its requests do not
+//! age while their predecessors execute, or while the client does not read.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -21,6 +24,7 @@ use crate::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::blocking::BlockedRequests;
 use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::connection::Barrier;
+use crate::late_writes::MIN_FREEZE_DURATION;
 use crate::long_requests::{NATIVE_QUEUE_TIMEOUT, ScriptRefusals};
 use crate::request::{Destination, Operation, Origin, ParkedRequest, Request};
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
@@ -495,6 +499,7 @@ impl Server {
         mut request: ParkedRequest,
         previous_wait: Option<Wait>,
     ) {
+        self.exclude_ready_time(&mut request);
         let (start, origin, limits) = (self.now, request.header.origin, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else {
             return self.release_request(&request);
@@ -534,6 +539,11 @@ impl Server {
         self.charge_turn(start);
         request.header.ticket = None;
         request.header.origin = wait.map_or(origin, |wait| origin.begin_delay(wait.into(), self.now));
+        match wait {
+            None => self.exclude_ready_time(&mut request),
+            Some(Wait::Output(_)) if origin.is_ordered() => request.ready_since = Some(self.now),
+            Some(_) => request.ready_since = None,
+        }
         let waiting_since = if matches!(wait, Some(Wait::Load(_))) {
             request.held_since.max(request.output_ready_at)
         } else {
@@ -555,6 +565,23 @@ impl Server {
         }
     }
 
+    /// Excludes the time since [`ParkedRequest::ready_since`] from the age of `request`, unless it is a stall that the client
+    /// has not caused.
+    #[inline]
+    fn exclude_ready_time(&self, request: &mut ParkedRequest) {
+        let Some(ready_since) = request.ready_since else { return };
+        let has_blocked_output = || {
+            self.clients.get_connection(request.header.origin.connection).is_some_and(|connection| {
+                connection.is_write_blocked
+                    || connection.unblocked_at >= Some(self.arrival_clock.adjust_time(ready_since))
+            })
+        };
+        if self.now - ready_since < MIN_FREEZE_DURATION || has_blocked_output() {
+            request.reduce_age(self.now - ready_since);
+        }
+        request.ready_since = Some(self.now);
+    }
+
     /// Forgets a parked request that has executed or been answered, and lets its successor run.
     fn release_request(&mut self, request: &ParkedRequest) {
         let origin = request.header.origin;
@@ -568,7 +595,10 @@ impl Server {
             successor = sequence.followers.pop_front();
             sequence.has_parked_head = successor.is_some();
         });
-        self.waiting.runnable.extend(successor);
+        if let Some(mut successor) = successor {
+            successor.succeed_request(request, self.now);
+            self.waiting.runnable.push_back(successor);
+        }
         if request.header.has_precedence {
             self.waiting.pass_precedence(request, self.now);
         }

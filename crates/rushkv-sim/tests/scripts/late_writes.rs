@@ -1,5 +1,6 @@
 //! Writes that outlast the timeout of a stock client, and connections whose input has ended.
 
+use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::{FaultKind, Plan};
 
 use crate::harness::{CRASH, MANAGERS, run_adjusted_script, run_script};
@@ -88,6 +89,57 @@ fn half_closed_connection_gets_all_its_replies() {
             assert_eq!(script.read_session_text(session), (index / 2).to_string());
         }
         script.wait_for_session_end(session);
+    });
+}
+
+#[test]
+fn parked_pipeline_does_not_age_while_it_executes() {
+    run_adjusted_script(
+        |plan| (plan.tuning.max_requests_per_turn, plan.hardware.event_cost_ns) = (1, 200_000),
+        |script| {
+            let [primary, first, second] = script.get_members();
+            let session = script.open_session(primary);
+            // The whole pipeline is parked for less than the timeout of a late write, which then ends during its execution.
+            script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 600);
+            script.run_for(10);
+            script.send_lines(session, &format!("{}INCR {{half}}", "GET {half}\n".repeat(2_000)));
+            script.simulation.world.shut_down_client_output(session);
+            let replies: Vec<_> = (0..=2_000).map(|_| script.read_session_text(session)).collect();
+            assert_eq!(replies[2_000], "1");
+        },
+    );
+}
+
+#[test]
+fn parked_pipeline_does_not_age_while_its_client_does_not_read() {
+    let limit_buffers = |plan: &mut Plan| {
+        (plan.tuning.connection_output_bytes, plan.hardware.socket_buffer_bytes) = (256, 512)
+    };
+    run_adjusted_script(limit_buffers, |script| {
+        let primary = script.get_primary();
+        let session = script.open_session(primary);
+        script.execute_in_session(session, &format!("SET {{slow}}:page {}", "x".repeat(1_000)));
+        let client = script.simulation.operator.endpoint;
+        script.impair_link(&[primary], &[client], LinkEffect::DelayMs(6_000), 100);
+        script.send_lines(session, &"GET {slow}:page\nINCR {slow}\n".repeat(5));
+        for count in 1..=5 {
+            assert_eq!(script.read_session_text(session).len(), 1_000);
+            assert_eq!(script.read_session_text(session), count.to_string());
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write was dropped")]
+fn known_issue_close_before_a_reply_drops_a_write_that_waits_for_a_round_trip() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let [closed, open] = [(); 2].map(|()| script.open_session(primary));
+        script.impair_link(&[first, second], &[primary], LinkEffect::DelayMs(2), 100);
+        script.send_lines(closed, "PING\nSET {half} 1 EX 100");
+        script.simulation.world.close_client_end(closed);
+        script.run_for(100);
+        assert_eq!(script.execute_in_session(open, "EXISTS {half}"), "1", "the write was dropped");
     });
 }
 
