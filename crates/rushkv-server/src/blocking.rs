@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::{BlockingMode, RequestBody};
 use rushkv_replication::{Arrival, Route};
+use rushkv_store::iter_written_keys;
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId, Slot};
 
@@ -134,14 +135,23 @@ impl BlockedRequests {
 }
 
 impl WaitingRequests {
-    /// Wakes the blocked requests of the keys that `body`, a write in `slot`, may have changed.
+    /// Wakes the blocked requests of the keys that `body`, a write in `slot` that has logged `entry`, may have changed.
     #[inline]
-    pub(crate) fn wake_blocked_requests(&mut self, slot: Slot, body: RequestBody<'_>, now: Instant) {
+    pub(crate) fn wake_blocked_requests(
+        &mut self,
+        slot: Slot,
+        body: RequestBody<'_>,
+        entry: &[u8],
+        now: Instant,
+    ) {
         let Some(blocked_slot) = self.blocked.slots.get_mut(&slot) else { return };
         let writes = || body.get_commands().iter().filter(|command| command.is_write());
-        // A script may change any key of its slot.
+        // A script may change any key of its slot. The writes of the slot wait for every request that is woken in vain.
         if writes().any(|command| command.get_script_command().is_some()) {
-            blocked_slot.ready.extend(blocked_slot.by_key.values().filter_map(BTreeSet::first));
+            match iter_written_keys(entry) {
+                Some(keys) => keys.for_each(|key| blocked_slot.mark_key_ready(key)),
+                None => blocked_slot.ready.extend(blocked_slot.by_key.values().filter_map(BTreeSet::first)),
+            }
         } else {
             writes().flat_map(|command| command.get_keys()).for_each(|key| blocked_slot.mark_key_ready(key));
         }

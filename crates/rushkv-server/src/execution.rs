@@ -350,7 +350,7 @@ impl Server {
                     let entry = self.replicator.append_entry(partition, payload);
                     self.now = host.read_clock();
                     self.counters.writes += 1;
-                    self.waiting.wake_blocked_requests(header.slot, body, self.now);
+                    self.waiting.wake_blocked_requests(header.slot, body, payload, self.now);
                     self.await_commit(original, Dependency::OwnEntry(entry), entry.version, reply);
                     return None;
                 }

@@ -71,6 +71,38 @@ fn blocked_client_precedes_the_writes_behind_the_push() {
 }
 
 #[test]
+fn script_wakes_only_the_clients_of_the_keys_that_it_has_written() {
+    // The second script is long, and is logged in fragments.
+    for (element_count, max_recheck_count) in [(1, 0), (20_000, 20)] {
+        run_script(|script| {
+            let idle_sessions: Vec<_> =
+                (0..20).map(|index| block_session(script, &format!("BLPOP {{q}}:{index} 0"))).collect();
+            let session = block_session(script, "BLPOP {q}:undeclared 0");
+            let producer = script.open_session(script.get_primary());
+            script.run_for(10);
+            let count_reads = |script: &Script| {
+                script
+                    .simulation
+                    .cluster
+                    .get_server(script.get_primary())
+                    .unwrap()
+                    .get_statistics()
+                    .counters
+                    .reads
+            };
+            let read_count = count_reads(script);
+            let source =
+                format!("for i=1,{element_count} do redis.call('RPUSH','{{q}}:undeclared','a') end return 1");
+            assert_eq!(script.execute_in_session(producer, &format!("EVAL \"{source}\" 1 {{q}}")), "1");
+            assert_popped(script, session, "a");
+            let recheck_count = count_reads(script) - read_count;
+            assert!(recheck_count <= max_recheck_count, "{recheck_count} blocked requests ran in vain");
+            idle_sessions.into_iter().for_each(|session| script.simulation.world.close_client_end(session));
+        });
+    }
+}
+
+#[test]
 fn waiter_that_takes_nothing_wakes_the_next_one() {
     for (command, expected) in [("RKV.AWAIT {q} 0", "{q}"), ("BZPOPMIN {q} 0", "WRONGTYPE")] {
         run_script(|script| {

@@ -42,6 +42,13 @@ impl Store {
     }
 }
 
+/// Iterates over the name of the key of each mutation in `entry`, which this server has just encoded. Returns `None` for a
+/// fragment, which may complete a write of any key.
+pub fn iter_written_keys(entry: &[u8]) -> Option<impl Iterator<Item = &[u8]>> {
+    let mutations = Payload::decode_payload(entry).ok()?.iter_mutations();
+    Some(mutations.map(|mutation| mutation.expect("the store encoded the mutation").key.name))
+}
+
 /// Returns the latest partition time in the uncommitted `entries`, or `None` if one may change a key of `request`.
 ///
 /// The request must then run at that time or later, so that it also notices a key that expires by one of the entries.

@@ -19,7 +19,7 @@ use std::sync::atomic::AtomicBool;
 use rushkv_commands::{Environment, Key, MutationBuffer, Request};
 use rushkv_types::{JobProgress, PartitionId, Random, Version};
 
-pub use self::backup::compute_untouched_time;
+pub use self::backup::{compute_untouched_time, iter_written_keys};
 pub(crate) use self::offload::Execution;
 use self::offload::Offload;
 pub use self::prefetch::PREFETCH_KEYS;
