@@ -62,7 +62,7 @@ define_scenario_tests! {
     zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 25.0;
     backlog_of_a_power_loss_is_served: PowerLoss, "write_outage_ms" > 2_000.0;
     overlapping_restarts_fail_no_request: OverlappingRestarts, "eviction_count" > 0.0;
-    overload_without_leases_causes_no_reconfiguration: Overload, "goodput_to_peak_ratio" > 1.0;
+    overload_without_leases_causes_no_reconfiguration: Overload, "failed_request_count" > 0.0;
     larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 25.0;
 }
 

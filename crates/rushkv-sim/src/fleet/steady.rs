@@ -8,6 +8,8 @@ use crate::driver::{MILLISECOND, SECOND, Time};
 
 /// The p99 of the reads above which a rate is beyond the peak.
 const SATURATION_LATENCY_MS: f64 = 5.0;
+/// The same without a lease. A read then takes four turns instead of one, and exceeds 5 ms far below the peak.
+const CONFIRMED_SATURATION_LATENCY_MS: f64 = 4.0 * SATURATION_LATENCY_MS;
 
 impl Fleet<'_> {
     pub(super) fn run_peak(&mut self) -> ScriptResult {
@@ -100,10 +102,14 @@ impl Fleet<'_> {
 
     /// Raises the rate in steps of a quarter, and returns the last one at which the reads are fast.
     fn find_peak_rate(&mut self) -> ScriptResult<u64> {
+        let max_latency_ms = match self.plan.tuning.lease_period_ms {
+            0 => CONFIRMED_SATURATION_LATENCY_MS,
+            _ => SATURATION_LATENCY_MS,
+        };
         loop {
             let rate = self.traffic.1;
             self.set_rate(rate + rate.div_ceil(4));
-            if self.measure_for(500 * MILLISECOND)?.summary.reads.latency.p99_ms > SATURATION_LATENCY_MS {
+            if self.measure_for(500 * MILLISECOND)?.summary.reads.latency.p99_ms > max_latency_ms {
                 return Ok(rate.max(2));
             }
         }

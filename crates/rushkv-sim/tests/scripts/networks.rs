@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_sim::driver::{Endpoint, LinkEffect};
+use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::frame::{FrameKind, split_frame};
 
@@ -30,17 +30,50 @@ fn lease_grows_with_round_trips_that_exceed_it() {
     });
 }
 
+/// Makes the link of the primary lossy, and returns that server 3 s after it has been replaced.
+fn replace_lossy_primary(script: &mut Script) -> Endpoint {
+    let (primary, machines) = (script.get_primary(), list_machines(script));
+    script.impair_link(&[primary], &machines, LinkEffect::LosePercent(60), 12_000);
+    script.impair_link(&machines, &[primary], LinkEffect::LosePercent(60), 12_000);
+    script.set_load_enabled(true);
+    script.wait_until(|script| script.get_primary() != primary);
+    script.run_for(3_000);
+    primary
+}
+
 #[test]
 fn primary_on_a_lossy_link_leaves_its_configuration_until_the_link_recovers() {
     run_adjusted_script(use_lease, |script| {
-        let (primary, machines) = (script.get_primary(), list_machines(script));
-        script.impair_link(&[primary], &machines, LinkEffect::LosePercent(60), 12_000);
-        script.impair_link(&machines, &[primary], LinkEffect::LosePercent(60), 12_000);
-        script.set_load_enabled(true);
-        script.wait_until(|script| script.get_primary() != primary);
-        script.run_for(3_000);
+        let primary = replace_lossy_primary(script);
         script.assert_throughout(2_000, |script| script.get_primary() != primary && script.is_serving());
     });
+}
+
+#[test]
+fn former_primary_on_a_lossy_link_delays_no_read_without_a_lease() {
+    run_script(|script| {
+        let primary = replace_lossy_primary(script);
+        let session = script.open_session(script.get_primary());
+        for _ in 0..400 {
+            // The manager confirms the read if the lossy server is a member, which `is_serving` does not show.
+            let sent_at = script.simulation.world.now;
+            assert_eq!(script.execute_in_session(session, "EXISTS {lossy}"), "0");
+            let latency_ms = (script.simulation.world.now - sent_at) / MILLISECOND;
+            assert!(latency_ms < 40, "a read took {latency_ms} ms");
+            script.assert_throughout(5, |script| script.get_primary() != primary);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the condition became false")]
+fn known_issue_server_on_a_lossy_link_is_readmitted() {
+    // About one seed in three shows it.
+    for seed in 1..=40 {
+        let mut script = Script::start_cluster(seed, |_| {});
+        let primary = replace_lossy_primary(&mut script);
+        script.assert_throughout(2_000, |script| !script.list_members().contains(&primary));
+    }
 }
 
 #[test]
@@ -102,8 +135,11 @@ fn handover_on_a_network_that_became_slow_causes_no_failover() {
 #[test]
 fn new_primary_has_time_for_its_first_frame() {
     // A first contact has 240 ms beyond the timeout, which a round trip of 60 ms raises from 24 to 120 ms.
-    for (delay_step_ms, silence_ms) in [(0, 240), (3, 320)] {
-        run_adjusted_script(use_lease, |script| {
+    // At 320 ms, the phase of the probes decides if that timeout is only 109 ms, as in some runs without a lease.
+    for (lease_period_ms, delay_step_ms, silence_ms) in [(40, 0, 240), (40, 3, 320), (0, 0, 240), (0, 3, 300)]
+    {
+        let set_lease = |plan: &mut Plan| plan.tuning.lease_period_ms = lease_period_ms;
+        run_adjusted_script(set_lease, |script| {
             let machines = list_machines(script);
             // A sudden delay would cause a failover, in which the two backups exchange their first frames.
             for step_index in 0..10 {
