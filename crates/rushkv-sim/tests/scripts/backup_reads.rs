@@ -155,7 +155,9 @@ fn manager_confirms_the_reads_of_a_primary_whose_backup_is_frozen_but_releases_n
             let (reply, elapsed_ms) = time_command(script, reader, "GET {s}:a");
             assert!(reply == "1" && elapsed_ms <= 10, "{reply} after {elapsed_ms} ms");
         }
-        assert!(!script.has_lease(primary) && script.get_replica(primary).last_entry.version == version);
+        assert!(
+            !script.is_serving_primary(primary) && script.get_replica(primary).last_entry.version == version
+        );
         assert_eq!(script.read_session_text(writer), "OK");
     });
 }
