@@ -5,6 +5,6 @@ A tester (a model) checked whether the tests that select a 40 ms lease hide a de
 | Test | Finding | Change |
 |---|---|---|
 | `primary_on_a_lossy_link...` | With either setting, the lossy server is readmitted within the checked 2 s, for up to 450 ms: 19 of 60 seeds without a lease, 21 of 60 with one. The lease hid that. Reads continue, because the manager confirms them, which `is_serving` does not count | `former_primary_on_a_lossy_link_delays_no_read_without_a_lease` measures real reads. The readmission is open: `known_issue_server_on_a_lossy_link_is_readmitted` |
-| `new_primary_has_time_for_its_first_frame` | In the traced failure, the backup's timeout was 109 ms instead of the 120 ms that the test assumes, and the first frame came 4 ms too late. A silence of 320 ms fails 4 of 60 seeds without a lease, and none of 300 with one. 300 ms fails none of 100 | The default runs with 240 and 300 ms |
+| `new_primary_has_time_for_its_first_frame` | In the traced failure, the backup's timeout was 109 ms instead of the 120 ms that the test assumes, and the first frame came 4 ms too late. A silence of 320 ms fails 4 of 60 seeds without a lease, and none of 300 with one. After later changes it failed 6 and 2 of 100, so the limit is marginal with either setting. 300 ms fails none of 100 without a lease | The default runs with 240 and 300 ms |
 | `overload_without_leases...` | It never overloaded anything. The search for the peak stopped at a p99 of 5 ms, which a confirmed read exceeds at a sixth of the load, and no request failed | The search uses 20 ms without a lease, and the test requires failed requests |
 | `clients_keep_their_share_of_long_turns` | It measures the length of a turn by the latency of a read, which takes several turns without a lease | None |
