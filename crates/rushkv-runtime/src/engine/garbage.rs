@@ -16,7 +16,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 11;
 /// A sample would miss a few values of this size among many small ones, so their deletions are searched for.
 const LARGE_VALUE_BYTES: usize = 128 << 10;
 /// The reads and size estimates that one write may spend on that search. Each large value needs about 16.
-pub(super) const MAX_PROBE_COUNT: u32 = 16_384;
+const MAX_PROBE_COUNT: usize = 16_384;
+/// A probe counts again for each this many bytes of its key, because the index that it reads grows with the keys.
+const PROBE_KEY_BYTES: usize = 128;
 /// At a start, the size of only this many deleted ranges per table is measured.
 const MAX_MEASURED_RANGES: usize = 256;
 
@@ -45,22 +47,28 @@ pub(super) struct WriteGarbage {
     /// The shard of the latest operation, and its samplers for deletions and for puts.
     shard_index: usize,
     samplers: [Sampler; 2],
-    remaining_probe_count: u32,
+    remaining_probe_count: usize,
 }
 
 impl WriteGarbage {
-    pub fn new(boundaries: Boundaries, max_probe_count: u32) -> Self {
+    pub fn new(boundaries: Boundaries) -> Self {
         Self {
             shard_bytes: vec![0; boundaries.0.len() + 1],
             boundaries,
             shard_index: 0,
             samplers: Default::default(),
-            remaining_probe_count: max_probe_count,
+            remaining_probe_count: MAX_PROBE_COUNT,
         }
     }
 
-    /// Adds the operations of `batch`, which has not been written yet.
-    pub fn record_batch(&mut self, engine: &dyn Engine, batch: &WriteBatch) {
+    /// Adds the operations of `batch`, which has not been written yet. Each probe may wait for the device, so the
+    /// search for large values ends as soon as `are_writers_held` returns true.
+    pub fn record_batch(
+        &mut self,
+        engine: &dyn Engine,
+        batch: &WriteBatch,
+        are_writers_held: &dyn Fn() -> bool,
+    ) {
         for (index, range) in
             batch.get_deleted_ranges().iter().flat_map(|range| self.boundaries.split_range(range))
         {
@@ -68,8 +76,8 @@ impl WriteGarbage {
         }
         let deleted_keys: Vec<_> =
             batch.iter_operations().filter(|(_, value)| value.is_none()).map(|(key, _)| key).collect();
-        self.search_large_values(engine, &deleted_keys);
-        deleted_keys.last().inspect(|key| self.record_large_value(engine, key));
+        self.search_large_values(engine, &deleted_keys, are_writers_held);
+        deleted_keys.last().inspect(|key| self.record_large_value(engine, key, are_writers_held));
         let is_search_complete = self.remaining_probe_count > 0;
         let mut previous_key = &[][..];
         for (key, value) in batch.iter_operations() {
@@ -92,20 +100,27 @@ impl WriteGarbage {
     }
 
     /// Adds the large values of all `keys` but the last, by bisection of the stored bytes between them.
-    fn search_large_values(&mut self, engine: &dyn Engine, keys: &[&[u8]]) {
+    fn search_large_values(
+        &mut self,
+        engine: &dyn Engine,
+        keys: &[&[u8]],
+        are_writers_held: &dyn Fn() -> bool,
+    ) {
         let [first_key, .., last_key] = keys else { return };
-        if !self.take_probe() || engine.estimate_size(first_key, last_key) < LARGE_VALUE_BYTES as u64 {
+        if !self.take_probe(first_key, are_writers_held)
+            || engine.estimate_size(first_key, last_key) < LARGE_VALUE_BYTES as u64
+        {
             return;
         }
         if keys.len() == 2 {
-            return self.record_large_value(engine, first_key);
+            return self.record_large_value(engine, first_key, are_writers_held);
         }
-        self.search_large_values(engine, &keys[..=keys.len() / 2]);
-        self.search_large_values(engine, &keys[keys.len() / 2..]);
+        self.search_large_values(engine, &keys[..=keys.len() / 2], are_writers_held);
+        self.search_large_values(engine, &keys[keys.len() / 2..], are_writers_held);
     }
 
-    fn record_large_value(&mut self, engine: &dyn Engine, key: &[u8]) {
-        if self.take_probe()
+    fn record_large_value(&mut self, engine: &dyn Engine, key: &[u8], are_writers_held: &dyn Fn() -> bool) {
+        if self.take_probe(key, are_writers_held)
             && let Ok(Some(value)) = engine.get_value(key)
             && value.len() >= LARGE_VALUE_BYTES
         {
@@ -113,8 +128,13 @@ impl WriteGarbage {
         }
     }
 
-    fn take_probe(&mut self) -> bool {
-        self.remaining_probe_count.checked_sub(1).map(|count| self.remaining_probe_count = count).is_some()
+    fn take_probe(&mut self, key: &[u8], are_writers_held: &dyn Fn() -> bool) -> bool {
+        let remaining_count = self
+            .remaining_probe_count
+            .checked_sub(1 + key.len() / PROBE_KEY_BYTES)
+            .filter(|_| !are_writers_held());
+        self.remaining_probe_count = remaining_count.unwrap_or(0);
+        remaining_count.is_some()
     }
 }
 
@@ -217,7 +237,7 @@ mod tests {
         for sequence in [5, 7] {
             ledger.add_write(
                 sequence,
-                WriteGarbage { shard_bytes: vec![1], ..WriteGarbage::new(Boundaries::default(), 0) },
+                WriteGarbage { shard_bytes: vec![1], ..WriteGarbage::new(Boundaries::default()) },
             );
         }
         for (oldest_sequence, expected_bytes) in [(Some(4), 0), (Some(5), 1), (None, 2)] {

@@ -160,13 +160,12 @@ impl Engine for RocksEngine {
         let pacing = Some(WritePacing::start(&self.pacer));
         let options = &self.checkpoint_options;
         let WriteLayout { boundaries, table_bytes } = self.get_compactor().get_layout();
-        let max_probe_count = if self.pacer.are_writers_held() { 0 } else { garbage::MAX_PROBE_COUNT };
-        let mut garbage = WriteGarbage::new(boundaries.clone(), max_probe_count);
+        let mut garbage = WriteGarbage::new(boundaries.clone());
         let (boundaries, table_bytes) =
             table_bytes.map_or((Boundaries::default(), u64::MAX), |size| (boundaries, size));
         let mut measured_parts = |append_part: AppendPart<'_>| {
             parts(&mut |batch| {
-                garbage.record_batch(self, batch);
+                garbage.record_batch(self, batch, &|| self.pacer.are_writers_held());
                 append_part(batch)
             })
         };

@@ -1,5 +1,6 @@
 //! The tables that a write makes, their formats, and the return of their space.
 
+use std::cell::Cell;
 use std::fs;
 
 use rushkv_types::Random;
@@ -7,6 +8,8 @@ use rushkv_types::storage::{Engine, PartWriter, StorageError, WriteBatch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{RocksEngine, build_key, list_files, open_engine, write_value};
+use crate::engine::garbage::WriteGarbage;
+use crate::engine::shards::Boundaries;
 
 #[test]
 fn long_keys_within_a_deleted_range_are_divided_among_tables() {
@@ -102,4 +105,31 @@ fn the_space_of_large_values_returns_when_they_are_deleted_with_many_small_ones(
     (0..4_000_u16).for_each(|index| batch.push_operation(&[&build_key(1, &index.to_be_bytes())], None));
     engine.write_batch(&batch).unwrap();
     assert!(run_compactions(&engine) < 256 << 10);
+}
+
+/// Returns how many probes the deletion of 400 values of 128 KiB attempts, if writers are held from `held_from_probe` on.
+fn count_probes(name_bytes: usize, held_from_probe: usize) -> usize {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = open_engine(directory.path()).unwrap();
+    let build_batch = |value: Option<&[u8]>| {
+        let (name, mut batch) = (build_key(1, &vec![7; name_bytes]), WriteBatch::default());
+        (0..400_u16).for_each(|index| batch.push_operation(&[&name, &index.to_be_bytes()], value));
+        batch
+    };
+    engine.write_batch(&build_batch(Some(&vec![0; 128 << 10]))).unwrap();
+    let probe_count = Cell::new(0);
+    let are_writers_held = || probe_count.replace(probe_count.get() + 1) + 1 >= held_from_probe;
+    WriteGarbage::new(Boundaries::default()).record_batch(&engine, &build_batch(None), &are_writers_held);
+    probe_count.get()
+}
+
+#[test]
+fn the_search_for_large_values_ends_when_writers_are_held() {
+    assert!(count_probes(0, usize::MAX) > 400);
+    assert_eq!(count_probes(0, 10), 10);
+}
+
+#[test]
+fn the_search_for_large_values_has_fewer_probes_for_long_keys() {
+    assert!(count_probes(16 << 10, usize::MAX) <= 128);
 }
