@@ -11,6 +11,7 @@ use rust_rocksdb::{CompactionOptions, DB, ErrorKind};
 
 use super::debt::TreeShape;
 use super::garbage::{GarbageLedger, WriteGarbage};
+use super::manifest::ManifestMarker;
 use super::pacing::Pacer;
 use super::picker::{Compaction, MAX_BACKLOG_RUNS, MAX_RUNS, MIN_GARBAGE_BYTES, Picker, PickerLimits};
 use super::reclaim::TableReclaimer;
@@ -85,6 +86,7 @@ struct Tree {
     pacer: Pacer,
     reclaimer: TableReclaimer,
     reader: Arc<TableReader>,
+    marker: Arc<Mutex<ManifestMarker>>,
     state: Mutex<State>,
     work_signal: Condvar,
 }
@@ -101,6 +103,7 @@ impl Compactor {
         settings: EngineSettings,
         pacer: Pacer,
         reader: Arc<TableReader>,
+        marker: Arc<Mutex<ManifestMarker>>,
         thread_count: usize,
     ) -> io::Result<Self> {
         let tables = list_tables(database, &[]).map_err(io::Error::other)?;
@@ -117,7 +120,8 @@ impl Compactor {
             is_stopping: false,
         });
         let (reclaimer, work_signal) = (TableReclaimer::start()?, Condvar::new());
-        let tree = Arc::new(Tree { database, settings, pacer, reclaimer, reader, state, work_signal });
+        let tree =
+            Arc::new(Tree { database, settings, pacer, reclaimer, reader, marker, state, work_signal });
         tree.refresh_state(&mut lock_mutex(&tree.state));
         let mut compactor = Self { tree, threads: Vec::new() };
         for index in 0..thread_count {
@@ -304,6 +308,10 @@ impl Tree {
             self.database.compact_files(&options, &compaction.input_names, compaction.output_level as i32)?;
         self.reader.refresh_tables();
         self.reclaimer.reclaim_tables(inputs);
+        // The inputs are gone, so a start without this compaction's record would delete the only copy of their data.
+        if let Err(error) = lock_mutex(&self.marker).record_commits(self.database) {
+            tracing::warn!(%error, "cannot record a finished compaction; the next write records it");
+        }
         Ok(result.output_files.iter().filter_map(|path| Some(std::fs::metadata(path).ok()?.len())).sum())
     }
 

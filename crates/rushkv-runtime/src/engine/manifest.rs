@@ -5,8 +5,8 @@
 //! - It takes a truncated or damaged tail for a torn write, opens an earlier state, and deletes the newer tables.
 //! - After a failed sync it deletes the tables of an ingestion, although the record that names them may be stored.
 //!
-//! So the name of an empty marker file records the prefix of the `MANIFEST` that holds all successful writes. Later
-//! records are compactions or unacknowledged writes, and any longer prefix whose tables exist is a correct state.
+//! So the name of an empty marker file records the prefix of the `MANIFEST` that holds all successful writes and
+//! compactions. Later records are unfinished ones, and any longer prefix whose tables exist is a correct state.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};

@@ -61,7 +61,7 @@ pub struct RocksEngine {
     compactor: Option<Compactor>,
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
-    marker: Mutex<ManifestMarker>,
+    marker: Arc<Mutex<ManifestMarker>>,
     tables: Arc<TableReader>,
     pacer: Pacer,
     /// The formats of the tables that are written by checkpoints and by imports.
@@ -100,7 +100,7 @@ impl RocksEngine {
             compactor: None,
             snapshots: Mutex::default(),
             database,
-            marker: Mutex::new(marker),
+            marker: Arc::new(Mutex::new(marker)),
             tables,
             pacer,
             checkpoint_options: read::build_checkpoint_options(),
@@ -114,6 +114,7 @@ impl RocksEngine {
             settings,
             engine.pacer.clone(),
             engine.tables.clone(),
+            engine.marker.clone(),
             thread_count,
         );
         engine.compactor = Some(compactor.map_err(convert_io_error)?);

@@ -29,6 +29,27 @@ fn a_manifest_that_lacks_a_successful_write_is_damage_and_no_table_is_deleted() 
 }
 
 #[test]
+fn a_manifest_that_lacks_a_finished_compaction_is_damage_and_no_table_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = open_engine(directory.path()).unwrap();
+    (0..12).for_each(|value| write_value(&engine, &build_key(1, &[]), &[value]).unwrap());
+    let compactor = engine.get_compactor();
+    let job = compactor.start_job().unwrap();
+    compactor.finish_job(&job, Ok(compactor.run_job(&job).unwrap()));
+    drop(engine);
+    let manifest_path = list_files(directory.path(), "MANIFEST").pop().unwrap();
+    let (contents, table_paths) = (fs::read(&manifest_path).unwrap(), list_files(directory.path(), ".sst"));
+    fs::write(&manifest_path, &contents[..contents.len() - 1]).unwrap();
+    // RocksDB itself finds a missing input only if that is among the few tables that it opens at a start.
+    let error = open_engine(directory.path()).err();
+    assert!(
+        matches!(&error, Some(StorageError::DamagedTable(message)) if message.contains("have changed")),
+        "{error:?}"
+    );
+    assert_eq!(list_files(directory.path(), ".sst"), table_paths);
+}
+
+#[test]
 fn a_directory_without_a_marker_opens() {
     let directory = tempfile::tempdir().unwrap();
     write_value(&open_engine(directory.path()).unwrap(), &build_key(1, &[]), b"value").unwrap();
