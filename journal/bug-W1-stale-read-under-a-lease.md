@@ -4,7 +4,7 @@
 - **Cause:** a lease of 40 ms counts on the primary's clocks. A machine whose clocks have all stopped has no local evidence of it.
 - **Fix:** `--lease-period` is 0 by default, so each read waits for a round trip that started after its arrival. Leases remain an option.
 - **Tests:** `test_default_settings_survive_a_stop_and_a_drift_of_both_clocks`. The simulator's scripts use 0, and 3 of 8 swarm seeds do.
-- **Cost:** one round trip per read. `docs/outages.md` has the figures.
+- **Cost:** one round trip per read. See the measurement below.
 
 ## Faults that the setting had
 
@@ -19,3 +19,18 @@
 The first version ordered blocked requests by the time at which they blocked. `RKV.AWAIT` first waits for a confirmation, so a later `BLPOP` passed it. They are now ordered by arrival.
 
 The first guess for the slow `KEYS` was `find_scan_partition` alone. The measured 32 s came from the proxy, which never calls that function.
+
+## Measured cost
+
+5d6e683 against a7e28e7, three alternating runs each on an idle machine with 32 cores, six servers on 9 of them. The new build has all fixes of this round up to then, among them the extra round trip
+of writes with a TTL, so the figures do not isolate the lease. Times are in milliseconds.
+
+| Workload, ops/s | Read p99, old | New | Write p99, old | New |
+|---|---|---|---|---|
+| `peak.json`, 200,000 | 0.45 to 0.53 | 0.99 to 1.25 | 1.97, 5.75, 4.82 | 5.94, 5.04, 3.10 |
+| 600,000 | 0.70 to 0.94 | 3.6, 53, 3,203 | 2.1 to 2.7 | 5.5, 104, 2,070 |
+| 850,000 | 1.28, 1.70, 5.62 | 1 to 10 s; 716,000, 746,000 and 850,000 ops/s served | 3.63, 4.86, 8.97 | 1 to 10 s |
+| `skewed.json`, 200,000 | 0.48 to 0.53 | 0.81 to 1.20 | 1.90 to 2.18 | 1.80 to 2.63 |
+| 400,000 | 0.56 to 0.64 | 1.25 to 1.85 | 1.75 to 2.15 | 2.23 to 3.37 |
+
+No run had a failover. The brief's peak on 9 cores is no longer served on default settings.
