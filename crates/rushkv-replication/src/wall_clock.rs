@@ -11,7 +11,8 @@
 //!   of samples from after the jump refutes it, or the manager's clock decides a tie. A jump also drops the leases, so
 //!   requests wait for such samples.
 //! - The earliest time ignores a middle clock that has jumped.
-//! - If a majority jumps, the range keeps the former time for as long as one clock has stayed with it.
+//! - If a majority jumps, the range keeps the former time for as long as one clock has stayed with it, or may have and
+//!   is about to answer.
 //!
 //! See `journal/wall-clock.md`.
 
@@ -125,10 +126,16 @@ pub(crate) struct WallClock {
     /// The local clock without the steps that it has made since the start.
     unstepped_offset: Option<i64>,
     voted_at: Instant,
+    /// The drift of the local wall clock against the monotonic clock since `voted_at`, in milliseconds.
+    drift_since_vote: i64,
     next_vote_at: Instant,
     /// Since when both middle clocks have contradicted `range`.
     disputed_since: Option<Instant>,
     agreed_offset: Option<AgreedOffset>,
+    /// The previous vote extended `range` to `agreed_offset`.
+    is_agreed_offset_retained: bool,
+    /// A host that has no sample in the next vote has been asked for one, and may still answer.
+    pub has_pending_voter: bool,
     /// The upper middle clock of the previous vote was ahead of `range`.
     is_upper_clock_ahead: bool,
     /// The samples from after `stepped_at` were those of a single host at the previous vote.
@@ -159,6 +166,7 @@ impl WallClock {
             (self.local_stepped_at, self.local_step_count) = (now, self.local_step_count.saturating_add(1));
         }
         let drift = if is_step || was_erratic { 0 } else { change };
+        self.drift_since_vote += drift;
         self.agreed_offset.iter_mut().for_each(|agreed| agreed.offset += drift);
         self.unstepped_offset = Some(self.unstepped_offset.map_or(offset, |unstepped| unstepped + drift));
         let Some(range) = self.range else { return };
@@ -244,9 +252,11 @@ impl WallClock {
         let is_jump_known = self.is_upper_clock_ahead || self.needs_any_sample();
         let clocks = samples.iter().map(|sample| sample.extrapolate_range(now));
         let (lower, upper) = find_middle_clocks(clocks.chain([OffsetRange::from_offset(self.local_offset)]));
-        // Both the monotonic clock and the local wall clock may have drifted since the previous vote.
+        // The monotonic clock may have drifted since the previous vote, and the range has followed the local wall clock.
         let elapsed = if self.range.is_some() { now - self.voted_at } else { Duration::ZERO };
-        let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + 2 * compute_max_drift(elapsed);
+        let max_drift = compute_max_drift(elapsed);
+        let local_drift = std::mem::take(&mut self.drift_since_vote).abs().min(max_drift);
+        let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + max_drift + local_drift;
         self.voted_at = now;
         if self.update_range(samples, manager, (lower, upper), margin, now) {
             self.retain_agreed_offset(samples, (lower, upper), margin, now);
@@ -328,9 +338,11 @@ impl WallClock {
             let mut steady_clocks = clocks.chain([local]).filter(|(clock, jumped_at)| {
                 *jumped_at <= agreed.agreed_at && clock.latest - clock.earliest <= 2 * MAX_SKEW_MS
             });
-            let offset = steady_clocks.find_map(|(clock, _)| clock.find_agreeing_offset(agreed.offset))?;
+            let offset = steady_clocks.find_map(|(clock, _)| clock.find_agreeing_offset(agreed.offset));
+            let offset = offset.or(self.has_pending_voter.then_some(agreed.offset))?;
             (!is_near(lower) || !is_near(upper)).then_some(AgreedOffset { offset, ..agreed })
         });
+        self.is_agreed_offset_retained = retained.is_some();
         if let Some(AgreedOffset { offset, .. }) = retained {
             *range = OffsetRange { earliest: range.earliest.min(offset), latest: range.latest.max(offset) };
         }
@@ -341,6 +353,11 @@ impl WallClock {
         let is_agreed = lower.agrees_with(upper) && !self.has_stopped;
         self.agreed_offset =
             retained.or(is_agreed.then_some(AgreedOffset { offset: range.earliest, agreed_at }));
+    }
+
+    /// Returns whether the middle clocks have jumped away from the range, which only the samples of a minority may uphold.
+    pub fn needs_all_samples(&self) -> bool {
+        self.is_agreed_offset_retained || self.disputed_since.is_some()
     }
 
     /// Returns whether two clocks disagree without a third, so that a TTL may end late by their difference.
@@ -601,6 +618,18 @@ mod tests {
                 fixture.count_votes(&[error, error], None);
                 fixture.assert_errors([error, error]);
             }
+        }
+    }
+
+    #[test]
+    fn majority_that_jumps_by_more_than_the_drift_of_an_idle_period_moves_no_expiry() {
+        let mut fixture = Fixture::new(0);
+        fixture.count_votes(&[0, 0], None);
+        fixture.advance_time(30_000, 30_000, 0);
+        for _ in 0..30 {
+            fixture.count_votes(&[5_000, 5_000], None);
+            fixture.assert_errors([0, 5_000]);
+            fixture.advance_time(100, 100, 0);
         }
     }
 

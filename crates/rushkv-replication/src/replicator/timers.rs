@@ -16,6 +16,8 @@ const CATCH_UP_BYTES_PER_TICK: u64 = 400 << 10;
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a failed store keeps running in order to hand over its partitions.
 const FAILURE_EXIT_DELAY: Duration = Duration::from_secs(1);
+/// How long a vote on the wall time waits for a peer before it follows a majority that has jumped.
+const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replicator {
     /// Reads the clock and runs the timers that are due. Call it once per turn, after the events.
@@ -146,11 +148,22 @@ impl Replicator {
                 }
             }
         }
+        clock.wall.has_pending_voter = peers.iter_linked().any(|peer| {
+            peer.is_current
+                && peer
+                    .monitor
+                    .window
+                    .pending_since
+                    .is_some_and(|since| clock.run_time - since < VOTER_TIMEOUT)
+                && !voters.contains_key(&map.stores[&peer.member.store].info.host)
+        });
         voters.remove(&settings.info.host);
         let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();
         addresses.push(&settings.info.peer_address);
         if clock.wall.count_votes(&samples, manager.find_independent_wall_sample(&addresses), clock.now) {
             self.request_wall_samples();
+        } else if clock.wall.needs_all_samples() {
+            self.context.watch_linked_peers();
         }
     }
 

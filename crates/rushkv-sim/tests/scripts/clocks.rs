@@ -207,6 +207,35 @@ fn two_clocks_that_jump_ahead_expire_no_key() {
     }
 }
 
+#[test]
+fn two_clocks_that_jump_ahead_expire_no_key_of_an_idle_partition() {
+    for backup_index in [1, 2] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            script.execute_command("SET {s}:k v PX 600000");
+            script.run_for(30_000);
+            [0, backup_index].iter().for_each(|&index| set_wall_clock_error(script, members[index], HOUR_MS));
+            for _ in 0..4 {
+                script.run_for(4_000);
+                assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+            }
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_answers_late() {
+    run_unchecked_script(|script| {
+        let members = script.get_members();
+        script.execute_command("SET {s}:k v PX 600000");
+        members[..2].iter().for_each(|&member| set_wall_clock_error(script, member, HOUR_MS));
+        script.run_load(3_000);
+        script.inject_fault(&members[2..], FaultKind::Freeze, 300);
+        script.run_load(3_000);
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+    });
+}
+
 /// The readings equal those after a suspension of all machines, after which the key must expire.
 #[test]
 #[should_panic(expected = "the key expired early")]
