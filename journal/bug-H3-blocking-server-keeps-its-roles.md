@@ -12,4 +12,4 @@ A checkpoint does not count while all peers limit writes too, since copies would
 
 Making the server with the stopped clock unfit was rejected: servers on one host share the clock, so none would remain.
 
-Cost: one allocation per load job. A hang is not detected while only key scans or long requests read the tables.
+Cost: one allocation per load job. A hang is not detected while only key scans read the tables (for long requests, see `bug-N-r-clocks-2-long-request-hides-hanging-reads.md`).

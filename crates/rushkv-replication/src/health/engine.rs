@@ -13,20 +13,20 @@ const CHECKPOINT_PART_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct ObservedJob {
     progress: JobProgress,
-    step_count: u64,
+    step: Option<u64>,
     /// The start of the latest step, or of the wait for it.
     waiting_since: RunTime,
 }
 
 impl ObservedJob {
     fn new(progress: JobProgress, now: RunTime) -> Self {
-        Self { progress, step_count: 0, waiting_since: now }
+        Self { progress, step: None, waiting_since: now }
     }
 
     /// Returns for how long the job has begun no step.
     fn measure_stall(&mut self, now: RunTime) -> Duration {
-        let step_count = self.progress.get_step_count();
-        if std::mem::replace(&mut self.step_count, step_count) != step_count {
+        let step = self.progress.get_current_step();
+        if std::mem::replace(&mut self.step, step) != step {
             self.waiting_since = now;
         }
         now - self.waiting_since
@@ -54,7 +54,7 @@ impl EngineMonitor {
     /// Returns whether a load hangs. A load that waits for a thread does not, because long requests share its lane.
     pub fn detect_stalled_load(&mut self, now: RunTime) -> bool {
         self.loads.retain(|load| !load.progress.has_ended());
-        self.loads.iter_mut().any(|load| load.measure_stall(now) >= LOAD_TIMEOUT && load.step_count > 0)
+        self.loads.iter_mut().any(|load| load.measure_stall(now) >= LOAD_TIMEOUT && load.step.is_some())
     }
 
     /// Returns whether writes have long waited for a checkpoint that makes no progress. It then stays stalled until it
@@ -91,6 +91,22 @@ mod tests {
         assert!(monitor.detect_stalled_load(create_time(17)));
         drop(progress);
         assert!(!monitor.detect_stalled_load(create_time(18)));
+    }
+
+    #[test]
+    fn long_request_is_stalled_only_within_a_read() {
+        let (mut monitor, progress) = (EngineMonitor::default(), JobProgress::default());
+        monitor.observe_load(progress.clone(), create_time(0));
+        for seconds in [0, 10] {
+            progress.run_step(|| assert!(!monitor.detect_stalled_load(create_time(seconds))));
+        }
+        for seconds in [20, 30] {
+            assert!(!monitor.detect_stalled_load(create_time(seconds)), "execution counts as a stalled read");
+        }
+        progress.run_step(|| {
+            assert!(!monitor.detect_stalled_load(create_time(31)));
+            assert!(monitor.detect_stalled_load(create_time(34)));
+        });
     }
 
     #[test]

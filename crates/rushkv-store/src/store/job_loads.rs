@@ -4,8 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rushkv_commands::Keyspace;
 use rushkv_resp::limits::{LimitError, check_limit};
-use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, StorageResult};
+use rushkv_types::{JobProgress, ReplicaId};
 
 use crate::cache::Cache;
 use crate::job_memory::Reservation;
@@ -21,6 +21,8 @@ const READ_AHEAD_DIVISOR: usize = 8;
 /// Fills the cache that a job holds.
 pub(super) struct JobLoader<'a> {
     pub engine: &'a dyn Engine,
+    /// Each load is one step.
+    pub progress: &'a JobProgress,
     pub replica: ReplicaId,
     pub settings: &'a StoreSettings,
     pub ticket: Ticket,
@@ -46,7 +48,8 @@ impl JobLoader<'_> {
     pub fn read_load(&self, load: &Load) -> StorageResult<Option<Loaded>> {
         let whole_load_elements =
             if self.allows_read_ahead() { self.settings.whole_load_elements } else { 0 };
-        let loaded = load.read_engine(self.engine, self.replica, whole_load_elements)?;
+        let loaded =
+            self.progress.run_step(|| load.read_engine(self.engine, self.replica, whole_load_elements))?;
         Ok(Some(loaded).filter(|_| !self.is_demoted.load(Ordering::SeqCst)))
     }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rushkv_commands::{Environment, MutationBuffer, OwnedRequest, Request};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{PartitionId, Version};
+use rushkv_types::{JobProgress, PartitionId, Version};
 
 use super::job_loads::JobLoader;
 use super::jobs::{Completion, submit_job};
@@ -93,6 +93,7 @@ impl OffloadedRequest {
     fn execute_request(
         self,
         engine: &dyn Engine,
+        progress: &JobProgress,
         promotion: Promotion,
         cache: &mut Cache,
         settings: &StoreSettings,
@@ -102,6 +103,7 @@ impl OffloadedRequest {
         let limits = ViewLimits::for_job(JOB_PAGE_FACTOR * settings.page_elements, settings);
         let mut loader = JobLoader {
             engine,
+            progress,
             replica: promotion.replica,
             settings,
             ticket: self.ticket,
@@ -229,7 +231,8 @@ impl Store {
         for (promotion, mut cache, offload) in std::mem::take(&mut self.queued_offloads) {
             let is_request = matches!(offload, Offload::Request(_));
             host.count_event(if is_request { "store_request_offloaded" } else { "store_commit_offloaded" });
-            let settings = self.settings.clone();
+            let (settings, progress) = (self.settings.clone(), JobProgress::default());
+            self.submitted_reads.push(progress.clone());
             submit_job(host, if is_request { JobLane::Script } else { JobLane::Read }, move |engine| {
                 let mut workspace = Workspace::new(settings.chunk_entries);
                 let result = match offload {
@@ -237,6 +240,7 @@ impl Store {
                         let (ticket, reservation) = (request.ticket, request.reservation.clone());
                         let execution = request.execute_request(
                             engine,
+                            &progress,
                             promotion,
                             &mut cache,
                             &settings,

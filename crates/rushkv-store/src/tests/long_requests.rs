@@ -37,6 +37,22 @@ fn statistics_count_the_keys_of_a_partition_that_a_job_holds() {
 }
 
 #[test]
+fn job_of_a_long_request_reports_its_loads_as_steps() {
+    let mut harness = open_harness(1 << 30);
+    restart_cold(&mut harness);
+    harness.store.take_submitted_reads().for_each(drop);
+    let keys: String = (0..20_000).map(|index| format!(" {{t}}{index}")).collect();
+    attempt_command(&mut harness, &format!("EXISTS{keys}"), None);
+    harness.finish_turn();
+    assert_eq!(harness.host.last_lane, Some(JobLane::Script));
+    let progress = harness.store.take_submitted_reads().last().expect("the job has no progress");
+    harness.run_turn();
+    assert_eq!(progress.get_current_step(), None);
+    progress.begin_step();
+    assert!(progress.get_current_step() > Some(1), "the job reported no step");
+}
+
+#[test]
 fn read_ahead_does_not_make_a_write_exceed_the_load_limit() {
     for (field_count, value_bytes, new_field_count) in [(100, 200_000, 5), (10_000, 2_000, 3_000)] {
         let mut harness = open_harness(4 << 20);
