@@ -171,13 +171,10 @@ pub struct Benchmark {
     /// Replaces the length of the steady phase of `fleet`, `endurance` and `shifting-load`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub duration_s: Option<u64>,
-    /// The number of native clients that share the rate.
+    /// The number of native clients that share it.
     pub client_count: usize,
     /// The number of servers that only the script starts.
     pub joining_server_count: usize,
-    /// Removes the TTLs from the workload.
-    #[serde(default)]
-    pub omits_ttls: bool,
 }
 
 /// One scheduled fault.

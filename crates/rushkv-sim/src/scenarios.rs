@@ -173,7 +173,6 @@ impl Scenario {
                 max_value_bytes: 0,
             },
             benchmark: Some(Benchmark {
-                omits_ttls: false,
                 scenario: self,
                 size: options.size,
                 rate_ops_per_s: options.rate.unwrap_or(rate),

@@ -81,10 +81,7 @@ fn report_lists_the_load_of_every_server_although_one_is_frozen() {
 
 #[test]
 fn overload_causes_no_reconfiguration_and_no_long_turn() {
-    let mut plan = create_plan_with_leases(Scenario::Overload);
-    // A read behind a write with a TTL also waits for the round trip of that write, which takes several turns.
-    plan.benchmark.as_mut().unwrap().omits_ttls = true;
-    let report = run_passing_plan(&plan);
+    let report = run_passing_plan(&create_plan_with_leases(Scenario::Overload));
     assert!(get_figure(&report, "peak_ops_per_s") > 10_000.0, "{report}");
     // A saturated server replies once per turn. A budget that grows with the time for writing replies gives 58 ms.
     assert!(report.measurement.compute_summary().reads.longest_outage.duration_ms < 42.0, "{report}");

@@ -91,6 +91,8 @@ pub(crate) struct PeerMonitor {
     /// When the oldest unanswered probe, and the latest one, were queued.
     first_probe_at: Instant,
     last_probe_at: Instant,
+    /// The send time of the latest probe.
+    probe_sent_at: Instant,
     /// The start of the probe that has made the peer unreachable.
     overdue_since: Option<RunTime>,
 
@@ -147,6 +149,9 @@ impl PeerMonitor {
     /// Returns the echo for a frame that is sent now.
     #[inline]
     pub fn take_echo(&mut self, clock: &Clock) -> Echo {
+        if self.is_probe_queued {
+            self.probe_sent_at = clock.now;
+        }
         Echo {
             time: self.peer_sent_at,
             delay_us: u32::try_from((clock.now - self.received_at).as_micros()).unwrap_or(u32::MAX),
@@ -223,6 +228,13 @@ impl PeerMonitor {
         self.latest_echo > time
     }
 
+    /// Returns whether to send a probe for an answer to a frame from after `time`. A saturated peer gets one at a time,
+    /// because each lengthens its turn. [`Self::is_probe_due`] repeats a lost one.
+    #[inline]
+    pub fn needs_probe_since(&self, time: Instant) -> bool {
+        self.probe_sent_at <= time && !(self.report.is_saturated && self.window.pending_since.is_some())
+    }
+
     /// Returns whether any frame of this incarnation has arrived.
     pub fn has_sent_frame(&self) -> bool {
         self.peer_sent_at > Instant::ZERO
@@ -297,6 +309,21 @@ mod tests {
             answer_frame(&mut monitor, second_sent_at, &clock);
             assert_eq!(monitor.window.get_peak(clock.run_time).as_millis(), expected_peak_ms);
         }
+    }
+
+    #[test]
+    fn probe_covers_earlier_arrivals_and_a_saturated_peer_gets_one_at_a_time() {
+        let (mut monitor, mut clock) = create_probing_monitor();
+        monitor.take_echo(&clock);
+        let sent_at = clock.now;
+        advance_clock(&mut clock, 1);
+        assert!(!monitor.needs_probe_since(Instant::ZERO));
+        assert!(monitor.needs_probe_since(clock.now));
+        monitor.report.is_saturated = true;
+        assert!(!monitor.needs_probe_since(clock.now));
+        answer_frame(&mut monitor, sent_at, &clock);
+        monitor.report.is_saturated = true;
+        assert!(monitor.needs_probe_since(clock.now));
     }
 
     #[test]

@@ -63,6 +63,8 @@ pub(crate) struct Primary {
     pub followers: SmallVec<[Progress; 3]>,
     /// The earliest time that the lease must cover for a request that the server holds.
     pub held_arrival: Option<Instant>,
+    /// The earliest arrival of a request that waits in [`Self::require_round_trip`].
+    pub unanswered_arrival: Option<Instant>,
     pub has_held_write: bool,
     /// New writes wait until this time, because a successor has been proposed.
     pub paused_until: RunTime,

@@ -48,13 +48,9 @@ impl Primary {
         if self.is_serving && arrival < self.lease_deadline || self.renew_lease(context, arrival) {
             return true;
         }
-        self.hold_request(state, context, arrival);
-        false
-    }
-
-    fn hold_request(&mut self, state: &mut ReplicaState, context: &mut Context, arrival: Instant) {
         self.held_arrival = Some(self.held_arrival.map_or(arrival, |held| held.min(arrival)));
         state.await_header(context);
+        false
     }
 
     /// Like [`Self::require_lease`], but also requires an answer of every follower to a frame from after `arrival`. Unlike
@@ -69,16 +65,26 @@ impl Primary {
         if !self.require_lease(state, context, arrival) {
             return false;
         }
+        let is_complete = self.probe_followers(context, arrival);
+        if !is_complete {
+            self.unanswered_arrival = Some(self.unanswered_arrival.map_or(arrival, |held| held.min(arrival)));
+            state.await_header(context);
+        }
+        is_complete
+    }
+
+    /// Returns whether every follower has answered a frame from after `arrival`, and probes those that have not.
+    fn probe_followers(&self, context: &mut Context, arrival: Instant) -> bool {
         let mut is_complete = true;
         for follower in self.iter_required() {
-            if !context.peers[follower.peer].monitor.has_answered_since(arrival) {
+            let monitor = &context.peers[follower.peer].monitor;
+            if !monitor.has_answered_since(arrival) {
+                if monitor.needs_probe_since(arrival) {
+                    context.peers.queue_probe(follower.peer, &context.clock);
+                }
                 context.record_activity(follower.peer);
-                context.peers.queue_probe(follower.peer, &context.clock);
                 is_complete = false;
             }
-        }
-        if !is_complete {
-            self.hold_request(state, context, arrival);
         }
         is_complete
     }
@@ -136,7 +142,7 @@ impl Primary {
     /// Tells the server if its held requests can proceed, and returns whether any still wait.
     #[inline]
     pub fn release_held_requests(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
-        if self.held_arrival.is_none() && !self.has_held_write {
+        if self.held_arrival.is_none() && self.unanswered_arrival.is_none() && !self.has_held_write {
             return false;
         }
         let is_covered =
@@ -144,15 +150,17 @@ impl Primary {
         if is_covered {
             self.confirm_held_rounds(state, context);
         }
+        let is_answered = (self.unanswered_arrival.take())
+            .is_some_and(|arrival| self.require_round_trip(state, context, arrival));
         let has_capacity = self.has_held_write && self.has_write_capacity(state, context);
         self.has_held_write &= !has_capacity;
         if self.has_held_write {
             // Only a frame can show that the backpressure of a member has ended.
             self.iter_required().for_each(|follower| context.record_activity(follower.peer));
         }
-        if is_covered || has_capacity {
+        if is_covered || is_answered || has_capacity {
             context.notify_server(Notification::RouteChanged(state.partition));
         }
-        self.held_arrival.is_some() || self.has_held_write
+        self.held_arrival.is_some() || self.unanswered_arrival.is_some() || self.has_held_write
     }
 }

@@ -96,17 +96,13 @@ impl Simulation {
         self.create_cluster(plan, founding_machine_count)?;
         let counters = self.wait_for_health()?.counters;
         self.injector.begin_fault_phase(&mut self.world, Time::MAX);
-        let mut workload = load_peak_workload();
-        if benchmark.omits_ttls {
-            workload.services.iter_mut().for_each(|service| service.ttl_s = None);
-        }
         let mut fleet = Fleet {
             simulation: self,
             plan,
             benchmark,
             watched_partitions: list_watched_partitions(plan),
             random: Random::new(!plan.seed),
-            traffic: (workload, benchmark.rate_ops_per_s),
+            traffic: (load_peak_workload(), benchmark.rate_ops_per_s),
             measurement: None,
             counters,
             report: FleetReport::default(),
