@@ -1,10 +1,11 @@
 # An idle cluster followed two clocks that had jumped
 
-A tester, a model that did not write the fix of L15, found two remaining cases on real processes with a preloaded clock library.
+A tester, a model that did not write the fix of L15, found three remaining cases on real processes with a preloaded clock library.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | The clocks of the primary and one backup jumped an hour ahead. With a read every 3 s, a key of 600 s was gone within 9 s, in 3 of 3 runs | One vote without the correct clock ended the retention of the agreed time for good. After an idle period the first answer votes alone, and a peer that is late by one timeout does not vote | The server watches all its peers while it retains or disputes the time, and a peer whose probe is younger than 500 ms counts as one that may have stayed | `two_clocks_that_jump_ahead_expire_no_key_of_an_idle_partition`, `two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_answers_late` |
+| After the same jump the primary stopped, and all keys were gone, in 3 of 3 runs | A backup hears only its primary, so it had followed the jump. As the new primary, it ignored the correct clock as one that had jumped back | The server remembers the time that it has left, and a tie spans a clock that shows it | `backup_whose_clock_jumped_ahead_with_that_of_its_primary_expires_no_key_after_a_failover` |
 | Both backups' clocks jumped by 5 s after 30 s without frames, and a TTL ended 5 s early. The documented error is 3.3 s | The margin of a vote allowed a ninth of the pause for each of the two local clocks | The drift of the local wall clock is measured, and only that much is allowed | `majority_that_jumps_by_more_than_the_drift_of_an_idle_period_moves_no_expiry` |
 
 Cost: idle servers exchange probes while most clocks disagree with the agreed time. A pause of both clocks of an idle server that lasts between one and

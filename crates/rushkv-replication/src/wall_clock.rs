@@ -132,6 +132,8 @@ pub(crate) struct WallClock {
     /// Since when both middle clocks have contradicted `range`.
     disputed_since: Option<Instant>,
     agreed_offset: Option<AgreedOffset>,
+    /// The latest agreed offset from which all compared clocks have jumped ahead.
+    abandoned_offset: Option<i64>,
     /// The previous vote extended `range` to `agreed_offset`.
     is_agreed_offset_retained: bool,
     /// A host that has no sample in the next vote has been asked for one, and may still answer.
@@ -167,6 +169,7 @@ impl WallClock {
         }
         let drift = if is_step || was_erratic { 0 } else { change };
         self.drift_since_vote += drift;
+        self.abandoned_offset.iter_mut().for_each(|offset| *offset += drift);
         self.agreed_offset.iter_mut().for_each(|agreed| agreed.offset += drift);
         self.unstepped_offset = Some(self.unstepped_offset.map_or(offset, |unstepped| unstepped + drift));
         let Some(range) = self.range else { return };
@@ -302,6 +305,11 @@ impl WallClock {
             match (lower.is_within(range, margin), upper.is_within(range, margin)) {
                 // The bound stays, because the sample of the other clock may precede its correction.
                 (true, false) => upper = OffsetRange::from_offset(range.latest),
+                // A backup compares only two clocks. As a primary, it may hear a third that did not jump with them.
+                (false, true)
+                    if self
+                        .abandoned_offset
+                        .is_some_and(|offset| lower.find_agreeing_offset(offset).is_some()) => {}
                 (false, true) => lower = OffsetRange::from_offset(range.earliest.min(upper.latest)),
                 (false, false) if now - *self.disputed_since.get_or_insert(now) < DISPUTE_TIMEOUT => {
                     return false;
@@ -345,6 +353,11 @@ impl WallClock {
         self.is_agreed_offset_retained = retained.is_some();
         if let Some(AgreedOffset { offset, .. }) = retained {
             *range = OffsetRange { earliest: range.earliest.min(offset), latest: range.latest.max(offset) };
+        }
+        if let Some(AgreedOffset { offset, .. }) = self.agreed_offset
+            && range.earliest > offset + margin
+        {
+            self.abandoned_offset = Some(offset);
         }
         // Samples from before a step could agree with a clock that has only just jumped to their time.
         let has_outdated_sample = samples.iter().any(|sample| sample.requested_at < self.stepped_at);

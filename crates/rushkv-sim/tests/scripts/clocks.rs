@@ -236,6 +236,21 @@ fn two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_answers_late(
     });
 }
 
+#[test]
+fn backup_whose_clock_jumped_ahead_with_that_of_its_primary_expires_no_key_after_a_failover() {
+    for backup_index in [1, 2] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            script.execute_command("SET {s}:k v PX 600000");
+            [0, backup_index].iter().for_each(|&index| set_wall_clock_error(script, members[index], HOUR_MS));
+            script.run_load(4_000);
+            script.inject_fault(&members[..1], CRASH, 20_000);
+            script.run_load(4_000);
+            assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+        });
+    }
+}
+
 /// The readings equal those after a suspension of all machines, after which the key must expire.
 #[test]
 #[should_panic(expected = "the key expired early")]

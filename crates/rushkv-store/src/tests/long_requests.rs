@@ -39,6 +39,7 @@ fn statistics_count_the_keys_of_a_partition_that_a_job_holds() {
 #[test]
 fn job_of_a_long_request_reports_its_loads_as_steps() {
     let mut harness = open_harness(1 << 30);
+    (0..100).for_each(|index| drop(harness.run_command(&format!("SET {{t}}{index} 1"))));
     restart_cold(&mut harness);
     harness.store.take_submitted_reads().for_each(drop);
     let keys: String = (0..20_000).map(|index| format!(" {{t}}{index}")).collect();
