@@ -1,7 +1,7 @@
 # A damaged record of a compaction went unnoticed
 
 - **Found by** a tester (a model), as a variant of [the damaged manifest](bug-L4-damaged-manifest.md).
-- **Symptom:** after the loss of the manifest's last 10 bytes, a server started, deleted 6 intact tables and counted as a healthy member. No answer was wrong: a read of the lost range reports damage.
+- **Symptom:** after the loss of the manifest's last 10 bytes, 3 of 6 servers deleted their newest table, and 2 of those started as usual members. By reading, no answer is wrong: a read of the lost range reports damage.
 - **Cause:** the marker followed only writes, so the last records of an idle store, which are compactions, were not protected. RocksDB was expected to report their missing inputs, but it opens only a few tables at a start.
 - **Fix:** the marker also follows each compaction.
 - **Rejected:** refusing to start with any missing table. The last copy of a partition could then not serve its other keys.
