@@ -178,6 +178,10 @@ class StockClientTest(unittest.TestCase):
         numbers = list(map(int, process.communicate()[0].split()))
         self.assertEqual(numbers, sorted(numbers))
 
+    @known_issue
+    def test_replica_only_reads_of_ioredis_reach_the_primary_if_they_need_it(self) -> None:
+        self.assertEqual(self.start_program("ioredis-replica-script").communicate()[0], "1\n")
+
     def test_replica_only_reads_reach_the_primary_if_they_need_it(self) -> None:
         host, port = self.cluster.servers[0].address.split(":")
         client = RedisCluster(

@@ -179,6 +179,12 @@ impl ScanCoverage {
         orphans.map(|(&partition, _)| partition)
     }
 
+    /// Returns a revision after which every partition was orphaned that a scan in progress may have to cover.
+    pub(crate) fn compute_oldest_scan_revision(&self, map_revision: u64, now: Instant) -> u64 {
+        let departures = self.orphans.values().filter(|departure| now - departure.time < SCAN_WINDOW);
+        departures.map(|departure| departure.revision - 1).fold(map_revision, u64::min)
+    }
+
     /// Yields the partitions that were orphaned after `revision`.
     pub(crate) fn iter_orphans_after(&self, revision: u64) -> impl Iterator<Item = PartitionId> {
         let orphans = self.orphans.iter().filter(move |(_, departure)| departure.revision > revision);

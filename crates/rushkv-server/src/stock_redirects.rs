@@ -19,26 +19,43 @@ pub(crate) struct AnnouncedPrimaries {
     arrivals: Vec<(StoreId, Instant)>,
 }
 
+/// ioredis and its fork drop the promise of their `ASKING`, so a failure of the primary would end the Node.js process with an
+/// unhandled rejection. Their older versions send no library name.
+fn supports_ask(library_name: &str) -> bool {
+    !library_name.is_empty() && !["ioredis", "iovalkey"].iter().any(|name| library_name.starts_with(name))
+}
+
 impl Server {
     /// Returns whether the managers and all backups of a partition that this server leads have stopped answering.
-    /// The cluster has then probably moved that partition, and this server cannot learn it.
-    pub(crate) fn is_isolated(&self) -> bool {
-        self.topology.is_health_outdated(self.now)
-            && self
+    /// The cluster has then probably moved that partition, and this server cannot learn it. The primary of a partition
+    /// whose members all work is not isolated, because clients need its slot map to reach that partition.
+    pub(crate) fn detect_isolation(&mut self) -> bool {
+        if !self.topology.is_health_outdated(self.now)
+            || !self
                 .iter_led_partitions(PartitionId::FIRST)
                 .any(|partition| self.are_backups_silent(partition))
+        {
+            return false;
+        }
+        // The backups of an idle partition count as working until they have been probed.
+        self.replicator.watch_peers();
+        self.iter_led_partitions(PartitionId::FIRST).all(|partition| {
+            let backups = &self.replicator.get_map().partitions[partition].backups;
+            backups.is_empty() || backups.iter().any(|&backup| self.is_peer_silent(backup))
+        })
+    }
+
+    fn is_peer_silent(&self, peer: Member) -> bool {
+        self.replicator.get_peer_silence(peer).is_some_and(|duration| duration >= MIN_SILENCE_DURATION)
     }
 
     fn are_backups_silent(&self, partition: PartitionId) -> bool {
-        let is_silent = |&backup: &Member| {
-            self.replicator.get_peer_silence(backup).is_some_and(|duration| duration >= MIN_SILENCE_DURATION)
-        };
         let backups = &self.replicator.get_map().partitions[partition].backups;
-        !backups.is_empty() && backups.iter().all(is_silent)
+        !backups.is_empty() && backups.iter().all(|&backup| self.is_peer_silent(backup))
     }
 
-    /// Redirects a new request to a backup instead of holding it, if its partition makes this server isolated. Returns
-    /// whether it did. Some libraries reload the slot map only after a redirect or a failed connect.
+    /// Redirects a new request to a backup instead of holding it, if the managers and its partition's backups are silent.
+    /// Returns whether it did. Some libraries reload the slot map only after a redirect or a failed connect.
     #[inline]
     pub(crate) fn redirect_if_isolated(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
         let RequestHeader { origin, partition, slot, .. } = *header;
@@ -72,6 +89,7 @@ impl Server {
         if origin.read_mode == ReadMode::Spread
             && configuration.iter_full_members().any(|member| member == own_member)
             && let Some(connection) = self.clients.modify_connection(origin.connection)
+            && supports_ask(&connection.description.library_name)
         {
             let (announced, arrival) =
                 (&mut connection.announced_primaries, connection.description.last_input_at);

@@ -26,7 +26,7 @@ use crate::execution::Submission;
 use crate::local::{CommandResult, Invocation};
 use crate::request::{Destination, Operation, Origin, Request, visit_commands};
 use crate::scan_coverage::BROADCAST_WINDOW;
-use crate::scan_cursors::{ScanPlan, get_position, is_later_pass};
+use crate::scan_cursors::{FORGOTTEN_SCAN_ERROR, ScanPlan, get_position, is_later_pass, is_stateless};
 
 /// The position of the slot in a SCAN cursor.
 pub(crate) const CURSOR_SLOT_SHIFT: u32 = 32;
@@ -155,7 +155,7 @@ fn begin_scan(
         None => {
             let identity = server.get_identity(call.connection);
             let position = server.unmask_position(identity, get_position(cursor));
-            (position, choose_scan_plan(server, call, cursor, sufficient_key_count.is_some()))
+            (position, choose_scan_plan(server, call, cursor, sufficient_key_count.is_some())?)
         }
     };
     let mut frame = Vec::new();
@@ -184,26 +184,35 @@ fn choose_scan_plan(
     call: &mut Invocation<'_>,
     cursor: u64,
     has_pages: bool,
-) -> ScanPlan {
+) -> CommandResult<ScanPlan> {
     let revisions = server.get_caller(call).revisions;
     let (map, coverage) = (server.replicator.get_map(), &server.scan_coverage);
-    if let Some(plan) = server.scan_cursors.find_plan(cursor) {
+    Ok(if call.host.is_replica_port(call.connection) && !revisions.has_requested_epoch {
+        // The client may take this port for a replica of any primary, and bring the cursor of that server.
+        ScanPlan::resume_pass(cursor, map.iter_partition_ids(), None)
+    } else if let Some(plan) = server.scan_cursors.find_plan(cursor) {
         plan
     } else if is_later_pass(cursor) {
-        ScanPlan::default()
-    } else if call.host.is_replica_port(call.connection) && !revisions.has_requested_epoch {
-        // The client may take this port for a replica of any primary.
-        ScanPlan::new(map.iter_partition_ids(), None)
+        if !is_stateless(cursor) {
+            return Err(FORGOTTEN_SCAN_ERROR.into());
+        }
+        // The pass has visited a replica port, and may have had any partition.
+        ScanPlan::resume_pass(cursor, map.iter_partition_ids(), None)
     } else if cursor != 0 {
         // The scan finishes the partition that it has begun, and anything else that its plan may have had.
         let (slot, partition_count) = (get_position(cursor) >> CURSOR_SLOT_SHIFT, map.get_partition_count());
         let begun_partition = get_partition(slot as Slot, partition_count);
-        ScanPlan::new(coverage.iter_known_partitions().chain([begun_partition]), None)
+        let revision = coverage.compute_oldest_scan_revision(map.revision, server.now);
+        ScanPlan::resume_pass(
+            cursor,
+            coverage.iter_known_partitions().chain([begun_partition]),
+            (!is_stateless(cursor)).then_some(revision),
+        )
     } else {
         let orphans = coverage.iter_recent_orphans(server.now).filter(|_| has_pages);
         let partitions = coverage.iter_expected_partitions(map, revisions, server.now).chain(orphans);
         ScanPlan::new(partitions, has_pages.then_some(map.revision))
-    }
+    })
 }
 
 /// Returns an error that no client retries by itself. A retry on this server alone would hide the change.

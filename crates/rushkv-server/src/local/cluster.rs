@@ -23,7 +23,7 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
     if matches!(&*subcommand, "slots" | "shards" | "nodes") {
         // After an error, a library asks another server. `NODES` is also for operators, who need it during an outage.
         server.get_partition_count()?;
-        if &*subcommand != "nodes" && server.is_isolated() {
+        if &*subcommand != "nodes" && server.detect_isolation() {
             return Err("CLUSTERDOWN this server reaches neither a manager nor its backups, so its slot map may be outdated".into());
         }
         let revisions = &mut server.get_caller(call).revisions;

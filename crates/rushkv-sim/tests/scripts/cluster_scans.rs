@@ -153,6 +153,27 @@ fn scan_in_progress_adds_the_partitions_of_servers_that_leave_the_slot_map() {
 }
 
 #[test]
+fn scan_with_a_forgotten_cursor_fails_if_a_server_has_left_the_slot_map() {
+    for has_departure in [false, true] {
+        let mut script = Script::start_cluster(1, |plan| plan.topology.partition_count = 3);
+        let [departing_server, server, _] = script.get_members();
+        let session = script.open_session(server);
+        for index in 0..3 * KEY_COUNT {
+            script.execute_in_session(session, &format!("SET scanned:{index} 1"));
+        }
+        let cursor = scan_page(&mut script, session, "0", &mut Vec::new());
+        // The server forgets a cursor with its first reply, which this client loses.
+        assert_ne!(scan_page(&mut script, session, &cursor, &mut Vec::new()), "0");
+        if has_departure {
+            script.inject_fault(&[departing_server], CRASH, 5_000);
+        }
+        script.run_for(3_000);
+        let reply = script.execute_in_session(session, &format!("SCAN {cursor} COUNT 1000"));
+        assert_eq!(reply == "UNCERTAIN", has_departure, "the last page is {reply}");
+    }
+}
+
+#[test]
 fn restarted_server_covers_a_lost_partition_that_it_no_longer_stores() {
     run_adjusted_script(
         |plan| plan.topology.server_count = 4,

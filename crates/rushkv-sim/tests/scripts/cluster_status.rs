@@ -1,5 +1,6 @@
 //! What `CLUSTER` and `INFO` report.
 
+use rushkv_sim::driver::Endpoint;
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
 
@@ -117,6 +118,46 @@ fn isolated_primary_sends_clients_away_and_withholds_its_slot_map() {
         script.run_for(4_000);
         assert_occurrences(script, session, &[("CLUSTER SLOTS", "16383", 1)]);
     });
+}
+
+/// Starts five servers, each of which leads partitions with several pairs of backups.
+fn start_five_servers() -> (Script, Vec<Endpoint>) {
+    let script = Script::start_cluster(1, |plan| {
+        (plan.topology.server_count, plan.topology.partition_count) = (5, 256);
+    });
+    let servers = script.simulation.cluster.get_servers().collect();
+    (script, servers)
+}
+
+#[test]
+fn primary_of_a_working_partition_serves_its_slot_map_without_managers() {
+    let (mut script, _) = start_five_servers();
+    let [primary, first, second] = script.get_members();
+    let session = script.open_session(primary);
+    // The first report of a manager arrives.
+    script.run_for(2_000);
+    script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 20_000);
+    script.run_for(100);
+    assert_eq!(script.execute_in_session(session, "RKV.PARTITION 0 DBSIZE"), "TRYAGAIN");
+    for _ in 0..4 {
+        script.run_for(1_500);
+        assert_occurrences(&mut script, session, &[("CLUSTER SLOTS", "16383", 1)]);
+    }
+}
+
+#[test]
+fn isolated_primary_probes_its_idle_backups_and_then_withholds_its_slot_map() {
+    let (mut script, servers) = start_five_servers();
+    let [primary, ..] = script.get_members();
+    let others: Vec<_> = servers.into_iter().filter(|&server| server != primary).chain(MANAGERS).collect();
+    let session = script.open_session(primary);
+    script.run_for(5_000);
+    script.cut_link(&[primary], &others, 20_000);
+    assert_eq!(script.execute_in_session(session, "RKV.PARTITION 0 DBSIZE"), "TRYAGAIN");
+    script.run_for(2_000);
+    script.execute_in_session(session, "CLUSTER SLOTS");
+    script.run_for(1_100);
+    assert_eq!(script.execute_in_session(session, "CLUSTER SLOTS"), "CLUSTERDOWN");
 }
 
 #[test]

@@ -76,12 +76,26 @@ fn backup_names_the_primary_with_moved_once_and_then_sends_its_reads_there_with_
     let primary = find_primary(&cluster);
     let mut reader = PlainClient::connect(&find_backups(&cluster, &primary)[0]);
     let script = "EVAL_RO return(1) 1 key";
-    reader.assert_replies(&[("READONLY", "OK"), (script, "-MOVED")]);
+    reader.assert_replies(&[
+        ("CLIENT SETINFO LIB-NAME redis-py", "OK"),
+        ("READONLY", "OK"),
+        (script, "-MOVED"),
+    ]);
     // Each new revision of the map causes one more `MOVED`.
     let reply = (0..10).map(|_| reader.execute_command(script)).find(|reply| !reply.starts_with("-MOVED"));
     assert_eq!(reply, Some(format!("-ASK 12539 {primary}")));
     reader.assert_replies(&[("DEL key", "-MOVED")]);
     PlainClient::connect(&primary).assert_replies(&[("ASKING", "OK"), (script, "1")]);
+}
+
+#[test]
+fn backup_sends_no_ask_to_ioredis_or_an_unnamed_library() {
+    let cluster = start_single_partition_cluster(&LONG_TIMEOUTS);
+    let mut reader = PlainClient::connect(&find_backups(&cluster, &find_primary(&cluster))[0]);
+    for command in ["READONLY", "CLIENT SETINFO LIB-NAME ioredis"] {
+        reader.assert_replies(&[(command, "OK")]);
+        reader.assert_replies(&[("EVAL_RO return(1) 1 key", "-MOVED"); 10]);
+    }
 }
 
 #[test]

@@ -21,8 +21,32 @@ fn replica_port_stands_for_every_primary_unless_the_client_tracks_the_server() {
     assert_eq!(count_listed_keys(&mut client), count_listed_keys(&mut PlainClient::connect(&address)));
 }
 
+/// Returns the next cursor and the number of keys on the page at `cursor`.
+fn scan_page(client: &mut PlainClient, cursor: &str, count: usize) -> (String, usize) {
+    let reply = client.execute_command(&format!("SCAN {cursor} COUNT {count}")).replace(['[', ']'], "");
+    assert!(!reply.starts_with('-'), "{reply}");
+    (reply.split_whitespace().next().unwrap().to_owned(), reply.matches("key").count())
+}
+
 #[test]
-fn new_connection_is_warned_of_an_added_server() {
+fn replica_port_does_not_continue_with_the_partitions_of_a_scan_at_the_primary_port() {
+    let cluster = TestCluster::start(3);
+    let address = cluster.list_addresses().remove(0);
+    write_keys(&address);
+    let (host, port) = address.split_once(':').unwrap();
+    let mut primary_client = PlainClient::connect(&address);
+    let mut client = PlainClient::connect(&format!("{host}:{}", port.parse::<u16>().unwrap() + 150));
+    // A cursor of another server can equal this one.
+    let (mut cursor, mut key_count) = scan_page(&mut primary_client, "0", 1);
+    while cursor != "0" {
+        let (next_cursor, page_key_count) = scan_page(&mut client, &cursor, 100);
+        (cursor, key_count) = (next_cursor, key_count + page_key_count);
+    }
+    assert!(key_count > KEY_COUNT / 2, "the replica port returned {key_count} of {KEY_COUNT} keys");
+}
+
+/// Replaces a server, and returns the address of another one and a new connection to it that has just been warned.
+fn start_cluster_with_added_server() -> (TestCluster, String, PlainClient) {
     let mut cluster = TestCluster::start(4);
     let (address, replaced_address) =
         (cluster.list_addresses().remove(0), cluster.list_addresses().remove(3));
@@ -30,7 +54,7 @@ fn new_connection_is_warned_of_an_added_server() {
     cluster.kill_nodes(&["server-3"]).unwrap();
     cluster.wipe_node("server-3").unwrap();
     cluster.restart_nodes(&["server-3"]).unwrap();
-    let mut client = wait_until(TIMEOUT, || {
+    let client = wait_until(TIMEOUT, || {
         let (mut client, mut informed_client) =
             (PlainClient::connect(&address), PlainClient::connect(&address));
         informed_client.execute_command("CLUSTER SLOTS");
@@ -39,5 +63,24 @@ fn new_connection_is_warned_of_an_added_server() {
         Ok(client)
     })
     .unwrap();
+    (cluster, address, client)
+}
+
+#[test]
+fn new_connection_is_warned_of_an_added_server() {
+    let (_cluster, _, mut client) = start_cluster_with_added_server();
     wait_until(TIMEOUT, || Ok(client.execute_command("DBSIZE").parse::<u64>()?)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a client with a current slot map got")]
+fn known_issue_client_that_loads_the_slot_map_on_another_connection_is_warned_of_an_added_server() {
+    let (_cluster, address, mut discovery_client) = start_cluster_with_added_server();
+    // A false failover can return the lost partitions for a moment, and with them end the warning.
+    for _ in 0..50 {
+        discovery_client.execute_command("CLUSTER SLOTS");
+        let reply = PlainClient::connect(&address).execute_command("DBSIZE");
+        assert!(!reply.starts_with("-CLUSTERDOWN"), "a client with a current slot map got {reply}");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
 }
