@@ -10,8 +10,10 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Learner {
     member: Member,
-    /// The most bytes that any attempt to copy the partition has sent. A copy that starts again is no progress.
+    /// The most bytes that an attempt to copy the partition has sent.
     max_sent_bytes: u64,
+    /// One restart, such as after a link outage, resets `max_sent_bytes`. A copy that keeps restarting makes no progress.
+    has_restarted: bool,
     progress_at: Instant,
 }
 
@@ -40,8 +42,16 @@ impl LearnerProgress {
                 continue;
             }
             let former = former_learners.extract_if(.., |learner| learner.member == member).next();
-            let mut learner = former.unwrap_or(Learner { member, max_sent_bytes: 0, progress_at: now });
+            let mut learner = former.unwrap_or(Learner {
+                member,
+                max_sent_bytes: 0,
+                has_restarted: false,
+                progress_at: now,
+            });
             let copy = report.copies.iter().find(|(receiver, _)| *receiver == member.store);
+            if !learner.has_restarted && copy.is_some_and(|copy| copy.1 < learner.max_sent_bytes) {
+                (learner.max_sent_bytes, learner.has_restarted) = (0, true);
+            }
             if let Some(&(_, sent_bytes)) = copy.filter(|copy| copy.1 > learner.max_sent_bytes) {
                 (learner.max_sent_bytes, learner.progress_at) = (sent_bytes, now);
                 self.store_progress_times.extend([(sender.store, now), (member.store, now)]);

@@ -95,6 +95,8 @@ pub struct ServerNode {
     /// The committed entry that the server reports for `reported_partitions`, whether or not it is their primary.
     pub committed: Option<EntryId>,
     pub reported_partitions: Vec<PartitionId>,
+    /// The receiver and the sent bytes of each copy that it reports for those partitions.
+    pub reported_copies: Vec<(StoreId, u64)>,
     next_report_at: Instant,
     boot_id: u64,
     next_heartbeat_at: Instant,
@@ -449,8 +451,12 @@ impl Cluster {
         });
         let report = server.committed.filter(|_| self.now >= server.next_report_at).map(|committed| {
             server.next_report_at = self.now + REPORT_INTERVAL;
-            let build_report =
-                |&partition| PrimaryReport { partition, committed, ..PrimaryReport::default() };
+            let build_report = |&partition| PrimaryReport {
+                partition,
+                committed,
+                copies: server.reported_copies.clone(),
+                ..PrimaryReport::default()
+            };
             let primaries = server.reported_partitions.iter().map(build_report).collect();
             StoreReport { primaries, ..StoreReport::default() }
         });

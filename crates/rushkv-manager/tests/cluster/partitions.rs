@@ -301,3 +301,21 @@ fn learner_without_progress_needs_action() {
         assert!(problem.contains(expected_text), "{problem}");
     }
 }
+
+#[test]
+fn copy_that_restarts_needs_action_only_if_it_restarts_again() {
+    let mut cluster = Cluster::create(1, 3, 3, 1);
+    let members = cluster.list_members(PartitionId::FIRST);
+    let primary = &mut cluster.servers[members[0]];
+    (primary.committed, primary.reported_partitions) = (Some(EntryId::default()), vec![PartitionId::FIRST]);
+    cluster.restart_server(members[1]);
+    let receiver = list_members(&cluster, &members)[1].store;
+    for expected_text in ["no action needed", "no action needed", "no progress for 30s"] {
+        for sent_bytes in 1..=8 {
+            cluster.servers[members[0]].reported_copies = vec![(receiver, sent_bytes)];
+            cluster.run_for(5_000);
+        }
+        let problem = cluster.fetch_status().partitions[0].problem.clone().unwrap();
+        assert!(problem.contains(expected_text), "{problem}");
+    }
+}
