@@ -7,7 +7,7 @@
 //! The first piece carries the catalog record through which recovery finds an unfinished copy, so the others wait
 //! for it. They are then imported in any order, and several at once if the copy is urgent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::{Duration, ReplicaId, Version};
 
@@ -125,7 +125,7 @@ impl Follower {
             replica: context.allocate_replica_id(),
             chunks: Vec::new(),
             early_chunks: BTreeMap::new(),
-            retried_index: None,
+            retried_indexes: BTreeSet::new(),
             has_buffer_slot: false,
             confirmed_index: 0,
             next_index: 0,
@@ -171,9 +171,11 @@ impl Follower {
         if chunk.index < copy.next_index {
             // The chunk that seemed lost had been queued behind those of other copies. Further retries would fill the link
             // with duplicates.
-            if copy.retried_index.take_if(|index| *index == chunk.index).is_some() {
+            if copy.retried_indexes.remove(&chunk.index) {
                 copy.retry_interval = (copy.retry_interval * RETRY_BACKOFF_FACTOR).min(MAX_RETRY_INTERVAL);
             }
+            // The missing chunks may be queued behind this one.
+            copy.progressed_at = context.get_run_time();
             return context.count_event("replication_duplicate_chunk_received");
         }
         if chunk.index >= copy.limit_index || copy.early_chunks.contains_key(&chunk.index) {
@@ -211,7 +213,7 @@ impl Follower {
             copy.progressed_at = now;
         }
         if is_retry {
-            copy.retried_index = Some(copy.next_index);
+            copy.retried_indexes.insert(copy.next_index);
         }
         let previous_indexes = (copy.confirmed_index, copy.limit_index);
         if !is_full {
@@ -228,6 +230,9 @@ impl Follower {
         }
         if is_reply || is_retry || (copy.confirmed_index, copy.limit_index) != previous_indexes {
             let IncomingCopy { confirmed_index: next_index, limit_index, .. } = **copy;
+            // Without a gap, all chunks may just be late, and a window of duplicates would delay them further.
+            let limit_index =
+                if is_retry && copy.early_chunks.is_empty() { next_index + 1 } else { limit_index };
             let request = SnapshotRequest { attempt: copy.offer.attempt, next_index, limit_index, is_retry };
             let peer = self.primary;
             state.send_message(context, peer, Message::SnapshotRequest(request));

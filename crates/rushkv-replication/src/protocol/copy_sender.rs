@@ -111,6 +111,7 @@ impl Progress {
             first_index: 0,
             next_index: 0,
             limit_index: 0,
+            skipped_indexes: 0..0,
             heard_at: context.get_run_time(),
             next_offer_at: context.get_run_time(),
             sent_bytes: 0,
@@ -164,7 +165,7 @@ impl Progress {
             };
             let envelope = Envelope { partition, primary_epoch, message: Message::SnapshotChunk(chunk) };
             context.peers.queue_bulk_message(self.peer, &envelope);
-            copy.next_index += 1;
+            copy.advance_next_index(copy.next_index + 1);
             // A burst of chunks would hold up the requests behind it. The learner's reply releases the next one.
             if !is_urgent {
                 break;
@@ -310,8 +311,11 @@ impl Primary {
             copy.sent_bytes += chunk.bytes.len() as u64;
             copy.first_index += 1;
         }
-        copy.next_index =
-            if request.is_retry { copy.first_index } else { copy.next_index.max(copy.first_index) };
+        if request.is_retry {
+            copy.skipped_indexes = request.limit_index..copy.next_index.max(copy.skipped_indexes.end);
+            copy.next_index = copy.first_index;
+        }
+        copy.advance_next_index(copy.next_index.max(copy.first_index));
         copy.limit_index = copy.limit_index.max(request.limit_index);
         if has_progress {
             self.followers[index].progressed_at = Some(context.get_run_time());

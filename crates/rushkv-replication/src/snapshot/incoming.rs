@@ -8,7 +8,7 @@ use rushkv_types::storage::{
     AppendPart, Engine, StorageError, StorageResult, WriteBatch, get_replica_prefix,
 };
 use rushkv_types::{Duration, PartitionId, ReplicaId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A paced import occupies a thread of [`JobLane::Bulk`]. At this rate, it does so for at most 125 ms.
@@ -38,8 +38,8 @@ pub(crate) struct IncomingCopy {
     pub chunks: Vec<(Vec<u8>, u64)>,
     /// The chunks that follow a lost one, by index, each with its checksum and whether it is the last.
     pub early_chunks: BTreeMap<u64, (Vec<u8>, u64, bool)>,
-    /// The chunk that the last retry asked for, until it has arrived twice.
-    pub retried_index: Option<u64>,
+    /// The first chunk of each retry, until it has arrived twice.
+    pub retried_indexes: BTreeSet<u64>,
     /// The copy is small, and counts in `CopyScheduler::used_buffer_slots`.
     pub has_buffer_slot: bool,
     /// The `next_index` of the last request. It stays behind while the buffer is full, which stops the sender.

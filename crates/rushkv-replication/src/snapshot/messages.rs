@@ -20,7 +20,7 @@ pub(crate) struct SnapshotRequest {
     pub attempt: u64,
     pub next_index: u64,
     pub limit_index: u64,
-    /// The chunks from `next_index` on must be sent again.
+    /// The chunks from `next_index` to `limit_index` must be sent again.
     pub is_retry: bool,
 }
 

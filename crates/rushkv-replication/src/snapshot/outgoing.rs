@@ -9,6 +9,7 @@ use rushkv_types::storage::{
 };
 use rushkv_types::{EntryId, ReplicaId, Version};
 use std::collections::VecDeque;
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) struct Chunk {
@@ -44,6 +45,8 @@ pub(crate) struct OutgoingCopy {
     pub first_index: u64,
     pub next_index: u64,
     pub limit_index: u64,
+    /// The chunks that have been sent, and that the last retry did not ask for.
+    pub skipped_indexes: Range<u64>,
     pub heard_at: RunTime,
     pub next_offer_at: RunTime,
     pub sent_bytes: u64,
@@ -53,6 +56,12 @@ impl OutgoingCopy {
     /// Returns the last version in the snapshot, once it is open.
     pub fn get_snapshot_version(&self) -> Option<Version> {
         self.snapshot.map(|(_, entry, _)| entry.version)
+    }
+
+    /// Sets `next_index` to the first chunk from `index` on that is not in `skipped_indexes`.
+    pub fn advance_next_index(&mut self, index: u64) {
+        self.next_index =
+            if self.skipped_indexes.contains(&index) { self.skipped_indexes.end } else { index };
     }
 
     /// Returns the size of the unconfirmed chunks before `end_index`.

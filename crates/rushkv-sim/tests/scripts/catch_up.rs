@@ -156,6 +156,18 @@ fn copy_whose_chunks_are_late_stops_requesting_duplicates() {
 }
 
 #[test]
+fn retry_without_a_gap_requests_one_chunk() {
+    run_adjusted_script(require_slow_snapshots, |script| {
+        let (learner, primary) = (start_urgent_snapshot(script), script.get_primary());
+        // The learner retries twice before its first window of 32 chunks arrives.
+        script.impair_link(&[primary], &[learner], LinkEffect::DelayMs(450), 9_000);
+        script.wait_for_probe("replication_snapshot_installed");
+        let duplicate_count = script.count_probe("replication_duplicate_chunk_received");
+        assert!((1..=5).contains(&duplicate_count), "the learner received {duplicate_count} duplicates");
+    });
+}
+
+#[test]
 fn import_that_outlasts_its_copy_leaves_no_keys() {
     run_adjusted_script(require_slow_snapshots, |script| {
         let learner = start_urgent_snapshot(script);
