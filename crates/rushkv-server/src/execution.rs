@@ -320,8 +320,14 @@ impl Server {
         let full_disk_error = self.describe_full_disk(original);
         let commit_dependency = loop {
             if needs_version {
-                call.next_version =
-                    self.get_next_version(partition).filter(|_| !self.must_hold_write(header));
+                // The last fragment ignores a full cache, like those of `append_fragments`.
+                let next_version = match header.ticket {
+                    Some(ticket) if self.store.has_fragmented_write(partition, ticket) => {
+                        self.replicator.get_next_version(partition)
+                    }
+                    _ => self.get_next_version(partition),
+                };
+                call.next_version = next_version.filter(|_| !self.must_hold_write(header));
                 if call.next_version.is_none() {
                     return Some(Wait::WriteCapacity(partition));
                 }
@@ -511,6 +517,8 @@ impl Server {
     }
 
     /// Logs the next fragments of large writes. Returns whether more are due at once.
+    ///
+    /// They ignore a full cache, because the objects that their request has pinned can be evicted only after its end.
     #[inline]
     pub(crate) fn append_fragments(&mut self) -> bool {
         let mut byte_count = 0;
@@ -521,7 +529,7 @@ impl Server {
             }
             while byte_count < FRAGMENT_BYTES_PER_TURN
                 && self.replicator.is_serving(partition)
-                && let Some(version) = self.get_next_version(partition)
+                && let Some(version) = self.replicator.get_next_version(partition)
                 && let Some(fragment) = self.store.take_fragment(partition, version, age.unwrap_or_default())
             {
                 self.replicator.append_entry(partition, &fragment);

@@ -70,6 +70,28 @@ fn write_whose_fragments_stop_committing_is_refused_and_has_no_effect() {
     });
 }
 
+#[test]
+fn fragments_do_not_wait_for_a_cache_that_their_request_has_pinned() {
+    let adjust_plan = |plan: &mut Plan| {
+        (plan.tuning.page_elements, plan.tuning.cache_bytes) = (4, 1 << 10);
+        (plan.tuning.segment_bytes, plan.tuning.checkpoint_bytes) = (1 << 20, 16 << 20);
+        plan.tuning.checkpoint_interval_ms = 60_000;
+    };
+    run_adjusted_script(adjust_plan, |script| {
+        for index in 0..40 {
+            script.execute_command(&format!("SET {{s}}:key{index} {}", "x".repeat(50_000)));
+        }
+        script.run_for(1_000);
+        // A full cache holds writes only while one is unpersisted.
+        script.execute_command("SET {s}:small 1");
+        let pairs: String = (0..40).map(|index| format!(" {{s}}:key{index} {}", "y".repeat(1_000))).collect();
+        let get_applied_version = |script: &Script| script.get_replica(script.get_primary()).applied_version;
+        let applied_version = get_applied_version(script);
+        script.execute_command(&format!("MSET{pairs}"));
+        assert_eq!(get_applied_version(script), applied_version, "the write waited for a checkpoint");
+    });
+}
+
 /// Makes every write of a new key wait for a load of about 5 ms.
 fn require_slow_loads(plan: &mut Plan) {
     (plan.tuning.page_elements, plan.tuning.cache_bytes) = (4, 1 << 10);

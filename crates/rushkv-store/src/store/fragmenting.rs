@@ -42,6 +42,12 @@ impl Store {
         self.fragmented_writes.iter().map(|(&id, write)| (id, write.ticket)).collect()
     }
 
+    /// Returns whether the request with `ticket` has executed, and is logging its write in fragments.
+    #[inline]
+    pub fn has_fragmented_write(&self, id: PartitionId, ticket: Ticket) -> bool {
+        self.fragmented_writes.get(&id).is_some_and(|write| write.ticket == ticket)
+    }
+
     /// Discards the rest of the write of a request that will not run again.
     pub fn cancel_fragmented_write(&mut self, id: PartitionId, ticket: Ticket) {
         if let Some(waiter) = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket) {
