@@ -313,3 +313,23 @@ fn known_issue_writes_at_the_minimum_rate_restart_a_slow_copy() {
         assert_eq!(script.count_probe("replication_copy_abandoned"), 0, "the copy has started again");
     });
 }
+
+#[test]
+#[should_panic(expected = "the small write waited for")]
+fn known_issue_small_write_waits_behind_writes_that_are_paced_for_a_learner() {
+    run_adjusted_script(retain_short_log, |script| {
+        let (primary, learner) = (script.get_primary(), start_copy(script, 400, 8_000));
+        script.run_for(100);
+        script.impair_link(&[primary], &[learner], LinkEffect::DelayMs(100), 12_000);
+        script.run_for(1_000);
+        let command = build_set_command(script, PartitionId(0), 0, 8_000);
+        for _ in 0..100 {
+            let session = script.open_session(primary);
+            script.send_lines(session, &command);
+            script.run_for(5);
+        }
+        let write = script.submit_command(&build_set_command(script, PartitionId(0), 1, 10));
+        let duration_ms = script.wait_until(|script| script.is_finished(write));
+        assert!(duration_ms < 500, "the small write waited for {duration_ms} simulated ms");
+    });
+}
