@@ -156,6 +156,8 @@ fn scan_in_progress_adds_the_partitions_of_servers_that_leave_the_slot_map() {
 fn scan_with_a_forgotten_cursor_fails_if_a_server_has_left_the_slot_map() {
     for has_departure in [false, true] {
         let mut script = Script::start_cluster(1, |plan| plan.topology.partition_count = 3);
+        // A failover during the start counts as a departure for 10 minutes.
+        script.run_for(601_000);
         let [departing_server, server, _] = script.get_members();
         let session = script.open_session(server);
         for index in 0..3 * KEY_COUNT {
