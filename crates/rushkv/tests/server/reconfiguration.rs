@@ -73,8 +73,9 @@ fn refused_and_abandoned_writes_are_never_applied() {
     let cluster = start_single_partition_cluster(&[]);
     let primary = find_primary(&cluster);
     let (mut client, mut observer) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
-    // The managers would confirm the reads.
-    let frozen_nodes = [list_other_servers(&cluster, &primary), cluster.list_nodes(Role::Manager)].concat();
+    // The managers would confirm the reads. Without its second backup, the server would count as isolated and redirect.
+    let mut frozen_nodes = cluster.list_nodes(Role::Manager);
+    frozen_nodes.push(list_other_servers(&cluster, &primary).remove(0));
     frozen_nodes.iter().for_each(|name| cluster.freeze_node(name).unwrap());
     wait_until(TIMEOUT, || {
         ensure!(
