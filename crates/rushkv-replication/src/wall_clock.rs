@@ -16,10 +16,9 @@
 //!
 //! See `journal/wall-clock.md`.
 
-use rushkv_types::{Duration, Instant, WallTime};
+use rushkv_types::{Duration, Instant, MAX_CLOCK_SKEW_MS, WallTime};
 
-/// Correct wall clocks differ by at most this many milliseconds.
-const MAX_SKEW_MS: i64 = 100;
+const MAX_SKEW_MS: i64 = MAX_CLOCK_SKEW_MS as i64;
 /// The error of a difference between two offsets, which are made of readings in whole milliseconds.
 const ROUNDING_ERROR_MS: i64 = 3;
 const VOTE_INTERVAL: Duration = Duration::from_millis(100);

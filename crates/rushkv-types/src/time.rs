@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// Milliseconds since the Unix epoch.
 pub type WallTime = u64;
 
+/// Correct wall clocks differ by at most this many milliseconds.
+pub const MAX_CLOCK_SKEW_MS: WallTime = 100;
+
 /// A reading of one node's monotonic clock, in nanoseconds. The clock advances while the node is frozen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Instant(pub u64);

@@ -49,14 +49,16 @@ fn ttl_counts_from_the_latest_time_and_ends_by_the_earliest() {
     (partition.now, partition.latest_wall_time) = (1_000, 5_000);
     partition.check_script(&[
         ("SET relative v PX 100", "+OK"),
-        ("PTTL relative", ":100"),
+        ("PTTL relative", ":4000"),
         ("PEXPIRETIME relative", ":5100"),
         ("PEXPIRE relative 0", ":1"),
         ("EXISTS relative", ":0"),
         ("SET absolute v PXAT 2000", "+OK"),
-        ("PTTL absolute", ":0"),
+        ("PTTL absolute", ":900"),
         ("EXISTS absolute", ":1"),
     ]);
+    partition.latest_wall_time = 1_100;
+    partition.check_script(&[("SET relative v PX 100", "+OK"), ("PTTL relative", ":100")]);
 }
 
 /// A partition whose keys have all expired must answer like an empty one.
