@@ -6,6 +6,9 @@
 
 **Fix.** They subtract at most 100 ms more than the earliest time. Among correct clocks nothing changes, so a new key still never reports more than its TTL.
 
-**Tests.** The plan `ttl_during_a_tie_with_a_clock_that_is_ahead`. `ttl_counts_from_the_latest_time_and_ends_by_the_earliest` required the 0, and now requires the time until the key expires.
+**Tests.** The plan `ttl_during_a_tie_with_a_clock_that_is_ahead`. `ttl_counts_from_the_latest_time_and_ends_by_the_earliest` required the 0, and now requires the time until the key expires, less 100 ms. A second model reviewed that change.
 
 **Cost.** If the clock that is ahead is the correct one, the reported TTL is too long until the earliest time catches up.
+During a tie, a new key reports more than its TTL. Outage-swarm seed 17442 had the same cause.
+
+**Open.** The reviewer read that a backup executes with the latest time as `now`, so its replies are still too short. Not reproduced, and no fix was tried.

@@ -57,7 +57,7 @@ fn ttl_counts_from_the_latest_time_and_ends_by_the_earliest() {
         ("PTTL absolute", ":900"),
         ("EXISTS absolute", ":1"),
     ]);
-    partition.latest_wall_time = 1_100;
+    partition.latest_wall_time = 1_050;
     partition.check_script(&[("SET relative v PX 100", "+OK"), ("PTTL relative", ":100")]);
 }
 

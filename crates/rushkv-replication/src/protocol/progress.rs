@@ -14,6 +14,11 @@ use crate::snapshot::outgoing::OutgoingCopy;
 const CATCH_UP_WINDOW_BYTES: u64 = 2 << 20;
 const POSITION_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const COMMIT_PROBE_INTERVAL: Duration = Duration::from_millis(25);
+/// After this many probes in a row without progress, the link to a healthy member counts as lossy for [`LOSSY_LINK_PERIOD`].
+const LOSSY_LINK_PROBE_COUNT: u32 = 16;
+const LOSSY_LINK_PERIOD: Duration = Duration::from_secs(10);
+/// A larger entry is repeated only on request, because its copies could fill a slow link.
+const MAX_REPEATED_ENTRY_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stream {
@@ -46,6 +51,10 @@ pub(crate) struct Progress {
     pub copy: Option<Box<OutgoingCopy>>,
     /// When the follower last made progress or was probed.
     pub active_at: RunTime,
+    /// The number of probes for missing entries since the follower's latest progress.
+    pub probe_count: u32,
+    /// Until this time, missing entries are probed and repeated at short intervals.
+    pub lossy_until: RunTime,
     /// When the follower, as a learner, last confirmed a new entry or chunk.
     pub progressed_at: Option<RunTime>,
     /// A commit point and its time. The time until the learner has synced it is its lag.
@@ -68,6 +77,8 @@ impl Progress {
             acknowledged: Acknowledgement::default(),
             copy: None,
             active_at: now,
+            probe_count: 0,
+            lossy_until: now,
             progressed_at: None,
             lag_sample: None,
             next_join_at: now,
@@ -167,6 +178,7 @@ impl Progress {
         if received.durable_version > known.durable_version {
             self.active_at = context.get_run_time();
             self.progressed_at = (self.role != CommitRole::Required).then_some(self.active_at);
+            self.probe_count = 0;
         }
         if received.epoch > known.epoch {
             // A learner may have dropped and recreated its replica between two epochs.
@@ -241,10 +253,37 @@ impl Progress {
             return false;
         }
         if context.get_run_time() - self.active_at >= interval {
+            self.repeat_missing_entry(state, context);
             self.send_probe(state, context);
         }
         self.send_entries(state, context);
         true
+    }
+
+    /// Counts a probe of a healthy member that lacks entries. On a lossy link it also sends the first of them again,
+    /// because a repair by a probe needs three messages in a row.
+    fn repeat_missing_entry(&mut self, state: &ReplicaState, context: &mut Context) {
+        let (log, known, now) = (&state.log, self.acknowledged, context.get_run_time());
+        if !self.is_required()
+            || known.durable_version >= log.get_last().version
+            || self.get_health(context) != Health::Healthy
+        {
+            return;
+        }
+        self.probe_count = self.probe_count.saturating_add(1);
+        if self.probe_count >= LOSSY_LINK_PROBE_COUNT {
+            self.lossy_until = now + LOSSY_LINK_PERIOD;
+        }
+        if now < self.lossy_until
+            && self.stream == Stream::Replicating
+            && let Some(previous) = log.get_id(known.matched_version)
+            && let Some((epoch, payload)) = log.get_entry(known.matched_version + 1)
+            && payload.len() <= MAX_REPEATED_ENTRY_BYTES
+            && !context.peers[self.peer].is_output_full()
+        {
+            let message = Message::Prepare { previous, commit_version: state.commit_version, epoch, payload };
+            state.send_message(context, self.peer, message);
+        }
     }
 
     /// Returns how long the follower may be inactive before it is probed, or `None` if it needs no probe.
@@ -255,6 +294,9 @@ impl Progress {
         } else if self.stream == Stream::Probing || (!self.is_required() && known.epoch != state.epoch) {
             Some(POSITION_PROBE_INTERVAL)
         } else if known.durable_version < state.log.get_last().version {
+            if context.get_run_time() < self.lossy_until {
+                return Some(POSITION_PROBE_INTERVAL);
+            }
             // An acknowledgement is far more often slow than lost, and probes add to the congestion.
             Some((context.health.common_timeout / 2).max(POSITION_PROBE_INTERVAL))
         } else {
