@@ -290,8 +290,7 @@ class DevCluster(Cluster):
             yield Node({"address": line.split()[-1], "pid": pid})
 
     def try_admin(self, *arguments: object) -> subprocess.CompletedProcess[str]:
-        """Omits the faulty servers, because one that is cut off from the managers cannot forward a request."""
-        addresses = ",".join(server.address for server in self.servers if not server.is_faulty)
+        addresses = ",".join(server.address for server in self.servers)
         command = [self.executable, "admin", f"--address={addresses}", *map(str, arguments)]
         command += [f"--credentials={self.secrets}/clients/admin"] if self.is_secure else []
         return subprocess.run(

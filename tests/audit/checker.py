@@ -60,11 +60,13 @@ class History:
     operations: list[Operation] = field(default_factory=list)
     # Pushes (`is_write`) and pops of job lists, each of which has one producer. A pop's token is its item.
     list_operations: list[Operation] = field(default_factory=list, kw_only=True)
+    # Writes of constant values, of which only the availability is checked.
+    bulk_writes: list[Operation] = field(default_factory=list, kw_only=True)
     expiry_reads: list[ExpiryRead] = field(default_factory=list)
     final_logs: dict[str, list[str]] = field(default_factory=dict)
     # Disjoint intervals in which several nodes were faulty, so that partitions were allowed to stop.
     multiple_fault_intervals: list[tuple[float, float]] = field(default_factory=list)
-    # By partition, disjoint intervals in which it had a log replica, so that its long writes were allowed to wait.
+    # By partition, disjoint intervals in which its log replica may have been half full, so that long writes could wait.
     log_replica_intervals: dict[int, list[tuple[float, float]]] = field(default_factory=dict)
     expiry_tolerance_seconds: float = 0.05
 
@@ -199,7 +201,7 @@ def compute_outage(operation: Operation, history: History) -> float:
 
 def check_availability(history: History) -> Iterator[str]:
     """The proxy retries for 15 s, so each of its requests measures the outage of one partition."""
-    for operation in (each for each in history.operations if each.client == "proxy"):
+    for operation in (each for each in history.operations + history.bulk_writes if each.client == "proxy"):
         if operation.end - operation.start <= MAX_OUTAGE_SECONDS:
             if operation.outcome != "ok":
                 yield f"availability: the proxy failed {operation}"

@@ -14,6 +14,8 @@ from manager_faults import erase_managers, recover_managers
 from recorder import IMPORTED_HASH_KEY, Client, get_time
 
 LOSS_FAULTS = ("kill", "kill", "freeze", "block *")
+# A long write has up to 1 MiB. With the least --memory, the log replicas of a server are half full at 3.75 MiB.
+FITTING_WRITE_COUNT = 3
 
 
 @dataclass
@@ -99,10 +101,16 @@ def lose_two_members(injector: FaultInjector) -> None:
             partitions |= {each["id"] for each in statuses if "has only the log" in each.get("problem", "")}
             time.sleep(0.2)
         injector.situation_counts["log replica for 12 s"] += bool(find_primary_and_log_replica(injector))
-        interval = (start, get_time())
+        end_time = get_time()
     writer.result()
-    for partition in partitions:
-        injector.history.log_replica_intervals.setdefault(partition, []).append(interval)
+    long_writes = [each for each in injector.history.operations if each.is_write and each.is_long]
+    reply_times = sorted(
+        each.end for each in long_writes if each.partition in partitions and each.end > start
+    )
+    if len(reply_times) >= FITTING_WRITE_COUNT:
+        interval = (reply_times[FITTING_WRITE_COUNT - 1], end_time)
+        for partition in partitions:
+            injector.history.log_replica_intervals.setdefault(partition, []).append(interval)
     if not loss.has_survivors:
         injector.history.multiple_fault_intervals.append((start, get_time()))
 

@@ -374,8 +374,13 @@ class Recorder:
     def send_bulk_writes(self, client: Client) -> None:
         """Rewrites the constants without a pause, so that the engines fall behind and limit the rate of writes."""
         while self.extra_load == "bulk":
-            keys = client.random.sample(CONSTANT_KEYS, 64)
-            client.execute_requests(0, [[("SET", key, build_constant_value(key))] for key in keys])
+            keys, start = client.random.sample(CONSTANT_KEYS, 64), get_time()
+            results = client.execute_requests(0, [[("SET", key, build_constant_value(key))] for key in keys])
+            # One operation stands for the pipeline: its first failure, or else its first write.
+            key, (outcome, reply) = min(zip(keys, results, strict=True), key=lambda each: each[1][0] == "ok")
+            operation = Operation(key, self.get_partition(key), client.kind, True, start, get_time(), outcome)
+            operation.error = "" if outcome == "ok" else str(reply)
+            self.history.bulk_writes.append(operation)
 
     def send_burst_requests(self, client: Client) -> None:
         """Writes large objects without a pause, so that faults interrupt them and checkpoints fall behind."""

@@ -134,3 +134,7 @@ class CheckerTest(unittest.TestCase):
     def test_proxy_error(self) -> None:
         self.other_write.outcome = "unknown"
         self.assert_violations("availability")
+
+    def test_failed_bulk_write(self) -> None:
+        self.history.bulk_writes.append(Operation("constant:0", 0, "proxy", True, 0, 1, "refused"))
+        self.assert_violations("availability")

@@ -16,6 +16,8 @@ class LimitTest(unittest.TestCase):
     secrets: Path
     server: str
     proxy: str
+    # These clients follow no redirect. tests/known_issues repeats the large requests with short timeouts.
+    timeout_options: tuple[str, ...] = ("min-eviction-timeout=5000", "max-eviction-timeout=5000")
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -24,8 +26,7 @@ class LimitTest(unittest.TestCase):
         run_credentials("create", cls.secrets, "--plaintext")
         for name, options in USERS.items():
             run_credentials("add-user", cls.secrets, name, *options)
-        # These clients follow no redirect. On a busy machine, a reply of 64 MiB takes over 120 ms.
-        options = [f"--server-option={bound}-eviction-timeout=5000" for bound in ("min", "max")]
+        options = [f"--server-option={option}" for option in cls.timeout_options]
         cluster = DevCluster(3, 1, options, is_secure=True, data_directory=directory / "data")
         cls.server = cls.enterClassContext(cluster).servers[0].address
         cls.proxy = cls.enterClassContext(cluster.run_proxy("--plaintext")).address
