@@ -13,7 +13,7 @@ use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
 use rushkv_metrics::Report;
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
-use rushkv_types::storage::{DiskSpace, Engine, Scan, SpaceLevel, Visit};
+use rushkv_types::storage::{DiskSpace, Engine, Scan, SpaceLevel, StorageError, Visit};
 use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, LARGE_OUTPUT_BYTES, TurnShare, WallTime};
 
 use crate::affinity::LoopCpu;
@@ -155,6 +155,10 @@ impl Host for RuntimeHost {
 
     fn record_engine_backlog(&mut self) {
         self.engine.record_backlog();
+    }
+
+    fn get_engine_damage(&mut self) -> Option<StorageError> {
+        self.engine.get_damage()
     }
 
     fn get_disk_space(&mut self) -> DiskSpace {

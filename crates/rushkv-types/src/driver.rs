@@ -5,7 +5,7 @@
 
 use std::any::Any;
 
-use crate::storage::{DiskSpace, Scan, Storage, StorageResult, Visit};
+use crate::storage::{DiskSpace, Scan, Storage, StorageError, StorageResult, Visit};
 use crate::{Instant, WallTime};
 
 /// Identifies a client connection. A driver never reuses an id within one run of a node.
@@ -120,6 +120,11 @@ pub trait Host {
 
     /// Calls [`crate::storage::Engine::record_backlog`].
     fn record_engine_backlog(&mut self) {}
+
+    /// Calls [`crate::storage::Engine::get_damage`].
+    fn get_engine_damage(&mut self) -> Option<StorageError> {
+        None
+    }
 
     /// Returns the latest measurement of the disk.
     fn get_disk_space(&mut self) -> DiskSpace {

@@ -136,6 +136,10 @@ pub trait Engine {
     fn close_snapshot(&self, snapshot: SnapshotId);
     /// Returns the approximate number of stored bytes in `start..end`, with deleted entries that it still stores.
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64;
+    /// Returns the damage that a background check has found. It does not block.
+    fn get_damage(&self) -> Option<StorageError> {
+        None
+    }
     /// Records that clients wait for engine writes, so that these and compaction get priority. It does not block.
     fn record_backlog(&self) {}
 }

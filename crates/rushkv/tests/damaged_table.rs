@@ -100,6 +100,28 @@ fn damaged_store_is_rebuilt_from_the_other_members() {
 }
 
 #[test]
+fn table_that_is_deleted_from_an_idle_server_is_noticed_without_a_read() {
+    let mut cluster = TestCluster::start(3);
+    write_keys_to_tables(&cluster);
+    let (table_bytes, _) = find_largest_table(&cluster);
+    let attempt = || {
+        // A compaction that has already opened the table replaces it with an intact one.
+        for entry in fs::read_dir(cluster.get_node(DAMAGED_SERVER).data_dir.join("engine"))? {
+            let path = entry?.path();
+            if path.extension() == Some("sst".as_ref()) && path.metadata()?.len() > table_bytes / 2 {
+                fs::remove_file(path)?;
+            }
+        }
+        ensure!(cluster.list_crashed_nodes() == [DAMAGED_SERVER], "{DAMAGED_SERVER} is still running");
+        Ok(())
+    };
+    wait_until(TIMEOUT, attempt).unwrap();
+    cluster.accept_exit(DAMAGED_SERVER);
+    cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+    assert_repair(&mut cluster);
+}
+
+#[test]
 fn damaged_store_is_kept_while_a_partition_has_one_working_member() {
     let mut cluster = TestCluster::start(3);
     damage_table_and_wait_for_exit(&mut cluster);

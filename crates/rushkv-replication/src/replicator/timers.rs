@@ -39,6 +39,9 @@ impl Replicator {
         context.copies.refill_balance(now, &context.settings);
         if now >= self.next_housekeeping_at {
             self.next_housekeeping_at = now + HOUSEKEEPING_INTERVAL;
+            if let Some(error) = host.get_engine_damage() {
+                context.fail_store(error);
+            }
             self.run_housekeeping();
         }
         self.update_health();

@@ -7,7 +7,7 @@ use rushkv_types::storage::{StorageError, StorageResult};
 use rust_rocksdb::ErrorKind;
 
 use super::convert_io_error;
-use super::tables::has_intact_footer;
+use super::tables::read_format_version;
 use crate::disk::DAMAGE_ERRNOS;
 
 /// RocksDB reports a failed system call only as text. These are the starts of its descriptions of reads.
@@ -39,7 +39,7 @@ fn is_unknown_format(message: &str) -> bool {
         let (_, rest) = message.split_once("unsupported format_version")?.1.split_once(" in ")?;
         rest.split_inclusive(".sst").next()
     };
-    find_path().is_some_and(|path| has_intact_footer(path.as_ref()))
+    find_path().is_some_and(|path| read_format_version(path.as_ref()).is_some())
 }
 
 /// Fails if `directory` has tables but no `CURRENT` file. RocksDB would create a new database, and delete the tables.

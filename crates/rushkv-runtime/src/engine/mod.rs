@@ -13,6 +13,7 @@ mod read;
 mod reclaim;
 mod shallow_levels;
 mod shards;
+mod table_check;
 mod table_writer;
 mod tables;
 #[cfg(test)]
@@ -35,6 +36,8 @@ use self::garbage::WriteGarbage;
 use self::manifest::ManifestMarker;
 use self::pacing::{Pacer, WritePacing};
 use self::shards::Boundaries;
+use self::table_check::TableMonitor;
+pub use self::table_check::record_quarantine;
 use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
 pub use self::tables::TableFuzzer;
 use self::tables::TableReader;
@@ -57,7 +60,8 @@ pub struct EngineSettings {
 
 /// One RocksDB instance with one column family.
 pub struct RocksEngine {
-    // Declared before `database`, because the compactor and the snapshots borrow from it and must be dropped first.
+    // Declared before `database`, because these three borrow from it and must be dropped first.
+    table_monitor: Option<TableMonitor>,
     compactor: Option<Compactor>,
     snapshots: Mutex<SnapshotTable>,
     database: Box<DB>,
@@ -97,6 +101,7 @@ impl RocksEngine {
         write::remove_staging_files(path).map_err(convert_io_error)?;
         marker.record_commits(&database)?;
         let mut engine = Self {
+            table_monitor: None,
             compactor: None,
             snapshots: Mutex::default(),
             database,
@@ -108,6 +113,7 @@ impl RocksEngine {
             uses_direct_io: settings.uses_direct_io,
             staging_file_count: AtomicU64::new(0),
         };
+        engine.table_monitor = TableMonitor::start(engine.borrow_database())?;
         engine.tables.set_database(Some(engine.borrow_database()));
         let compactor = Compactor::start(
             engine.borrow_database(),
@@ -127,7 +133,7 @@ impl RocksEngine {
 
     /// Returns the database for a value that is stored in `self`.
     fn borrow_database(&self) -> &'static DB {
-        // SAFETY: the database is boxed, so its address is stable. The field order drops the compactor and the
+        // SAFETY: the database is boxed, so its address is stable. The field order drops the threads and the
         // snapshots before it, and `drop` takes it from the table reader.
         unsafe { &*std::ptr::from_ref(&*self.database) }
     }
@@ -207,6 +213,10 @@ impl Engine for RocksEngine {
 
     fn estimate_size(&self, start: &[u8], end: &[u8]) -> u64 {
         read::estimate_size(&self.database, start, end)
+    }
+
+    fn get_damage(&self) -> Option<StorageError> {
+        self.table_monitor.as_ref()?.get_damage()
     }
 
     fn record_backlog(&self) {

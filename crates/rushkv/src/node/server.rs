@@ -10,7 +10,7 @@ use rushkv_replication::{
 };
 use rushkv_runtime::{
     AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine, SpaceMonitor, bind_listener,
-    check_io_uring, enable_idle_priority,
+    check_io_uring, enable_idle_priority, record_quarantine,
 };
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
@@ -210,6 +210,10 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let disk = FileDisk::new(&process.directory.create_subdirectory("log")?);
     empty_released_store(&disk, &engine_path).context("cannot empty the damaged store")?;
     if has_marker(&disk, DAMAGED_MARKER)? {
+        // The directory may be damaged too, which must not prevent the repair.
+        if let Err(error) = record_quarantine(&engine_path) {
+            tracing::warn!(%error, "cannot record the quarantine in {}", engine_path.display());
+        }
         let create_node =
             |storage: Storage<'_>, seed| Quarantine::open(&settings.replication, storage.disk, seed);
         return process.run_node(Arc::new(AbsentEngine), create_node, |_, report| report.is_ready = false);

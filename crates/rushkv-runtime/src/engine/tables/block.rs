@@ -160,9 +160,9 @@ impl BlockFile {
     }
 }
 
-/// Returns whether the table at `path` ends with a footer of any version whose checksum is correct.
-pub(in crate::engine) fn has_intact_footer(path: &Path) -> bool {
-    BlockFile::open_any_version(path, false).is_some()
+/// Returns the version of the table at `path`, if it ends with a footer whose checksum is correct.
+pub(in crate::engine) fn read_format_version(path: &Path) -> Option<u32> {
+    read_u32(&BlockFile::open_any_version(path, false)?.1, 41)
 }
 
 fn decompress_block(mut bytes: &[u8], mode: &mut ReadMode) -> Option<Vec<u8>> {

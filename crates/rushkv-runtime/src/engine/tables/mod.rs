@@ -20,7 +20,7 @@ use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, Visit};
 use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 
 use self::block::ReadMode;
-pub(super) use self::block::{FORMAT_VERSION, has_intact_footer};
+pub(super) use self::block::{FORMAT_VERSION, read_format_version};
 use self::cursor::{Run, merge_runs};
 pub use self::fuzzing::TableFuzzer;
 pub(super) use self::table::{Deletions, read_deletions};

@@ -4,6 +4,7 @@ mod failing_syncs;
 mod manifest;
 mod randomized;
 mod snapshots;
+mod table_check;
 mod tables;
 
 use std::fs;

@@ -37,6 +37,21 @@ fn long_keys_within_a_deleted_range_are_divided_among_tables() {
     }
 }
 
+/// Gives the table `contents` a valid footer of `version`.
+pub(super) fn set_format_version(contents: &mut [u8], version: u8) {
+    // The checksum is at offset 5 of the footer, and the version at 41. A constant is added to the hash.
+    let hash_footer = |footer: &[u8; 53]| {
+        xxh3_64(&[&footer[..5], &[0; 4], &footer[9..52]].concat()) as u32
+            ^ u32::from(footer[52]).wrapping_mul(0x6b90_83d9)
+    };
+    let old_hash = hash_footer(contents.last_chunk().unwrap());
+    contents.last_chunk_mut::<53>().unwrap()[41] = version;
+    let footer = contents.last_chunk_mut().unwrap();
+    let checksum = u32::from_le_bytes(*footer[5..].first_chunk().unwrap());
+    let checksum = checksum.wrapping_sub(old_hash).wrapping_add(hash_footer(footer));
+    footer[5..9].copy_from_slice(&checksum.to_le_bytes());
+}
+
 #[test]
 fn a_table_of_a_newer_format_is_no_damage_unless_its_checksum_is_wrong() {
     let directory = tempfile::tempdir().unwrap();
@@ -47,18 +62,10 @@ fn a_table_of_a_newer_format_is_no_damage_unless_its_checksum_is_wrong() {
         fs::write(&path, contents).unwrap();
         open_engine(directory.path()).and_then(|engine| engine.get_value(&build_key(1, &[]))).unwrap_err()
     };
-    // The checksum is at offset 5 of the footer, and the version at 41. A constant is added to the hash.
-    let hash_footer = |footer: &[u8; 53]| {
-        xxh3_64(&[&footer[..5], &[0; 4], &footer[9..52]].concat()) as u32
-            ^ u32::from(footer[52]).wrapping_mul(0x6b90_83d9)
-    };
-    let old_hash = hash_footer(contents.last_chunk().unwrap());
-    contents.last_chunk_mut::<53>().unwrap()[41] = 99;
-    assert!(matches!(read_error(&contents), StorageError::DamagedTable(_)));
-    let footer = contents.last_chunk_mut().unwrap();
-    let checksum = u32::from_le_bytes(*footer[5..].first_chunk().unwrap());
-    let checksum = checksum.wrapping_sub(old_hash).wrapping_add(hash_footer(footer));
-    footer[5..9].copy_from_slice(&checksum.to_le_bytes());
+    let mut damaged_contents = contents.clone();
+    damaged_contents.last_chunk_mut::<53>().unwrap()[41] = 99;
+    assert!(matches!(read_error(&damaged_contents), StorageError::DamagedTable(_)));
+    set_format_version(&mut contents, 99);
     assert!(
         matches!(read_error(&contents), StorageError::Io(message) if message.contains("format_version 99"))
     );
