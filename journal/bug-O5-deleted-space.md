@@ -6,4 +6,12 @@
   If an output then does not fit on the disk, the estimate falls to what that proves.
 - **Rejected:** compacting every shard with many tombstones. A few small keys that come and go would rewrite the large values beside them for ever.
 - **Tests:** `the_space_of_a_deleted_range_returns_after_a_restart`, `the_space_of_large_values_returns_when_they_are_deleted_with_many_small_ones`.
-- **Cost:** three or four reads per table at a start, and up to 16,384 probes per checkpoint, but none while writers wait. Overwritten large values are still only sampled.
+- **Cost:** three or four reads per table at a start, and up to 16,384 probes per checkpoint, but none while writers wait.
+
+## Overwritten values
+
+The search now also runs among the keys that a write sets. It ends after 32 reads that find no large value, because the keys of an ordinary checkpoint lie far apart, and each would be read.
+
+- **Test:** `the_space_of_large_values_returns_when_they_are_overwritten_with_many_small_ones`.
+- **Cost:** a checkpoint reads the large values that it replaces, unless writers wait. The time was not measured.
+- **Open:** scattered keys are still sampled, and no estimate is stored (`known_issue_restart_forgets_overwritten_values`).

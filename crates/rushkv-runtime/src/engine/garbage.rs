@@ -13,10 +13,13 @@ use super::tables::{Deletions, read_deletions};
 const SAMPLE_DIVISOR: u64 = 2;
 /// The sequence number and the lengths of a stored entry.
 const ENTRY_OVERHEAD_BYTES: usize = 11;
-/// A sample would miss a few values of this size among many small ones, so their deletions are searched for.
+/// A sample would miss a few values of this size among many small ones, so they are searched for.
 const LARGE_VALUE_BYTES: usize = 128 << 10;
 /// The reads and size estimates that one write may spend on that search. Each large value needs about 16.
 const MAX_PROBE_COUNT: usize = 16_384;
+/// The search among overwritten keys ends after this many reads that found no large value. Scattered keys have many
+/// stored bytes between them, so it would otherwise read all keys of an ordinary checkpoint.
+const MAX_OVERWRITE_MISS_COUNT: usize = 32;
 /// A probe counts again for each this many bytes of its key, because the index that it reads grows with the keys.
 const PROBE_KEY_BYTES: usize = 128;
 /// At a start, the size of only this many deleted ranges per table is measured.
@@ -40,6 +43,60 @@ impl Sampler {
     }
 }
 
+/// What a search for large values may still spend.
+struct SearchBudget {
+    probe_count: usize,
+    miss_count: usize,
+}
+
+impl SearchBudget {
+    fn take_probe(&mut self, key: &[u8], are_writers_held: &dyn Fn() -> bool) -> bool {
+        let remaining_count = (self.probe_count.checked_sub(1 + key.len() / PROBE_KEY_BYTES))
+            .filter(|_| self.miss_count > 0 && !are_writers_held());
+        self.probe_count = remaining_count.unwrap_or(0);
+        remaining_count.is_some()
+    }
+}
+
+/// Finds the large stored values of some keys.
+struct LargeValueSearch<'a> {
+    engine: &'a dyn Engine,
+    budget: &'a mut SearchBudget,
+    are_writers_held: &'a dyn Fn() -> bool,
+    record_value: &'a mut dyn FnMut(&[u8], usize),
+}
+
+impl LargeValueSearch<'_> {
+    /// Records the large values of all `keys` but the last, by bisection of the stored bytes between them.
+    fn bisect_keys(&mut self, keys: &[&[u8]]) {
+        let [first_key, .., last_key] = keys else { return };
+        if !self.budget.take_probe(first_key, self.are_writers_held)
+            || self.engine.estimate_size(first_key, last_key) < LARGE_VALUE_BYTES as u64
+        {
+            return;
+        }
+        if keys.len() == 2 {
+            let is_large = self.probe_value(first_key);
+            self.budget.miss_count = self.budget.miss_count.saturating_sub(usize::from(!is_large));
+            return;
+        }
+        self.bisect_keys(&keys[..=keys.len() / 2]);
+        self.bisect_keys(&keys[keys.len() / 2..]);
+    }
+
+    /// Records the value of `key` if it is large, and returns whether it is.
+    fn probe_value(&mut self, key: &[u8]) -> bool {
+        if self.budget.take_probe(key, self.are_writers_held)
+            && let Ok(Some(value)) = self.engine.get_value(key)
+            && value.len() >= LARGE_VALUE_BYTES
+        {
+            (self.record_value)(key, value.len());
+            return true;
+        }
+        false
+    }
+}
+
 /// The garbage that one write makes.
 pub(super) struct WriteGarbage {
     boundaries: Boundaries,
@@ -47,7 +104,8 @@ pub(super) struct WriteGarbage {
     /// The shard of the latest operation, and its samplers for deletions and for puts.
     shard_index: usize,
     samplers: [Sampler; 2],
-    remaining_probe_count: usize,
+    /// The searches among deleted and among overwritten keys.
+    searches: [SearchBudget; 2],
 }
 
 impl WriteGarbage {
@@ -57,7 +115,8 @@ impl WriteGarbage {
             boundaries,
             shard_index: 0,
             samplers: Default::default(),
-            remaining_probe_count: MAX_PROBE_COUNT,
+            searches: [usize::MAX, MAX_OVERWRITE_MISS_COUNT]
+                .map(|miss_count| SearchBudget { probe_count: MAX_PROBE_COUNT, miss_count }),
         }
     }
 
@@ -74,11 +133,18 @@ impl WriteGarbage {
         {
             self.shard_bytes[index] += engine.estimate_size(&range.start, &range.end);
         }
-        let deleted_keys: Vec<_> =
-            batch.iter_operations().filter(|(_, value)| value.is_none()).map(|(key, _)| key).collect();
-        self.search_large_values(engine, &deleted_keys, are_writers_held);
-        deleted_keys.last().inspect(|key| self.record_large_value(engine, key, are_writers_held));
-        let is_search_complete = self.remaining_probe_count > 0;
+        for (budget, is_put) in self.searches.iter_mut().zip([false, true]) {
+            let operations = batch.iter_operations().filter(|(_, value)| value.is_some() == is_put);
+            let keys: Vec<_> = operations.map(|(key, _)| key).collect();
+            let record_value = &mut |key: &[u8], byte_count| {
+                self.shard_bytes[self.boundaries.find_shard(key)] += byte_count as u64
+            };
+            let mut search = LargeValueSearch { engine, budget, are_writers_held, record_value };
+            search.bisect_keys(&keys);
+            if let Some(key) = keys.last() {
+                search.probe_value(key);
+            }
+        }
         let mut previous_key = &[][..];
         for (key, value) in batch.iter_operations() {
             if self.boundaries.is_beyond_shard(self.shard_index, key) {
@@ -86,7 +152,8 @@ impl WriteGarbage {
             }
             if let Some(weight) = self.samplers[usize::from(value.is_some())].count_operation()
                 && let Ok(Some(old_value)) = engine.get_value(key)
-                && !(is_search_complete && value.is_none() && old_value.len() >= LARGE_VALUE_BYTES)
+                && !(self.searches[usize::from(value.is_some())].probe_count > 0
+                    && old_value.len() >= LARGE_VALUE_BYTES)
             {
                 let shared_bytes =
                     key.iter().zip(previous_key).take_while(|(left, right)| left == right).count();
@@ -97,44 +164,6 @@ impl WriteGarbage {
             }
             previous_key = key;
         }
-    }
-
-    /// Adds the large values of all `keys` but the last, by bisection of the stored bytes between them.
-    fn search_large_values(
-        &mut self,
-        engine: &dyn Engine,
-        keys: &[&[u8]],
-        are_writers_held: &dyn Fn() -> bool,
-    ) {
-        let [first_key, .., last_key] = keys else { return };
-        if !self.take_probe(first_key, are_writers_held)
-            || engine.estimate_size(first_key, last_key) < LARGE_VALUE_BYTES as u64
-        {
-            return;
-        }
-        if keys.len() == 2 {
-            return self.record_large_value(engine, first_key, are_writers_held);
-        }
-        self.search_large_values(engine, &keys[..=keys.len() / 2], are_writers_held);
-        self.search_large_values(engine, &keys[keys.len() / 2..], are_writers_held);
-    }
-
-    fn record_large_value(&mut self, engine: &dyn Engine, key: &[u8], are_writers_held: &dyn Fn() -> bool) {
-        if self.take_probe(key, are_writers_held)
-            && let Ok(Some(value)) = engine.get_value(key)
-            && value.len() >= LARGE_VALUE_BYTES
-        {
-            self.shard_bytes[self.boundaries.find_shard(key)] += value.len() as u64;
-        }
-    }
-
-    fn take_probe(&mut self, key: &[u8], are_writers_held: &dyn Fn() -> bool) -> bool {
-        let remaining_count = self
-            .remaining_probe_count
-            .checked_sub(1 + key.len() / PROBE_KEY_BYTES)
-            .filter(|_| !are_writers_held());
-        self.remaining_probe_count = remaining_count.unwrap_or(0);
-        remaining_count.is_some()
     }
 }
 

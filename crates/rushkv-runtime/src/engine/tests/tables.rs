@@ -114,6 +114,33 @@ fn the_space_of_large_values_returns_when_they_are_deleted_with_many_small_ones(
     assert!(run_compactions(&engine) < 256 << 10);
 }
 
+fn build_small_overwrites() -> WriteBatch {
+    let mut batch = WriteBatch::default();
+    (0..4_000_u16).for_each(|index| batch.push_operation(&[&build_key(1, &index.to_be_bytes())], Some(b"x")));
+    batch
+}
+
+#[test]
+fn the_space_of_large_values_returns_when_they_are_overwritten_with_many_small_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = open_engine(directory.path()).unwrap();
+    write_mixed_values(&engine);
+    engine.write_batch(&build_small_overwrites()).unwrap();
+    assert!(run_compactions(&engine) < 256 << 10);
+}
+
+#[test]
+#[should_panic(expected = "the tables still have")]
+fn known_issue_restart_forgets_overwritten_values() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = open_engine(directory.path()).unwrap();
+    write_mixed_values(&engine);
+    engine.write_batch(&build_small_overwrites()).unwrap();
+    drop(engine);
+    let byte_count = run_compactions(&open_engine(directory.path()).unwrap());
+    assert!(byte_count < 256 << 10, "the tables still have {byte_count} bytes");
+}
+
 /// Returns how many probes the deletion of 400 values of 128 KiB attempts, if writers are held from `held_from_probe` on.
 fn count_probes(name_bytes: usize, held_from_probe: usize) -> usize {
     let directory = tempfile::tempdir().unwrap();
