@@ -12,7 +12,8 @@
   at 427, 430, 601 and 135 MiB.
 - **Cost:** requests that do not fit together run one at a time, and an aborted one repeats its work. Each miss updates a further map and
   counter; that was not measured.
-- **Remaining:** 24 concurrent reads of 200 MB beside a full cache still reach 601 to 655 MiB. The cache that a job holds cannot be
-  evicted (`known_issue_long_read_adds_its_loads_to_a_full_cache`); whether that explains all of the excess was not determined.
-  A Lua heap is checked every 32 instructions, so
+- **A full cache in a job:** 24 concurrent reads of 200 MB still reached 601 to 655 MiB, and the cache that a job held could not be evicted. The job now evicts
+  from it while it exceeds the budget, by the pins at its start (`long_read_evicts_from_the_full_cache_that_its_job_holds`). Data that it evicts
+  and then needs counts toward the request's limit of loads.
+- **Remaining:** A Lua heap is checked every 32 instructions, so
   simultaneous single allocations of tens of megabytes are noticed only afterwards.

@@ -11,12 +11,16 @@ use crate::cache::Cache;
 use crate::job_memory::Reservation;
 use crate::load::{Load, Loaded};
 use crate::object::Workspace;
+use crate::pin::Horizon;
 use crate::{StoreSettings, Ticket};
 
 /// A request may load as much as the cache holds, but at least this much. Beyond that it is refused.
 const MIN_LOAD_LIMIT_BYTES: usize = if cfg!(test) { 4 << 20 } else { 32 << 20 };
 /// Read-ahead does not count toward that limit, and ends at this fraction of it.
 const READ_AHEAD_DIVISOR: usize = 8;
+/// The first revolution of the clock is partial, the second may only clear reference bits, and a large collection loses its
+/// segments in the third and its header in the fourth.
+const MAX_EVICTION_REVOLUTIONS: usize = 4;
 
 /// Fills the cache that a job holds.
 pub(super) struct JobLoader<'a> {
@@ -31,6 +35,9 @@ pub(super) struct JobLoader<'a> {
     /// The size of the cache at the start of the job.
     pub initial_bytes: usize,
     pub read_ahead_bytes: usize,
+    /// The pins that had been released at the start of the job. `None` once all that they allow has been evicted.
+    pub horizon: Option<Horizon>,
+    pub evicted_bytes: usize,
 }
 
 impl JobLoader<'_> {
@@ -39,7 +46,7 @@ impl JobLoader<'_> {
         let exempt_bytes = self.initial_bytes + self.read_ahead_bytes;
         check_limit(
             "uncached data",
-            cache.get_byte_count().saturating_sub(exempt_bytes),
+            (cache.get_byte_count() + self.evicted_bytes).saturating_sub(exempt_bytes),
             self.get_limit_bytes(),
         )
     }
@@ -72,6 +79,7 @@ impl JobLoader<'_> {
     ) -> StorageResult<()> {
         // In key order, the read-ahead of one load makes the next ones unnecessary.
         loads.sort();
+        self.evict_objects(cache, workspace);
         for load in loads {
             let mut next_load = Some(load).filter(|load| !load.is_cached(cache));
             // A refused request still needs its exactly-once record.
@@ -82,12 +90,26 @@ impl JobLoader<'_> {
                 if !self.allows_read_ahead() {
                     load.remove_read_ahead();
                 }
+                self.evict_objects(cache, workspace);
                 let Some(loaded) = self.read_load(&load)? else { return Ok(()) };
                 self.merge_load(cache, &load, &loaded, workspace);
                 next_load = load.continue_after(loaded);
             }
         }
         Ok(())
+    }
+
+    /// Evicts from `cache` while it alone exceeds the budget. The event loop can evict only from other partitions.
+    fn evict_objects(&mut self, cache: &mut Cache, workspace: &Workspace) {
+        let (old_bytes, mut revolution_count) = (cache.get_byte_count(), 0);
+        while let Some(horizon) = self.horizon
+            && cache.get_byte_count() > self.settings.get_budget_bytes()
+        {
+            revolution_count +=
+                usize::from(cache.run_eviction_step(horizon, workspace).is_revolution_complete);
+            self.horizon.take_if(|_| revolution_count == MAX_EVICTION_REVOLUTIONS);
+        }
+        self.evicted_bytes += old_bytes.saturating_sub(cache.get_byte_count());
     }
 
     fn get_limit_bytes(&self) -> usize {

@@ -26,6 +26,7 @@ use crate::load::Load;
 use crate::object::Workspace;
 use crate::partition::{PendingWrite, PreparedWrite, Promotion};
 use crate::payload::PartitionState;
+use crate::pin::Horizon;
 use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Outcome, StoreSettings, Ticket};
 
@@ -47,6 +48,7 @@ pub(super) struct OffloadedRequest {
     environment: Environment,
     pending_state: PartitionState,
     ticket: Ticket,
+    horizon: Horizon,
     written_version: Version,
     is_demoted: Arc<AtomicBool>,
     reservation: Arc<Reservation>,
@@ -111,6 +113,8 @@ impl OffloadedRequest {
             reservation: &self.reservation,
             initial_bytes: cache.get_byte_count(),
             read_ahead_bytes: 0,
+            horizon: Some(self.horizon),
+            evicted_bytes: 0,
         };
         let result = self.request.visit_request(|request| {
             let mut sparse_run_count = 0;
@@ -193,6 +197,7 @@ impl Store {
             environment,
             pending_state,
             ticket,
+            horizon: partition.get_horizon(),
             written_version,
             is_demoted,
             reservation,

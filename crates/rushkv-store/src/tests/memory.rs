@@ -165,13 +165,11 @@ fn request_for_many_large_values_is_refused_before_it_has_loaded_them_all() {
 }
 
 #[test]
-#[should_panic(expected = "exceeds the budget")]
-fn known_issue_long_read_adds_its_loads_to_a_full_cache() {
+fn long_read_evicts_from_the_full_cache_that_its_job_holds() {
     let mut harness = create_long_lists(&["cached", "uncached"]);
     restart_cold(&mut harness);
     harness.run_command("LPOS cached absent");
     let read = (PARTITION, split_words("LPOS uncached absent"));
-    // The job holds the cache of the only partition, so eviction cannot make room for its loads.
     let peak_bytes = run_concurrent_reads(&mut harness, &[read]).peak_used_bytes;
     assert!(peak_bytes <= BUDGET_BYTES / 2 * 3, "a cache of {peak_bytes} bytes exceeds the budget");
 }
