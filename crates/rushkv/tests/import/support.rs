@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 
 use anyhow::{Context, ensure};
 use tempfile::{NamedTempFile, TempDir};
@@ -21,9 +20,21 @@ impl Drop for Process {
     }
 }
 
+/// Is printed if the test fails.
+struct ValkeyLog(NamedTempFile);
+
+impl Drop for ValkeyLog {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", String::from_utf8_lossy(&std::fs::read(self.0.path()).unwrap_or_default()));
+        }
+    }
+}
+
 pub struct Valkey {
     pub port: u16,
     _process: Process,
+    _log: ValkeyLog,
     pub directory: TempDir,
 }
 
@@ -36,24 +47,28 @@ impl Valkey {
     /// Kills the process, and starts another with the same port and files.
     pub fn restart_process(self) -> Self {
         drop(self._process);
-        std::fs::remove_file(self.directory.path().join("pid")).unwrap();
         Self::start_process(self.directory, self.port, "")
     }
 
     fn start_process(directory: TempDir, port: u16, options: &str) -> Self {
+        let log = ValkeyLog(NamedTempFile::new().unwrap());
         let child = Command::new(std::env::var_os("VALKEY_SERVER").unwrap_or("valkey-server".into()))
             .args(["--bind", "127.0.0.1", "--port", &port.to_string(), "--save", ""])
-            .args(["--repl-diskless-sync-delay", "0", "--repl-backlog-size", "100mb", "--pidfile", "pid"])
+            .args(["--repl-diskless-sync-delay", "0", "--repl-backlog-size", "100mb"])
             .args(options.split_whitespace())
             .current_dir(directory.path())
-            .stdout(Stdio::null())
+            .stdout(log.0.reopen().unwrap())
             .spawn()
             .expect("cannot start valkey-server; scripts/test installs it");
-        let valkey = Self { port, _process: Process(child), directory };
-        // The file is written after the port is bound, so the listener is this process.
-        wait_until(TIMEOUT, || Ok(valkey.directory.path().join("pid").metadata()?)).unwrap();
-        wait_until(TIMEOUT, || Ok(TcpStream::connect(valkey.get_address())?)).unwrap();
-        valkey
+        let process = Process(child);
+        // Only the log shows that the listener is this process. A pid file is written before the port is bound.
+        wait_until(TIMEOUT, || {
+            let output = std::fs::read_to_string(log.0.path())?;
+            ensure!(output.contains("Ready to accept connections"), "Valkey does not listen on port {port}");
+            Ok(())
+        })
+        .unwrap();
+        Self { port, _process: process, _log: log, directory }
     }
 
     pub fn get_address(&self) -> String {

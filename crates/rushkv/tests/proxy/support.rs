@@ -1,7 +1,11 @@
 //! A proxy process.
 
 use std::io::{BufRead, BufReader};
+use std::mem::ManuallyDrop;
+use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
+
+use socket2::{Domain, Socket, Type};
 
 use crate::common::{BINARY, Cluster, PlainClient};
 
@@ -50,9 +54,13 @@ impl Proxy {
     }
 }
 
-/// Returns a loopback port that was free just now.
+/// Returns a loopback port that stays reserved until the tests end. A bound socket that does not listen keeps the
+/// kernel from assigning the port again, but permits a listener with `SO_REUSEADDR`.
 pub fn find_free_port() -> u16 {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_reuse_address(true).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    ManuallyDrop::new(socket).local_addr().unwrap().as_socket().unwrap().port()
 }
 
 impl Drop for Proxy {
