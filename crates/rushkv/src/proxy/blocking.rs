@@ -19,8 +19,6 @@ use super::{CommandResult, convert_call_error};
 /// The error of a write that does not start because its client may have left.
 pub const INPUT_ENDED_ERROR: &str =
     "ERR the client ended its input while the command waited; it was not applied";
-/// The most input that may wait behind a blocked command. Only reading all of it reveals that the client has left.
-pub const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// The longest `RKV.AWAIT`. With a failover, it still ends within the call timeout.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(4);
 /// An `RKV.AWAIT` that is overdue by this much is given up. A failover restarts its timeout.
@@ -33,13 +31,28 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub enum InputState {
     #[default]
     Open,
-    /// The unexecuted input has reached [`MAX_BACKLOG_BYTES`].
-    Overflowed,
+    /// Backpressure may hide the end of the input. The command may wait, but not pop after a wait.
+    Unknown,
     /// The input has ended right after the request, as that of a client that only shuts down its sending side does. The
     /// command may pop, but not wait.
     JustEnded,
     /// The command may neither pop nor wait.
     Ended,
+}
+
+impl InputState {
+    fn has_ended(self) -> bool {
+        matches!(self, Self::JustEnded | Self::Ended)
+    }
+}
+
+/// The progress of a blocking command.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BlockingPhase {
+    FirstAttempt,
+    Waiting,
+    /// The keys are ready. The next attempt starts once the input is known to be open.
+    Woken,
 }
 
 /// One blocking command of a connection.
@@ -48,8 +61,7 @@ pub struct BlockedCommand<'a> {
     pub protocol: Protocol,
     /// Is updated before each poll.
     pub input_state: &'a Cell<InputState>,
-    /// Is set when the command first waits for its keys.
-    pub has_blocked: &'a Cell<bool>,
+    pub phase: &'a Cell<BlockingPhase>,
     /// Whether the command has ended early because of `input_state`.
     pub was_interrupted: bool,
 }
@@ -72,19 +84,21 @@ impl BlockedCommand<'_> {
             if let Some(reply) = self.attempt_command(slot, command, frame).await? {
                 return Ok(reply);
             }
-            self.has_blocked.set(true);
+            self.phase.set(BlockingPhase::Waiting);
+            let wait = async {
+                let is_ready = self.wait_for_keys(slot, &keys, deadline).await?;
+                if is_ready && command.is_write() {
+                    self.phase.set(BlockingPhase::Woken);
+                    self.wait_for_input_state(|state| state == InputState::Open).await;
+                }
+                CommandResult::Ok(is_ready)
+            };
             let is_ready = tokio::select! {
                 biased;
-                () = self.wait_for_input_state(|state| state != InputState::Open) => None,
-                is_ready = self.wait_for_keys(slot, &keys, deadline) => Some(is_ready?),
+                () = self.wait_for_input_state(InputState::has_ended) => None,
+                is_ready = wait => Some(is_ready?),
             };
             self.was_interrupted = is_ready.is_none();
-            if self.was_interrupted && self.input_state.get() == InputState::Overflowed {
-                return Err(format!(
-                    "ERR the requests behind a blocked command exceed the limit of {MAX_BACKLOG_BYTES} bytes"
-                )
-                .into());
-            }
             if is_ready != Some(true) {
                 let mut reply = Vec::new();
                 ReplyWriter::new(&mut reply, self.protocol).write_null_array();

@@ -11,17 +11,18 @@ use rushkv_client::ReplyAllowance;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use rushkv_resp::{ParsedRequest, RequestParser};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::{Instant, Sleep, sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use super::blocking::{InputState, MAX_BACKLOG_BYTES};
+use super::blocking::{BlockingPhase, InputState};
 use super::budget::{MemoryAccount, Pressure, Usage};
+use super::input_monitor::{HALF_CLOSE_PERIOD, InputMonitor};
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
+use super::tcp_state::TcpState;
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// For this long after its arrival, a blocking command may pop although the input has ended. TCP does not show whether
-/// the client has left, or has only shut down its sending side.
-const HALF_CLOSE_PERIOD: Duration = Duration::from_millis(100);
+/// The longest wait for a reset, after a reply to a client whose input may have ended unnoticed.
+const RESET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval at which a connection whose client is not reading checks whether its limits have risen.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The memory that is charged for each argument of an exclusive request, beside its bytes.
@@ -107,17 +108,18 @@ struct Connection<Stream> {
     /// Whether the last attempt to read filled its buffer, so that the socket probably holds more requests.
     has_unread_input: bool,
     authentication_timer: AuthenticationTimer,
-    /// The last time at which the connection waited only for input. No unanswered request was complete earlier.
-    busy_since: Instant,
+    /// The last time at which the client was known to be connected.
+    confirmed_at: Instant,
 }
 
 /// Serves requests until the client has all replies and has disconnected, quit or violated the protocol.
 pub async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    tcp_state: TcpState,
     session: Session,
     account: MemoryAccount,
 ) -> io::Result<()> {
-    let (socket, parser) = (Socket::new(stream), RequestParser::default());
+    let (socket, parser) = (Socket::new(stream, tcp_state), RequestParser::default());
     let mut connection = Connection {
         socket,
         parser,
@@ -126,7 +128,7 @@ pub async fn serve_connection(
         has_input_grant: false,
         has_unread_input: false,
         authentication_timer: AuthenticationTimer::default(),
-        busy_since: Instant::now(),
+        confirmed_at: Instant::now(),
     };
     connection.serve_requests().await?;
     connection.socket.close_stream().await
@@ -180,7 +182,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let is_idle = stop == Stop::NeedsInput && self.session.requests.is_empty();
             self.wait_for_progress(should_read, needs_memory, awaits_low_pressure).await?;
             if is_idle {
-                self.busy_since = Instant::now();
+                self.confirmed_at = Instant::now();
             }
         }
     }
@@ -256,45 +258,62 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.authentication_timer.update_state(self.session.is_authenticated());
         let request_bytes = request.frame.len() + request.argument_count * ARGUMENT_BYTES;
         let session_bytes = self.session.get_transaction_bytes() + self.session.requests.get_memory_bytes();
-        let (input_state, has_blocked) = (Cell::new(InputState::Open), Cell::new(false));
-        let mut half_close_timer = pin!(sleep_until(self.busy_since + HALF_CLOSE_PERIOD));
+        if request.can_block {
+            self.confirm_client(request_bytes).await?;
+        }
+        let (input_state, phase) = (Cell::new(InputState::Open), Cell::new(BlockingPhase::FirstAttempt));
+        let mut monitor = request.can_block.then(|| InputMonitor::new(self.confirmed_at));
         let mut execution =
-            pin!(self.session.execute_exclusive_request(&request.frame, &input_state, &has_blocked));
+            pin!(self.session.execute_exclusive_request(&request.frame, &input_state, &phase));
         let reply = poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
             _ = self.socket.poll_output(context)?;
-            // Only a read reveals that the client has left. A pop that has not blocked must not cause an eviction.
-            let had_blocked = has_blocked.get();
-            let max_input_bytes = match request.can_block {
-                false => 0,
-                true if had_blocked => MAX_BACKLOG_BYTES,
-                true => (self.socket.input.get_bytes().len() + self.account.get_read_ahead_bytes())
-                    .clamp(CHUNK_BYTES, MAX_BACKLOG_BYTES),
-            };
-            while !self.socket.input.is_closed
-                && self.socket.input.get_bytes().len() < max_input_bytes
-                && self.socket.poll_input(context)?.is_ready()
-            {}
-            input_state.set(match self.socket.input.is_closed {
-                true if Instant::now() >= half_close_timer.deadline() => InputState::Ended,
-                true if half_close_timer.as_mut().poll(context).is_ready() => InputState::Ended,
-                true => InputState::JustEnded,
-                false if self.socket.input.get_bytes().len() >= MAX_BACKLOG_BYTES => InputState::Overflowed,
-                false => InputState::Open,
-            });
+            let previous_phase = phase.get();
+            if let Some(monitor) = &mut monitor {
+                let spare_bytes = self.account.get_read_ahead_bytes();
+                input_state.set(monitor.poll_state(
+                    context,
+                    &mut self.socket,
+                    previous_phase,
+                    spare_bytes,
+                )?);
+            }
             let socket_bytes = self.socket.input.get_memory_bytes() + self.socket.output.get_byte_count();
             let total_bytes = socket_bytes + session_bytes + request_bytes;
             // Only a blocked command waits without a timeout.
             let buffered_bytes = if request.can_block { total_bytes } else { socket_bytes };
             self.account.set_charge(Usage { total_bytes, buffered_bytes });
             let result = execution.as_mut().poll(context);
-            if has_blocked.get() != had_blocked {
+            if phase.get() != previous_phase {
                 context.waker().wake_by_ref();
             }
             result.map(io::Result::Ok)
         })
         .await?;
         self.socket.output.adopt_reply(reply);
+        // The writes behind a wait that has timed out must not run if the client has left during it.
+        if phase.get() == BlockingPhase::Waiting && input_state.get() == InputState::Unknown {
+            timeout(RESET_TIMEOUT, self.socket.confirm_delivery()).await.unwrap_or(Ok(()))?;
+        }
+        Ok(())
+    }
+
+    /// Renews an old `confirmed_at` before a blocking request of `request_bytes`. After the end of the input, only the
+    /// delivery of an earlier reply shows that the client is still connected.
+    async fn confirm_client(&mut self, request_bytes: usize) -> io::Result<()> {
+        if self.confirmed_at.elapsed() < HALF_CLOSE_PERIOD / 10 {
+            return Ok(());
+        }
+        if self.socket.input.is_closed || self.socket.tcp_state.has_input_ended()? {
+            let output_bytes @ 1.. = self.socket.output.get_byte_count() else { return Ok(()) };
+            let total_bytes = self.socket.input.get_memory_bytes()
+                + self.session.get_transaction_bytes()
+                + output_bytes
+                + request_bytes;
+            self.account.set_charge(Usage { total_bytes, buffered_bytes: total_bytes });
+            self.socket.confirm_delivery().await?;
+        }
+        self.confirmed_at = Instant::now();
         Ok(())
     }
 
@@ -351,7 +370,6 @@ mod tests {
     use rushkv_client::ClientConfig;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
     use tokio::task::LocalSet;
-    use tokio::time::timeout;
 
     use super::super::{Backends, MemoryBudget, ThreadMetrics};
     use super::*;
@@ -372,7 +390,8 @@ mod tests {
         let backends = Backends::new(&Frontend { address, cluster, tls: None, requires_authentication });
         let session = Session::new(id, Rc::new(backends), Rc::new(ThreadMetrics::new(None)), false);
         let (client, stream) = tokio::io::duplex(CHUNK_BYTES);
-        budget.spawn_connection(id, |account| serve_connection(stream, session, account));
+        budget
+            .spawn_connection(id, |account| serve_connection(stream, TcpState::default(), session, account));
         client
     }
 

@@ -10,6 +10,7 @@ mod budget;
 mod connection;
 mod fan_out;
 mod handshake;
+mod input_monitor;
 mod key_counts;
 mod keyspace;
 mod local;
@@ -19,6 +20,7 @@ mod requests;
 mod scripts;
 mod session;
 mod socket;
+mod tcp_state;
 
 use std::num::NonZeroUsize;
 use std::rc::Rc;
@@ -45,6 +47,7 @@ use self::connection::serve_connection;
 pub use self::keyspace::Keyspace;
 use self::metrics::{SharedMetrics, ThreadMetrics, ThreadState};
 use self::session::Session;
+use self::tcp_state::TcpState;
 use crate::frontend::{Frontend, FrontendOptions};
 use crate::node::resolve_address;
 use crate::size::parse_size;
@@ -213,12 +216,12 @@ async fn serve_connections(
             let _permit = permit;
             stream.set_nodelay(true)?;
             SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
-            let stream = TcpStream::from_std(stream)?;
-            let Some(tls) = tls else { return serve_connection(stream, session, account).await };
+            let (tcp_state, stream) = (TcpState::new(&stream), TcpStream::from_std(stream)?);
+            let Some(tls) = tls else { return serve_connection(stream, tcp_state, session, account).await };
             // Boxing keeps the future of a plaintext connection small.
             Box::pin(async {
                 let stream = handshake::accept_tls(&tls, stream).await?;
-                serve_connection(stream, session, account).await
+                serve_connection(stream, tcp_state, session, account).await
             })
             .await
         });

@@ -15,7 +15,7 @@ use rushkv_resp::{
 use rushkv_types::Version;
 
 use super::backends::Backends;
-use super::blocking::{BlockedCommand, INPUT_ENDED_ERROR, InputState};
+use super::blocking::{BlockedCommand, BlockingPhase, INPUT_ENDED_ERROR, InputState};
 use super::key_counts::{WINDOW_KEY_COUNT, execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
@@ -233,12 +233,12 @@ impl Session {
     }
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
-    /// reply. A command that blocks sets `has_blocked`, and ends when `input_state` changes.
+    /// reply. A command that blocks sets `phase`, and ends when `input_state` changes.
     pub async fn execute_exclusive_request(
         &mut self,
         frame: &[u8],
         input_state: &Cell<InputState>,
-        has_blocked: &Cell<bool>,
+        phase: &Cell<BlockingPhase>,
     ) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
@@ -246,7 +246,7 @@ impl Session {
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let result = self.execute_exclusive_command(command, frame, input_state, has_blocked).await;
+        let result = self.execute_exclusive_command(command, frame, input_state, phase).await;
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
         match result {
             Ok(()) => std::mem::take(&mut self.reply),
@@ -259,7 +259,7 @@ impl Session {
         command: Command<'_>,
         frame: &[u8],
         input_state: &Cell<InputState>,
-        has_blocked: &Cell<bool>,
+        phase: &Cell<BlockingPhase>,
     ) -> CommandResult {
         match (command.spec.name, self.client.clone()) {
             ("reset", _) => {
@@ -287,12 +287,11 @@ impl Session {
                     client: &client,
                     protocol: self.protocol,
                     input_state,
-                    has_blocked,
+                    phase,
                     was_interrupted: false,
                 };
                 let result = blocked.execute_command(command, frame).await;
                 self.refuses_writes |= blocked.was_interrupted;
-                self.is_closing |= blocked.was_interrupted && input_state.get() == InputState::Overflowed;
                 self.reply = result?;
             }
             (_, Some(client)) if is_long_count(command) => {

@@ -9,11 +9,14 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
+use super::tcp_state::TcpState;
+
 /// The most bytes of one read, and the size from which a reply is not copied.
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// Closing a socket with unread input resets it, which can destroy the last replies. Input is therefore discarded
 /// until the client closes too, for at most this long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_ACKNOWLEDGEMENT_POLL_INTERVAL: Duration = Duration::from_millis(16);
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
@@ -81,6 +84,7 @@ impl Input {
 
 pub struct Socket<Stream> {
     stream: Stream,
+    pub tcp_state: TcpState,
     pub input: Input,
     pub output: Output,
     /// Whether the last attempt to send was refused, because the client is not reading.
@@ -91,9 +95,10 @@ pub struct Socket<Stream> {
 }
 
 impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
-    pub fn new(stream: Stream) -> Self {
+    pub fn new(stream: Stream, tcp_state: TcpState) -> Self {
         Self {
             stream,
+            tcp_state,
             input: Input::default(),
             output: Output::default(),
             is_write_blocked: false,
@@ -142,6 +147,24 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             self.input.is_closed = buffer.filled().is_empty();
             Poll::Ready(Ok(buffer.filled().len()))
         })
+    }
+
+    /// Sends the output, and waits until the client's kernel has acknowledged it. Fails if the client has closed its socket.
+    pub async fn confirm_delivery(&mut self) -> io::Result<()> {
+        let mut interval = Duration::from_millis(1);
+        loop {
+            _ = std::future::poll_fn(|context| Poll::Ready(self.poll_output(context))).await?;
+            let is_delivered = self.output.byte_count == 0
+                && !self.needs_flush
+                && self.tcp_state.count_unacknowledged_bytes()? == 0;
+            // A reset also empties the send queue.
+            self.tcp_state.has_input_ended()?;
+            if is_delivered {
+                return Ok(());
+            }
+            tokio::time::sleep(interval).await;
+            interval = MAX_ACKNOWLEDGEMENT_POLL_INTERVAL.min(2 * interval);
+        }
     }
 
     /// Closes a connection whose output has been sent.

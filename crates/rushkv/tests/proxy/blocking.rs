@@ -1,8 +1,9 @@
 //! Blocking pops and scripts through the proxy, also across failovers.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use anyhow::ensure;
 
@@ -88,16 +89,6 @@ fn pop_that_waits_for_the_cluster_is_not_sent_after_its_client_has_left() {
 }
 
 #[test]
-fn excessive_input_behind_a_blocked_command_ends_the_connection() {
-    let cluster = start_cluster();
-    let proxy = Proxy::start(&cluster, &[]);
-    let mut client = block_client(&cluster, &proxy, "BLPOP jobs 0", 1);
-    client.stream.write_all("PING\r\n".repeat((32 << 20) / 6 + 1).as_bytes()).unwrap();
-    assert!(client.read_reply().unwrap().starts_with("-ERR the requests behind a blocked command exceed"));
-    assert_eq!(client.read_reply(), None);
-}
-
-#[test]
 fn first_wait_finds_the_cluster_after_the_configured_server_has_left() {
     let mut cluster = start_cluster();
     let primary = find_primary(&cluster);
@@ -179,36 +170,78 @@ fn consumers_get_each_item_of_a_script_once_while_primaries_die_and_freeze() {
     ]);
 }
 
+const POP_REPLY: &[u8] = b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n";
+
 #[test]
-#[should_panic(expected = "the client ended its input")]
-fn known_issue_half_closed_pipeline_of_pops_that_never_block_gets_all_items() {
-    let (proxy, _calls) = start_mock_cluster(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(300));
-        Some(b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n".to_vec())
+fn half_closed_pipeline_of_pops_that_never_block_gets_all_items() {
+    let (proxy, calls) = start_mock_cluster(|_| {
+        std::thread::sleep(Duration::from_millis(300));
+        Some(POP_REPLY.to_vec())
     });
     let mut client = proxy.connect();
     client.stream.write_all("BLPOP jobs 1\r\n".repeat(10).as_bytes()).unwrap();
+    calls.recv_timeout(TIMEOUT).unwrap();
     client.stream.shutdown(std::net::Shutdown::Write).unwrap();
     let replies: Vec<_> = std::iter::from_fn(|| client.read_reply()).collect();
     assert_eq!(replies, ["[jobs a]"; 10]);
 }
 
+/// Sends requests until the proxy applies backpressure. Returns their number, and the unsent rest of the last one.
+fn fill_connection(client: &mut PlainClient) -> (usize, Vec<u8>) {
+    let (request, mut sent_bytes) = (format!("SET text {}\r\n", "x".repeat(50_000)).into_bytes(), 0);
+    client.stream.set_write_timeout(Some(Duration::from_millis(200))).unwrap();
+    loop {
+        let rest = &request[sent_bytes % request.len()..];
+        match client.stream.write(rest) {
+            Ok(size) => sent_bytes += size,
+            Err(error) => {
+                assert_eq!(error.kind(), ErrorKind::WouldBlock, "the proxy has closed a connection");
+                client.stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+                return (sent_bytes / request.len() + 1, rest.to_vec());
+            }
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "the proxy has closed a connection")]
-fn known_issue_pipelines_behind_blocked_commands_get_backpressure() {
+fn pipelines_behind_blocked_commands_get_backpressure() {
     let cluster = start_cluster();
     let proxy = Proxy::start(&cluster, &["--threads", "1", "--thread-memory", "192MiB"]);
-    let pipeline = "PING\r\n".repeat(5 << 20);
-    let mut clients: Vec<_> = (0..10).map(|_| proxy.connect()).collect();
-    for client in &mut clients {
-        client.stream.set_write_timeout(Some(TIMEOUT)).unwrap();
-        client.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
-        // Backpressure would end this write with a timeout.
-        _ = client.stream.write_all(pipeline.as_bytes());
+    let start_pipeline = |index| {
+        let mut client = proxy.connect();
+        write!(client.stream, "BLPOP jobs{index} 0\r\n").unwrap();
+        (fill_connection(&mut client), client)
+    };
+    let pipelines: Vec<_> = (0..10).map(start_pipeline).collect();
+    for (index, ((request_count, rest), mut client)) in pipelines.into_iter().enumerate() {
+        proxy.connect().assert_replies(&[(&format!("RPUSH jobs{index} a"), "1")]);
+        client.stream.write_all(&rest).unwrap();
+        assert_eq!(client.read_reply(), Some(format!("[jobs{index} a]")));
+        (0..request_count).for_each(|_| assert_eq!(client.read_reply().unwrap(), "OK"));
     }
-    for client in &clients {
-        client.stream.set_nonblocking(true).unwrap();
-        let error_kind = client.stream.peek(&mut [0]).err().map(|error| error.kind());
-        assert_eq!(error_kind, Some(std::io::ErrorKind::WouldBlock), "the proxy has closed a connection");
-    }
+}
+
+#[test]
+fn pipeline_of_100_mb_behind_a_blocked_command_is_executed() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = block_client(&cluster, &proxy, "BLPOP jobs 0", 1);
+    let (request_count, rest) = fill_connection(&mut client);
+    let pipeline = format!("SET text {}\r\n", "x".repeat(50_000)).repeat(2000);
+    proxy.connect().assert_replies(&[("RPUSH jobs a", "1")]);
+    [&rest, pipeline.as_bytes()].into_iter().for_each(|bytes| client.stream.write_all(bytes).unwrap());
+    assert_eq!(client.read_reply().unwrap(), "[jobs a]");
+    (0..request_count + 2000).for_each(|_| assert_eq!(client.read_reply().unwrap(), "OK"));
+}
+
+#[test]
+fn client_that_ends_its_input_under_backpressure_takes_no_item() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut closed = block_client(&cluster, &proxy, "BLPOP jobs 0", 1);
+    fill_connection(&mut closed);
+    closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    proxy.connect().assert_replies(&[("RPUSH jobs a", "1")]);
+    assert_eq!(closed.read_reply().unwrap(), "nil");
+    proxy.connect().assert_replies(&[("LLEN jobs", "1")]);
 }

@@ -1,0 +1,45 @@
+//! What the kernel knows about a client's connection, without a read.
+
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+
+/// Queries a socket that it does not own. The default value has no socket, and reports an open and empty one.
+#[derive(Clone, Copy, Default)]
+pub struct TcpState(Option<RawFd>);
+
+impl TcpState {
+    /// The answers are meaningful only while `socket` is open.
+    pub fn new(socket: &impl AsRawFd) -> Self {
+        Self(Some(socket.as_raw_fd()))
+    }
+
+    /// Returns whether the end of the input has arrived, even behind unread bytes. Fails after a reset.
+    pub fn has_input_ended(self) -> io::Result<bool> {
+        let Some(fd) = self.0 else { return Ok(false) };
+        let mut entry = libc::pollfd { fd, events: libc::POLLRDHUP, revents: 0 };
+        // SAFETY: The call writes only to `entry`.
+        match unsafe { libc::poll(&mut entry, 1, 0) } {
+            ..0 => Err(io::Error::last_os_error()),
+            _ if entry.revents & libc::POLLERR != 0 => Err(io::ErrorKind::ConnectionReset.into()),
+            event_count => Ok(event_count > 0),
+        }
+    }
+
+    pub fn count_unread_bytes(self) -> io::Result<usize> {
+        self.query_byte_count(libc::FIONREAD)
+    }
+
+    /// A client that has closed its socket acknowledges no further bytes, and resets the connection instead.
+    pub fn count_unacknowledged_bytes(self) -> io::Result<usize> {
+        self.query_byte_count(libc::TIOCOUTQ)
+    }
+
+    fn query_byte_count(self, request: libc::Ioctl) -> io::Result<usize> {
+        let mut byte_count: libc::c_int = 0;
+        // SAFETY: Both requests write one `c_int`.
+        if self.0.is_some_and(|fd| unsafe { libc::ioctl(fd, request, &mut byte_count) } < 0) {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(byte_count as usize)
+    }
+}
