@@ -5,5 +5,4 @@
 - **Fix:** until the command has blocked, the proxy reads over 64 KiB only while less than an eighth of the budget is in use.
 - **Test:** `pipelines_behind_pops_that_have_not_blocked_get_backpressure`.
 - **Cost:** under memory pressure, the first attempt of a pop does not notice a close behind over 64 KiB of requests, as for `LPOP`.
-- **What remains:** the input behind a command that has blocked is still read at any pressure, and can cause an eviction.
-  `known_issue_pipelines_behind_blocked_commands_get_backpressure` shows that. Not reading would let a pop take an item for a client that has left.
+- **Later:** commands that have blocked follow the same rule. See `bug-L13-proxy-pop-after-close.md`.

@@ -13,5 +13,7 @@
 The fifth did not repeat on an idle source at first: a source evicts only if a command arrives while the reply is buffered.
 
 **Cost.** With `--ignore-unreachable-replicas`, a replica that is promoted *and* restarted while the old primary still lists it (at most `repl-timeout`) only causes a warning. Without the
-option it fails the cut-over, as before. The copy of the second fix lengthens the cut-over. A hash with expiring fields or an oversized string above half of the free memory still
-fails an import with `--skip-unsupported`, because `TYPE` does not show that it is unsupported; the error names the remedy.
+option it fails the cut-over, as before. The copy of the second fix lengthens the cut-over.
+
+**Later.** `TYPE` does not show that a hash or string is unsupported, so those still failed the import. A read-only script now checks their lengths and field deadlines, 100 fields at a time
+(`skips_an_unsupported_hash_or_string_that_exceeds_the_free_memory`). If the source refuses the script, or the key is another collection, the error still asks for more `maxmemory`.

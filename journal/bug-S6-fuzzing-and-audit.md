@@ -13,3 +13,4 @@ RDB files and the scripts of the existing tests:
 The C code of Lua has no coverage instrumentation and ran without a sanitizer, so the run shows little about its memory safety. The Lua target has a low work limit, so it does not reach the limits of jobs.
 
 **The audit has not run.** `cargo audit` needs the RustSec advisory database, which was not available in the development environment.
+A later search of the available package lists found audit tools and clients that download a database, but no copy of one.

@@ -207,11 +207,12 @@ impl Server {
                     self.exports.close_snapshot(host, snapshot);
                     return self.refuse_request(host, origin, partition, "is leaving this server");
                 };
-                // The incarnation keeps an id of an earlier run from naming an export of this run.
+                // An id of an earlier run, or of another store, must not name an export of this run.
                 self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
-                let incarnation = self.replicator.get_member().incarnation;
+                let member = self.replicator.get_member();
+                let seed = rushkv_types::Random::new(member.store.0).draw_u64() ^ member.incarnation;
                 // A rebuild of the managers raises incarnations by 2^31, and a RESP integer has 63 bits.
-                let run_id = rushkv_types::Random::new(incarnation).draw_u64() >> 33;
+                let run_id = rushkv_types::Random::new(seed).draw_u64() >> 33;
                 let id = run_id << 32 | u64::from(self.exports.opened_count);
                 let export =
                     Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };

@@ -17,6 +17,8 @@ use crate::admin::format_bytes;
 
 /// The cut-over ends when the source has had no write for this long.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
+/// From this lag on, the stage of a follower is outdated, and is not reported.
+const MAX_READY_LAG: Duration = Duration::from_secs(10);
 const TOPOLOGY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a follower has reached.
@@ -74,6 +76,9 @@ impl Status {
 
     fn describe_stage(&self) -> String {
         match (self.is_cutting_over, self.is_verified) {
+            _ if self.current_at.elapsed() >= MAX_READY_LAG => {
+                "waiting for the source or the cluster".to_owned()
+            }
             (false, false) => format!("following, {} keys verified", self.compared_count),
             (false, true) => "following, ready for the cut-over".to_owned(),
             (true, false) => format!("cutting over, {} keys verified", self.compared_count),
@@ -231,4 +236,16 @@ fn follow_shards(
          and {repaired_count} repairs"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stalled_follower_is_not_reported_as_ready() {
+        let status =
+            Status { is_verified: true, current_at: Instant::now() - MAX_READY_LAG, ..Status::new() };
+        assert_eq!(status.describe_stage(), "waiting for the source or the cluster");
+    }
 }

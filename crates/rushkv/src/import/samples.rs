@@ -3,8 +3,10 @@
 //! Buffered replies count toward `maxmemory`, so large ones would make the source evict keys or refuse writes.
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 
 use anyhow::{Context, bail, ensure};
+use rushkv_resp::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use rushkv_resp::{Reply, encode_request};
 use rushkv_types::compute_slot;
 
@@ -24,6 +26,24 @@ const ALWAYS_READ_KEY_BYTES: usize = 1 << 20;
 const REPLY_OVERHEAD_BYTES: usize = 64;
 /// The source reads about this many pipelined samples at once anyway, so a transaction blocks it no longer.
 const KEYS_PER_TRANSACTION: usize = 64;
+/// Examines a string, or one page of a hash. Returns an index of [`LIMIT_CAUSES`], or the next cursor.
+const LIMIT_SCRIPT: &[u8] = b"
+    local key, value_limit, field_limit = KEYS[1], tonumber(ARGV[2]), tonumber(ARGV[3])
+    if redis.call('TYPE', key).ok == 'string' then return redis.call('STRLEN', key) > value_limit and 0 end
+    local page = redis.call('HSCAN', key, ARGV[1], 'COUNT', 100, 'NOVALUES')
+    for _, field in ipairs(page[2]) do
+        if redis.call('HSTRLEN', key, field) > value_limit then return 0 end
+        if #field > field_limit then return 1 end
+        if (redis.pcall('HPEXPIRETIME', key, 'FIELDS', 1, field)[1] or -1) >= 0 then return 2 end
+    end
+    return page[1]";
+static LIMIT_CAUSES: LazyLock<[String; 3]> = LazyLock::new(|| {
+    [
+        format!("value of over {MAX_VALUE_BYTES} bytes"),
+        format!("field or member of over {MAX_KEY_BYTES} bytes"),
+        "hash with expiring fields".to_owned(),
+    ]
+});
 
 /// The state of a key at one offset of the replication stream.
 pub struct Sample {
@@ -177,7 +197,8 @@ impl Sampler {
             bail!("the reply of EXEC for {} is malformed", quote_key(key))
         };
         let unsupported_type = match type_name.as_bytes().context("the reply of TYPE is malformed")? {
-            b"string" | b"list" | b"set" | b"zset" | b"hash" => return Ok(None),
+            b"string" | b"hash" => return self.sample_limits(key),
+            b"list" | b"set" | b"zset" => return Ok(None),
             b"none" => None,
             b"stream" => Some("stream"),
             b"array" => Some("array"),
@@ -185,6 +206,41 @@ impl Sampler {
         };
         let (offset, key) = (parse_offset(role)?, key.to_vec());
         Ok(Some(Sample { offset, key, payload: None, unsupported_type, expires_at: None }))
+    }
+
+    /// Samples a string or hash without its values, if it is unsupported and the source permits [`LIMIT_SCRIPT`].
+    fn sample_limits(&mut self, key: &[u8]) -> anyhow::Result<Option<Sample>> {
+        let [value_limit, field_limit] =
+            [MAX_VALUE_BYTES, MAX_KEY_BYTES].map(|limit| limit.to_string().into_bytes());
+        let mut cursor = b"0".to_vec();
+        loop {
+            let mut requests = Vec::new();
+            encode_request(&mut requests, &["MULTI"]);
+            encode_request(&mut requests, &["ROLE"]);
+            encode_request(
+                &mut requests,
+                &[b"EVAL_RO", LIMIT_SCRIPT, b"1", key, &cursor, &value_limit, &field_limit],
+            );
+            encode_request(&mut requests, &["EXEC"]);
+            let replies = self.source.run_query(|connection| connection.exchange_requests(&requests, 4));
+            let replies = replies.unwrap_or_default();
+            let Some([role, result]) = replies.last().and_then(Reply::as_array) else { return Ok(None) };
+            match result {
+                Reply::Bulk(next_cursor) if **next_cursor != *b"0" => cursor = next_cursor.to_vec(),
+                Reply::Integer(index @ 0..3) => {
+                    let (offset, key) = (parse_offset(role)?, key.to_vec());
+                    let unsupported_type = Some(LIMIT_CAUSES[*index as usize].as_str());
+                    return Ok(Some(Sample {
+                        offset,
+                        key,
+                        payload: None,
+                        unsupported_type,
+                        expires_at: None,
+                    }));
+                }
+                _ => return Ok(None),
+            }
+        }
     }
 
     /// Reads each of `keys` atomically with the offset. The offsets ascend.

@@ -14,6 +14,8 @@ struct ChunkLimits {
 }
 
 const SHORT_CHUNK: ChunkLimits = ChunkLimits { member_count: 512, size_bytes: 64 << 10 };
+/// A long key counts toward the size of a write once or twice per member.
+const CHUNK_NAME_BYTES: usize = 2 << 20;
 /// After a change of an inner item, each `LRANGE` walks the list from its nearer end, so a list is read in few chunks.
 const LIST_READ_CHUNK: ChunkLimits = ChunkLimits { member_count: 1 << 18, size_bytes: 8 << 20 };
 
@@ -99,7 +101,8 @@ impl Target {
             (Value::SortedSet(_), _) => b"ZADD",
             (Value::Unsupported(name), _) => unreachable!("the type {name} cannot be written"),
         };
-        for (_, chunk) in split_members(value, SHORT_CHUNK) {
+        let member_count = SHORT_CHUNK.member_count.min(CHUNK_NAME_BYTES / key.len().max(1));
+        for (_, chunk) in split_members(value, ChunkLimits { member_count, ..SHORT_CHUNK }) {
             let mut arguments = vec![name, key];
             for member in &chunk {
                 match value {

@@ -123,6 +123,19 @@ fn imports_a_file_only_if_it_is_intact_and_supported() {
 }
 
 #[test]
+fn imports_and_restores_a_sorted_set_with_a_long_name() {
+    let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
+    source.run_script("EVAL \"for i = 1, 600 do redis.call('ZADD', string.rep('k', 55000), i, i) end\" 0");
+    Importer::start(&cluster, &[source.save_file().to_str().unwrap()])
+        .assert_exit(0, &["imported and verified 1 keys"]);
+    let directory = cluster.get_directory().join("backup");
+    cluster.run_admin(&["backup", directory.to_str().unwrap()]).unwrap();
+    Proxy::start(&cluster, &[]).connect().assert_replies(&[("FLUSHALL", "OK")]);
+    cluster.run_admin(&["restore", directory.to_str().unwrap()]).unwrap();
+    assert_identical(&cluster, &[source], 1);
+}
+
+#[test]
 fn memory_does_not_grow_with_the_number_of_files() {
     let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
     let save_keys = |index| {

@@ -96,6 +96,14 @@ impl Source {
         Ok(reply)
     }
 
+    /// Sends a command that names an export to the server that opened it. Another server may use the same id.
+    async fn execute_on_export(&mut self, arguments: &[&str]) -> std::io::Result<Reply<'static>> {
+        if self.address.is_none() {
+            return Err(std::io::Error::other("the connection to the export's server has failed"));
+        }
+        self.execute_command(arguments).await
+    }
+
     /// Repeats a command until its partition's primary accepts it. That server gets the next command.
     async fn execute_on_primary(&mut self, arguments: &[&str]) -> anyhow::Result<Reply<'static>> {
         let (deadline, mut delay) = (Instant::now() + RETRY_TIMEOUT, Duration::ZERO);
@@ -163,14 +171,14 @@ impl Source {
         loop {
             match tokio::time::timeout(TOUCH_INTERVAL, &mut future).await {
                 Ok(output) => return output,
-                Err(_) => _ = self.execute_command(&["RKV.EXPORT", "TOUCH", id]).await,
+                Err(_) => _ = self.execute_on_export(&["RKV.EXPORT", "TOUCH", id]).await,
             }
         }
     }
 
     /// The inner error is an interruption of the transfer.
     async fn read_chunk(&mut self, id: &str, chunk_index: u64) -> anyhow::Result<anyhow::Result<Chunk>> {
-        let reply = self.execute_command(&["RKV.EXPORT", "READ", id, &chunk_index.to_string()]).await;
+        let reply = self.execute_on_export(&["RKV.EXPORT", "READ", id, &chunk_index.to_string()]).await;
         if let Ok(Reply::Error(message)) = &reply {
             ensure!(is_retryable_message(message), "{}", String::from_utf8_lossy(message));
         }
@@ -202,4 +210,19 @@ struct Chunk {
 fn decode_unsigned(reply: &Reply<'_>) -> anyhow::Result<u64> {
     let value = reply.as_integer().and_then(|value| value.try_into().ok());
     value.with_context(|| format!("expected an unsigned integer, received {reply:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn export_is_not_read_from_another_server_after_a_failure() {
+        let other_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        other_server.set_nonblocking(true).unwrap();
+        // A new source has no address, like one whose `TOUCH` has failed.
+        let mut source = Source::new(ClientConfig::new(vec![other_server.local_addr().unwrap().to_string()]));
+        assert!(source.read_chunk("1", 1).await.unwrap().is_err());
+        assert_eq!(other_server.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+    }
 }

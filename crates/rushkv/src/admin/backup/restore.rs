@@ -14,6 +14,8 @@ use crate::proxy::Keyspace;
 /// A transaction is sent when it reaches either size, so that it occupies an event loop only briefly.
 const BATCH_COMMANDS: usize = 128;
 const BATCH_BYTES: usize = 64 << 10;
+/// A long key counts toward the size of a write once per element. A batch counts it once per argument.
+const BATCH_NAME_BYTES: usize = 8 << 20;
 
 /// Fails unless the backup is complete and undamaged. It needs no cluster.
 pub fn check_backup(options: &BackupOptions, is_json: bool) -> anyhow::Result<()> {
@@ -52,7 +54,10 @@ pub async fn restore_backup(
     let restore_file = async |client: &mut Client, partition| {
         let mut batch = Batch::default();
         visit_commands(&options.directory, &manifest.partitions[partition], async |slot, command| {
+            let arguments = rushkv_resp::split_arguments(command);
+            let name_bytes = arguments[1].len() * arguments.len();
             if slot != batch.slot
+                || batch.name_bytes + name_bytes > BATCH_NAME_BYTES
                 || batch.command_count >= BATCH_COMMANDS
                 || batch.commands.len() >= BATCH_BYTES
             {
@@ -60,6 +65,7 @@ pub async fn restore_backup(
             }
             batch.slot = slot;
             batch.command_count += 1;
+            batch.name_bytes += name_bytes;
             batch.commands.extend_from_slice(command);
             Ok(())
         })
@@ -85,6 +91,7 @@ async fn require_empty_cluster(client: &AdminClient) -> anyhow::Result<()> {
 struct Batch {
     slot: Slot,
     command_count: usize,
+    name_bytes: usize,
     commands: Vec<u8>,
 }
 
