@@ -88,6 +88,12 @@ impl<'a> Command<'a> {
         }
     }
 
+    /// Returns true if the command may report the time that remains until a deadline.
+    #[inline]
+    pub fn may_report_ttl(&self) -> bool {
+        matches!(self.spec.name, "ttl" | "pttl") || self.spec.is_script
+    }
+
     /// Returns the keys, with repetitions. If a key count in the arguments is invalid, the keys that it counts
     /// are left out, and executing the command yields an error.
     #[inline]

@@ -375,10 +375,15 @@ impl WallClock {
     /// Returns whether two clocks disagree without a third, so that a TTL may end late by their difference.
     #[inline]
     pub fn is_tied(&self) -> bool {
-        self.has_only_two_clocks
-            && self.range.is_some_and(|range| {
-                self.latest_after_stop.unwrap_or(range.latest) > range.earliest + MAX_SKEW_MS
-            })
+        self.has_only_two_clocks && self.is_uncertain()
+    }
+
+    /// Returns whether the latest time exceeds the earliest by more than [`MAX_SKEW_MS`].
+    #[inline]
+    pub fn is_uncertain(&self) -> bool {
+        self.range.is_some_and(|range| {
+            self.latest_after_stop.unwrap_or(range.latest) > range.earliest + MAX_SKEW_MS
+        })
     }
 
     pub fn get_local_time(&self, now: Instant) -> WallTime {

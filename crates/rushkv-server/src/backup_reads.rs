@@ -101,6 +101,10 @@ impl Server {
             BackupRoute::Serve | BackupRoute::ServeUntouched if has_cache => {}
             _ => return Ok(Some(Wait::Confirmation(partition))),
         }
+        // A backup may compare only two clocks, whereas the primary compares those of all members.
+        if self.replicator.is_wall_time_uncertain() && original.commands.iter().any(Command::may_report_ttl) {
+            return Err(DeclineReason::NeedsPrimary);
+        }
         let request = rushkv_commands::Request::new(original.get_body(&[]), None, header.protocol);
         let call = Call { ticket: header.ticket, ..self.create_call(partition) };
         // A key that may have expired is left to the primary, so a time that is too late does no harm.

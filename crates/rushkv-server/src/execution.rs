@@ -282,11 +282,14 @@ impl Server {
         }
     }
 
-    /// Returns whether `request` starts no TTL, or the backups have confirmed the time since its arrival.
+    /// Returns whether `request` neither starts a TTL nor reports one while clocks disagree, or else whether the backups
+    /// have confirmed the time since its arrival.
     #[inline]
     fn confirm_ttl_origin(&mut self, Request { header, commands, .. }: &Request<'_>) -> bool {
-        !commands.iter().any(|command| command.is_write() && command.may_start_ttl())
-            || self.replicator.confirm_ttl_origin(header.partition, header.ready_at)
+        let is_time_uncertain = self.replicator.is_wall_time_uncertain();
+        !commands.iter().any(|command| {
+            (command.is_write() && command.may_start_ttl()) || (is_time_uncertain && command.may_report_ttl())
+        }) || self.replicator.confirm_ttl_origin(header.partition, header.ready_at)
     }
 
     #[inline]

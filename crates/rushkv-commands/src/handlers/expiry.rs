@@ -1,6 +1,6 @@
 //! Commands that set and report expiry deadlines.
 
-use rushkv_types::{MAX_CLOCK_SKEW_MS, WallTime};
+use rushkv_types::WallTime;
 
 use crate::arguments::{Keyword, parse_i64};
 use crate::context::{Context, Environment};
@@ -131,10 +131,7 @@ fn write_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> 
         Some(None) => context.reply.write_integer(-1),
         Some(Some(deadline)) => {
             let unit_ms = format.unit_ms.unsigned_abs();
-            // Keys expire by `now`, so a clock that is far ahead must not shorten the reported TTL.
-            let max_origin = context.environment.now.saturating_add(MAX_CLOCK_SKEW_MS);
-            let milliseconds =
-                deadline.saturating_sub(format.get_origin(&context.environment).min(max_origin));
+            let milliseconds = deadline.saturating_sub(format.get_origin(&context.environment));
             context.reply.write_unsigned(milliseconds.saturating_add(unit_ms / 2) / unit_ms);
         }
     }

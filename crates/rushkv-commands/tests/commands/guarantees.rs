@@ -49,12 +49,12 @@ fn ttl_counts_from_the_latest_time_and_ends_by_the_earliest() {
     (partition.now, partition.latest_wall_time) = (1_000, 5_000);
     partition.check_script(&[
         ("SET relative v PX 100", "+OK"),
-        ("PTTL relative", ":4000"),
+        ("PTTL relative", ":100"),
         ("PEXPIRETIME relative", ":5100"),
         ("PEXPIRE relative 0", ":1"),
         ("EXISTS relative", ":0"),
         ("SET absolute v PXAT 2000", "+OK"),
-        ("PTTL absolute", ":900"),
+        ("PTTL absolute", ":0"),
         ("EXISTS absolute", ":1"),
     ]);
     partition.latest_wall_time = 1_050;

@@ -50,6 +50,12 @@ impl Replicator {
         self.context.clock.wall.get_latest_time(now)
     }
 
+    /// Returns whether the earliest and the latest wall time differ by more than correct clocks do.
+    #[inline]
+    pub fn is_wall_time_uncertain(&self) -> bool {
+        self.context.clock.wall.is_uncertain()
+    }
+
     /// Starts loading the state that a request for `partition` needs into the processor's cache.
     #[inline]
     pub fn prefetch_replica(&self, partition: PartitionId) {
@@ -149,7 +155,11 @@ impl Replicator {
     pub fn confirm_ttl_origin(&mut self, partition: PartitionId, arrival: Arrival) -> bool {
         let (primary, state) =
             self.replicas.find_primary(partition).expect("a served partition has a primary");
-        primary.require_round_trip(state, &mut self.context, arrival.time)
+        let is_confirmed = primary.require_round_trip(state, &mut self.context, arrival.time);
+        if is_confirmed && self.context.clock.wall.is_tied() {
+            self.context.count_event("replication_ttl_with_tied_clocks");
+        }
+        is_confirmed
     }
 
     /// Records answered client requests, of which `slow_count` missed the latency target. Copies yield to them.

@@ -317,6 +317,59 @@ fn one_of_two_clocks_that_jumps_ahead_changes_no_ttl_once_the_manager_has_answer
     }
 }
 
+/// Sets a TTL of 600 s, moves the wall clock of `machine` 60 s ahead while no manager answers, and requires `read_ttl`
+/// to return the remaining milliseconds.
+fn assert_reported_ttl(script: &mut Script, machine: Endpoint, read_ttl: impl Fn(&mut Script) -> String) {
+    script.execute_command("SET {s}:k v PX 600000");
+    script.inject_fault(&MANAGERS, FaultKind::Freeze, 3_000);
+    set_wall_clock_error(script, machine, 60_000);
+    script.run_load(500);
+    let ttl_ms: u64 = read_ttl(script).parse().unwrap();
+    assert!((599_000..=599_510).contains(&ttl_ms), "PTTL is {ttl_ms}; expected about 599,500");
+}
+
+#[test]
+fn backup_whose_compared_clocks_disagree_reports_no_short_ttl() {
+    for index in [0, 1] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            let session = script.open_session(members[1]);
+            script.execute_in_session(session, "READONLY");
+            assert_reported_ttl(script, members[index], |script| {
+                match script.execute_in_session(session, "PTTL {s}:k") {
+                    reply if reply == "MOVED" => script.execute_command("PTTL {s}:k"),
+                    reply => reply,
+                }
+            });
+        });
+    }
+}
+
+#[test]
+fn primary_whose_clock_jumped_ahead_reports_a_ttl_only_after_its_backups_have_answered() {
+    run_unchecked_script(|script| {
+        let members = script.get_members();
+        let session = script.open_session(members[0]);
+        script.execute_command("SET {s}:k v PX 600000");
+        script.impair_link(&members[1..], &members[..1], LinkEffect::Hold, 20);
+        set_wall_clock_error(script, members[0], 60_000);
+        script.run_for(6);
+        assert_eq!(script.execute_in_session(session, "TTL {s}:k"), "600");
+    });
+}
+
+/// The readings equal those after a stop of both monotonic clocks and the backup's wall clock, after which the reply is exact.
+#[test]
+#[should_panic(expected = "expected about 599,500")]
+fn known_issue_primary_with_two_clocks_of_which_one_is_ahead_reports_a_short_ttl() {
+    run_unchecked_script(|script| {
+        let members = script.get_members();
+        script.inject_fault(&members[2..], CRASH, 60_000);
+        script.run_load(2_000);
+        assert_reported_ttl(script, members[0], |script| script.execute_command("PTTL {s}:k"));
+    });
+}
+
 #[test]
 fn primary_whose_wall_clock_stands_still_serves_writes() {
     run_in_both_lease_modes(|script| {
