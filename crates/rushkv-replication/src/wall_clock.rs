@@ -12,7 +12,7 @@
 //!   requests wait for such samples.
 //! - The earliest time ignores a middle clock that has jumped.
 //! - If a majority jumps, the range keeps the former time for as long as one clock has stayed with it, or may have and
-//!   is about to answer.
+//!   is about to answer. A clock that has been seen to stay still counts while its server is silent.
 //!
 //! See `journal/wall-clock.md`.
 
@@ -74,6 +74,8 @@ pub(crate) struct WallSample {
     received_at: Instant,
     /// The receipt of the latest sample of this clock that contradicted its predecessor.
     jumped_at: Instant,
+    /// The range of the latest sample of this clock that showed drift.
+    baseline: OffsetRange,
 }
 
 impl WallSample {
@@ -81,8 +83,10 @@ impl WallSample {
     pub fn new(wall_time: WallTime, max_age: Duration, now: Instant) -> Self {
         let earliest = compute_offset(wall_time, now);
         let latest = earliest + max_age.as_millis() as i64 + compute_max_drift(max_age);
+        let range = OffsetRange { earliest: earliest - 1, latest: latest + 1 };
         Self {
-            range: OffsetRange { earliest: earliest - 1, latest: latest + 1 },
+            range,
+            baseline: range,
             requested_at: Instant(now.0.saturating_sub(max_age.as_nanos() as u64)),
             received_at: now,
             jumped_at: now,
@@ -96,6 +100,16 @@ impl WallSample {
             self.jumped_at = previous.jumped_at;
         }
         has_jumped
+    }
+
+    /// Returns whether this clock has measurably moved against the local monotonic clock since the last call that returned
+    /// true. `previous` is the preceding sample of the same clock.
+    pub fn detect_drift(&mut self, previous: &Self) -> bool {
+        let has_drifted = !self.range.is_within(previous.baseline, ROUNDING_ERROR_MS);
+        if !has_drifted {
+            self.baseline = previous.baseline;
+        }
+        has_drifted
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
@@ -137,6 +151,10 @@ pub(crate) struct WallClock {
     is_agreed_offset_retained: bool,
     /// A host that has no sample in the next vote has been asked for one, and may still answer.
     pub has_pending_voter: bool,
+    /// A linked host has no sample in the next vote.
+    pub has_missing_voter: bool,
+    /// A peer's sample from after the jump of the middle clocks has shown the retained `agreed_offset`.
+    is_agreed_offset_confirmed: bool,
     /// The upper middle clock of the previous vote was ahead of `range`.
     is_upper_clock_ahead: bool,
     /// The samples from after `stepped_at` were those of a single host at the previous vote.
@@ -241,7 +259,7 @@ impl WallClock {
     }
 
     pub fn is_vote_due(&self, now: Instant) -> bool {
-        now >= self.next_vote_at
+        now >= self.next_vote_at || self.drift_since_vote.abs() > ROUNDING_ERROR_MS
     }
 
     /// Updates the range from one sample of each other host, and from a manager that runs on yet another host. Returns
@@ -339,17 +357,28 @@ impl WallClock {
         let local = (OffsetRange::from_offset(self.local_offset), self.local_stepped_at);
         let clocks = samples.iter().map(|sample| (sample.extrapolate_range(now), sample.jumped_at));
         let retained = self.agreed_offset.and_then(|agreed| {
+            // The margin allows for drift, which does not explain a jump.
+            let has_jump = clocks.clone().chain([local]).any(|(_, jumped_at)| jumped_at > agreed.agreed_at);
+            let margin = if has_jump { MAX_SKEW_MS } else { margin };
             let is_near =
                 |clock: OffsetRange| clock.is_within(OffsetRange::from_offset(agreed.offset), margin);
             // A wide sample agrees with any time.
-            let mut steady_clocks = clocks.chain([local]).filter(|(clock, jumped_at)| {
-                *jumped_at <= agreed.agreed_at && clock.latest - clock.earliest <= 2 * MAX_SKEW_MS
+            let find_steady_offset = |(clock, jumped_at): (OffsetRange, Instant)| {
+                let is_steady =
+                    jumped_at <= agreed.agreed_at && clock.latest - clock.earliest <= 2 * MAX_SKEW_MS;
+                clock.find_agreeing_offset(agreed.offset).filter(|_| is_steady)
+            };
+            self.is_agreed_offset_confirmed |= (clocks.clone().zip(samples)).any(|(clock, sample)| {
+                sample.requested_at > self.stepped_at && find_steady_offset(clock).is_some()
             });
-            let offset = steady_clocks.find_map(|(clock, _)| clock.find_agreeing_offset(agreed.offset));
-            let offset = offset.or(self.has_pending_voter.then_some(agreed.offset))?;
+            let may_have_stayed =
+                self.has_pending_voter || (self.has_missing_voter && self.is_agreed_offset_confirmed);
+            let offset = clocks.chain([local]).find_map(find_steady_offset);
+            let offset = offset.or(may_have_stayed.then_some(agreed.offset))?;
             (!is_near(lower) || !is_near(upper)).then_some(AgreedOffset { offset, ..agreed })
         });
         self.is_agreed_offset_retained = retained.is_some();
+        self.is_agreed_offset_confirmed &= retained.is_some();
         if let Some(AgreedOffset { offset, .. }) = retained {
             *range = OffsetRange { earliest: range.earliest.min(offset), latest: range.latest.max(offset) };
         }

@@ -106,6 +106,7 @@ impl Peer {
             let mut sample = WallSample::new(header.wall_time, max_age, clock.now);
             changes.needs_wall_clock_vote = self.wall_sample.is_none_or(|previous| {
                 sample.detect_jump(&previous)
+                    || sample.detect_drift(&previous)
                     || !previous.is_recent(clock.now)
                     || !clock.wall.is_current(&previous)
             }) || clock.wall.is_vote_due(clock.now);

@@ -160,6 +160,8 @@ impl Replicator {
                     .is_some_and(|since| clock.run_time - since < VOTER_TIMEOUT)
                 && !voters.contains_key(&map.stores[&peer.member.store].info.host)
         });
+        clock.wall.has_missing_voter = (peers.iter_linked())
+            .any(|peer| peer.is_current && !voters.contains_key(&map.stores[&peer.member.store].info.host));
         voters.remove(&settings.info.host);
         let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();
         addresses.push(&settings.info.peer_address);

@@ -237,6 +237,54 @@ fn two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_answers_late(
 }
 
 #[test]
+fn two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_is_silent() {
+    for seed in 1..=4 {
+        let script = &mut Script::start_cluster(seed, |plan| plan.topology.server_count = 3);
+        let members = script.get_members();
+        script.execute_command("SET {s}:k v PX 600000");
+        members[..2].iter().for_each(|&member| set_wall_clock_error(script, member, HOUR_MS));
+        script.run_load(3_000);
+        script.inject_fault(&members[2..], FaultKind::Freeze, 3_000);
+        script.run_load(4_000);
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+    }
+}
+
+#[test]
+fn two_clocks_that_jump_by_120_ms_shorten_no_ttl() {
+    for indexes in [[0, 1], [1, 2]] {
+        for error_ms in [-120, -112, 112, 120] {
+            run_unchecked_script(|script| {
+                let members = script.get_members();
+                script.run_load(300);
+                script.execute_command("SET {s}:earlier v PX 3000");
+                indexes.iter().for_each(|&index| set_wall_clock_error(script, members[index], error_ms));
+                script.run_load(2_970);
+                let reply = script.execute_command("EXISTS {s}:earlier");
+                assert_eq!(
+                    reply, "1",
+                    "the key expired early after clocks {indexes:?} jumped by {error_ms} ms"
+                );
+                assert_complete_ttl(script);
+            });
+        }
+    }
+}
+
+#[test]
+fn primary_whose_wall_clock_runs_at_half_its_rate_shortens_no_ttl() {
+    run_unchecked_script(|script| {
+        let (primary, start_time) = (script.get_primary(), script.simulation.world.now);
+        for _ in 0..300 {
+            script.run_for(1);
+            let elapsed_ms = ((script.simulation.world.now - start_time) / 1_000_000) as i64;
+            set_wall_clock_error(script, primary, -elapsed_ms / 2);
+            assert_complete_ttl(script);
+        }
+    });
+}
+
+#[test]
 fn backup_whose_clock_jumped_ahead_with_that_of_its_primary_expires_no_key_after_a_failover() {
     for backup_index in [1, 2] {
         run_unchecked_script(|script| {
