@@ -1,6 +1,6 @@
 //! The values that a [`crate::Replicator`] exchanges with the server around it.
 
-use rushkv_types::{EntryId, Epoch, Instant, PartitionId, ReplicaId, StoreId, Version};
+use rushkv_types::{Duration, EntryId, Epoch, Instant, PartitionId, ReplicaId, StoreId, Version};
 
 use crate::EntryRange;
 
@@ -92,6 +92,8 @@ pub enum Notification {
         /// Its payload.
         payload: Vec<u8>,
     },
+    /// A peer has shown that the local monotonic clock stopped. Further frames and peers may report the same stop.
+    ClockStopped(ClockStop),
     /// A backup's cache must be dropped.
     BackupClosed(PartitionId),
     /// A promoted partition is about to pass to a backup. Call [`crate::Replicator::send_succession_hint`].
@@ -196,4 +198,13 @@ impl TransactionToken {
     pub(crate) fn has_clones(&self) -> bool {
         std::sync::Arc::strong_count(&self.0) > 1
     }
+}
+
+/// A stop of the local monotonic clock, as measured by the clock of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockStop {
+    /// A reading of the local clock from before the stop.
+    pub earliest_start: Instant,
+    /// How much further the peer's clock has advanced since then.
+    pub duration: Duration,
 }

@@ -33,7 +33,7 @@ mod storage;
 mod wall_clock;
 
 pub use api::{
-    Arrival, BackupRoute, CommittedEntries, Notification, ReplicaRole, ReplicaStatus, Route,
+    Arrival, BackupRoute, ClockStop, CommittedEntries, Notification, ReplicaRole, ReplicaStatus, Route,
     TransactionToken, Verification, WriteOutcome,
 };
 pub use protocol::digest::COMPARISON_TIMEOUT;

@@ -13,6 +13,7 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use rushkv_replication::ClockStop;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, WallTime};
 
@@ -40,9 +41,12 @@ struct Freeze {
 
 /// Estimates when input arrived. Input that is read after a freeze of the process counts from the start of that freeze.
 ///
-/// Its times are *adjusted*: they include the forward steps of the wall clock, which may be stops of the monotonic one.
+/// Its times are *adjusted*: they include the forward steps of the wall clock, which may be stops of the monotonic one,
+/// and the stops that peers have shown.
 pub(crate) struct ArrivalClock {
     stopped_duration: Duration,
+    /// When the latest stop was first counted, and its part of `stopped_duration`.
+    latest_stop: (Instant, Duration),
     /// The latest reading of the monotonic clock that came with one of the wall clock.
     readings: Option<(Instant, WallTime)>,
     /// The latest clock reading, or between two turns the time at which the next one is due.
@@ -55,6 +59,7 @@ impl Default for ArrivalClock {
     fn default() -> Self {
         Self {
             stopped_duration: Duration::ZERO,
+            latest_stop: (Instant::ZERO, Duration::ZERO),
             readings: None,
             due_at: Instant::NEVER,
             freeze: None,
@@ -77,9 +82,25 @@ impl ArrivalClock {
             let wall_duration = Duration::from_millis(wall_time.saturating_sub(previous_wall_time));
             let step = wall_duration.saturating_sub(now - previous);
             if step >= MIN_FREEZE_DURATION {
-                self.stopped_duration += step.min(MAX_STOP_DURATION);
+                self.latest_stop = (now, step.min(MAX_STOP_DURATION));
+                self.stopped_duration += self.latest_stop.1;
             }
         }
+        self.record_reading(now);
+    }
+
+    /// Counts the part of `stop` that neither the wall clock nor an earlier frame has shown.
+    pub(crate) fn record_stop(&mut self, stop: ClockStop, now: Instant) {
+        if stop.duration < MIN_FREEZE_DURATION {
+            return;
+        }
+        let (counted_at, counted_duration) = &mut self.latest_stop;
+        if *counted_at < stop.earliest_start {
+            (*counted_at, *counted_duration) = (now, Duration::ZERO);
+        }
+        let added_duration = stop.duration.min(MAX_STOP_DURATION).saturating_sub(*counted_duration);
+        *counted_duration += added_duration;
+        self.stopped_duration += added_duration;
         self.record_reading(now);
     }
 

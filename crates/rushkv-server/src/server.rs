@@ -306,6 +306,7 @@ impl Server {
             Notification::BackupCommitted { partition, version, payload } => {
                 self.store.commit_backup_entry(partition, version, payload)
             }
+            Notification::ClockStopped(stop) => self.arrival_clock.record_stop(stop, self.now),
             Notification::BackupClosed(partition) => {
                 self.store.demote_partition(partition);
                 self.waiting.wake_partition(partition);
@@ -422,6 +423,7 @@ impl Server {
         self.mark_stalled_replies();
         self.cancel_abandoned_admin_requests(host);
         self.retransmit_page_requests(host);
+        self.topology.start_health_timeout(self.now);
         self.clients.detect_stalls(self.arrival_clock.adjust_time(self.now));
         while let Some((unauthenticated_since, id)) = self.clients.get_oldest_unauthenticated()
             && self.now - unauthenticated_since >= self.settings.authentication_timeout

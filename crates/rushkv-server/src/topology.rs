@@ -45,6 +45,7 @@ pub(crate) struct Topology {
     stores: BTreeMap<StoreId, StoreInfo>,
     /// The latest report of a manager.
     health: Option<ClusterHealth>,
+    /// The time of that report, or of the first turn of this server.
     health_received_at: Option<Instant>,
     /// The key's flag is true for RESP3.
     replies: BTreeMap<(TopologyReply, bool), Vec<u8>>,
@@ -105,6 +106,12 @@ impl Topology {
             self.health = health;
             self.replies.retain(|&(kind, _), _| kind == TopologyReply::Slots);
         }
+    }
+
+    /// Starts the timeout of the first report at `now`, unless it has started.
+    #[inline]
+    pub(crate) fn start_health_timeout(&mut self, now: Instant) {
+        self.health_received_at.get_or_insert(now);
     }
 
     /// Returns whether the managers have stopped reporting the health.

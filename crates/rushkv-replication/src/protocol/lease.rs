@@ -11,6 +11,8 @@
 use rushkv_types::{Duration, Instant, Member};
 use serde::{Deserialize, Serialize};
 
+use crate::ClockStop;
+
 /// The length of the longest lease. A restarted server assumes that its previous run granted this much, so lowering it
 /// needs a new wire version.
 pub const MAX_LEASE: Duration = Duration::from_millis(600);
@@ -148,6 +150,9 @@ pub(crate) struct ClockComparison {
     /// A reading of the local clock, and a later one of the peer's clock. Of all such pairs, it bounds the peer's clock
     /// most tightly, so frames that repeat an echo during a stop cannot hide that stop.
     readings: Option<(Instant, Instant)>,
+    /// The `readings` before the latest stop, and the local time of its detection. Several frames can reveal one stop.
+    stop_readings: (Instant, Instant),
+    stop_detected_at: Instant,
 }
 
 impl ClockComparison {
@@ -160,10 +165,19 @@ impl ClockComparison {
             return false;
         };
         let has_stopped = sent_at - remote > add_max_drift(now - local) + READING_TOLERANCE;
+        if has_stopped && local >= self.stop_detected_at {
+            (self.stop_readings, self.stop_detected_at) = ((local, remote), now);
+        }
         if has_stopped || sent_at > remote && sent_at - remote <= add_max_drift(echo - local) {
             self.readings = Some((echo, sent_at));
         }
         has_stopped
+    }
+
+    /// Describes the stop that [`Self::detect_stop`] has just found with the same `sent_at` and `now`.
+    pub fn measure_stop(&self, sent_at: Instant, now: Instant) -> ClockStop {
+        let (local, remote) = self.stop_readings;
+        ClockStop { earliest_start: local, duration: (sent_at - remote).saturating_sub(now - local) }
     }
 }
 

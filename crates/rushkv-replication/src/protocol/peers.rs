@@ -9,12 +9,12 @@ use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
 
 use super::lease::{ClockComparison, LeaseGrantor, LeaseHolder};
 use super::messages::{Envelope, FrameHeader};
-use crate::ReplicationSettings;
 use crate::clock::Clock;
 use crate::health::classifier::Health;
 use crate::health::peer::{PeerMonitor, SelfReport};
 use crate::storage::write_limit::{WriteLimit, WritePacer};
 use crate::wall_clock::WallSample;
+use crate::{ClockStop, ReplicationSettings};
 
 /// Output buffers above this capacity are released after use.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -57,7 +57,7 @@ pub(crate) struct HeaderChanges {
     pub has_progress: bool,
     /// The peer's health must be classified again.
     pub has_health_change: bool,
-    pub has_local_clock_stopped: bool,
+    pub local_clock_stop: Option<ClockStop>,
     pub needs_wall_clock_vote: bool,
 }
 
@@ -88,7 +88,8 @@ impl Peer {
             self.renewed_at = clock.now;
         }
         let mut changes = HeaderChanges {
-            has_local_clock_stopped: self.clock_comparison.detect_stop(echo.time, sent_at, clock.now),
+            local_clock_stop: (self.clock_comparison.detect_stop(echo.time, sent_at, clock.now))
+                .then(|| self.clock_comparison.measure_stop(sent_at, clock.now)),
             has_progress: is_renewal || header.map_revision > self.map_revision,
             has_health_change: header.report.has_other_fitness(self.monitor.report),
             needs_wall_clock_vote: false,

@@ -32,7 +32,7 @@ use crate::settings::TICK_INTERVAL;
 use crate::storage::catalog::UNKNOWN_INCARNATION;
 use crate::storage::quarantine::write_store_marker;
 use crate::storage::shared_log::SharedLog;
-use crate::{ReplicationSettings, mark_damage, read_store};
+use crate::{Notification, ReplicationSettings, mark_damage, read_store};
 
 const PREFETCHED_MESSAGES: usize = 16;
 
@@ -224,7 +224,8 @@ impl Replicator {
             context.peers.queue_frame(peer);
         }
         let mut needs_map = header.grant.get_min_revision() > revision || !context.is_manager_responsive();
-        if changes.has_local_clock_stopped {
+        if let Some(stop) = changes.local_clock_stop {
+            self.context.notify_server(Notification::ClockStopped(stop));
             self.context.clock.wall.record_stop(self.context.clock.now);
             self.request_wall_samples();
         }

@@ -229,3 +229,18 @@ fn read_whose_expiry_cannot_commit_gets_the_error_of_a_read() {
         assert_eq!(script.read_session_text(session), "TRYAGAIN");
     });
 }
+
+#[test]
+#[should_panic(expected = "the read of the expired key failed")]
+fn known_issue_read_of_a_newly_expired_key_needs_a_backup() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        script.execute_in_session(session, "SET {x} 1 PX 200");
+        script.inject_fault(&[first, second], FaultKind::Freeze, 12_000);
+        script.run_for(500);
+        script.send_lines(session, "EXISTS {x}");
+        script.run_for(1_000);
+        assert_eq!(script.read_session_text(session), "0", "the read of the expired key failed");
+    });
+}

@@ -120,6 +120,18 @@ fn isolated_primary_sends_clients_away_and_withholds_its_slot_map() {
     });
 }
 
+#[test]
+fn primary_that_is_isolated_before_its_first_health_report_sends_clients_away() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 7_000);
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "GET {s}:a"), "TRYAGAIN");
+        script.run_for(1_100);
+        assert_eq!(script.execute_in_session(session, "GET {s}:a"), "MOVED");
+    });
+}
+
 /// Starts five servers, each of which leads partitions with several pairs of backups.
 fn start_five_servers() -> (Script, Vec<Endpoint>) {
     let script = Script::start_cluster(1, |plan| {

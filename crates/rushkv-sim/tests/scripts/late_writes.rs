@@ -277,3 +277,25 @@ fn known_issue_write_that_waited_out_a_stop_of_all_clocks_is_not_late() {
         assert_ne!(script.read_session_text(session), "OK", "the abandoned write was applied");
     });
 }
+
+#[test]
+fn write_that_waited_out_a_stop_of_both_clocks_of_its_server_is_applied_only_if_its_connection_is_open() {
+    run_script(|script| {
+        let primary = script.get_primary();
+        let [closed, open, later] = [(); 3].map(|()| script.open_session(primary));
+        // The partition becomes idle, so its primary keeps the role.
+        script.run_for(3_000);
+        script.inject_fault(&MANAGERS, FaultKind::Freeze, 2_000);
+        script.inject_fault(&[primary], FaultKind::Suspend, 2_000);
+        script.run_for(100);
+        script.simulation.world.clocks[primary].wall_offset_ms -= 2_000;
+        script.send_lines(closed, "SET {late}:closed 1");
+        script.send_lines(open, "SET {late}:open 1");
+        script.simulation.world.shut_down_client_output(closed);
+        assert_eq!([closed, open].map(|session| script.read_session_text(session)), ["TIMEDOUT", "OK"]);
+        script.run_for(10);
+        script.send_lines(later, "SET {late}:closed 2 NX");
+        script.simulation.world.shut_down_client_output(later);
+        assert_eq!(script.read_session_text(later), "OK");
+    });
+}

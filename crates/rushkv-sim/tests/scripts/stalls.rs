@@ -109,3 +109,32 @@ fn primary_with_a_slow_disk_hands_over_to_its_only_backup() {
         });
     }
 }
+
+/// A wait for a core and a freeze look alike to the peers.
+#[test]
+#[should_panic(expected = "the primary lost its role")]
+fn known_issue_primary_that_waits_for_a_core_loses_its_role() {
+    run_script(|script| {
+        let primary = script.get_primary();
+        script.run_load(300);
+        script.inject_fault(&[primary], FaultKind::Freeze, 150);
+        script.run_load(150);
+        assert_eq!(script.get_primary(), primary, "the primary lost its role");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the working server is no member")]
+fn known_issue_server_that_stalled_repeatedly_is_readmitted_late() {
+    run_script(|script| {
+        let [_, _, backup] = script.get_members();
+        script.set_load_enabled(true);
+        for _ in 0..5 {
+            script.wait_until(|script| script.is_verified_member(backup));
+            script.inject_fault(&[backup], FaultKind::Freeze, 600);
+            script.run_for(600);
+        }
+        script.run_for(500);
+        assert!(script.is_verified_member(backup), "the working server is no member");
+    });
+}
