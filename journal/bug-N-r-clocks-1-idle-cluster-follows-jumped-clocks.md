@@ -13,3 +13,16 @@ two ninths of the idle period now looks like a jump of the others, so keys expir
 
 A correct server that is silent for over 500 ms is no longer compared, and the others then follow their own clocks. Waiting without a limit was
 rejected: after a suspension of all machines, one dead server would stop all expiry.
+
+## Three further cases
+
+The same tester's leads were reproduced in the simulator. Each test fails without its fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| TTLs ended up to 117 ms early after two clocks jumped by 120 ms | The margin for drift, about 14 ms, also covered jumps | It does not apply once a compared clock has jumped | `two_clocks_that_jump_by_120_ms_shorten_no_ttl` |
+| A TTL ended 43 ms early with the primary's clock at half its rate | The range followed the local clock for the 100 ms between votes | A drift of 4 ms of any compared clock causes a vote | `primary_whose_wall_clock_runs_at_half_its_rate_shortens_no_ttl` |
+| Keys expired when the only correct server was silent for over 500 ms | The limit above | It does not apply to a clock that has shown the former time after the jump. A server that died during a suspension has not | `two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_is_silent` |
+
+Cost: more votes while a clock drifts by over 4%. If the silent server had the wrong clock, keys expire late until it returns or is replaced.
+A jump of at most 100 ms is still the permitted difference between correct clocks. A correct server that is silent from before the jump, or restarts, is not compared meanwhile.
