@@ -3,6 +3,7 @@
 use rushkv_sim::driver::Endpoint;
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
+use rushkv_types::frame::{FrameKind, split_frame};
 
 use crate::harness::{CRASH, MANAGERS, Script, run_script};
 
@@ -122,14 +123,23 @@ fn isolated_primary_sends_clients_away_and_withholds_its_slot_map() {
 
 #[test]
 fn primary_that_is_isolated_before_its_first_health_report_sends_clients_away() {
-    run_script(|script| {
-        let [primary, first, second] = script.get_members();
-        script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 7_000);
-        let session = script.open_session(primary);
-        assert_eq!(script.execute_in_session(session, "GET {s}:a"), "TRYAGAIN");
-        script.run_for(1_100);
-        assert_eq!(script.execute_in_session(session, "GET {s}:a"), "MOVED");
-    });
+    let mut script = Script::start_prepared_cluster(
+        1,
+        |_| {},
+        |simulation| {
+            simulation.world.network.frame_filter = Some(Box::new(|_, frame| {
+                if let Ok((FrameKind::Health, body)) = split_frame(frame) {
+                    frame.truncate(frame.len() - body.len());
+                }
+            }));
+        },
+    );
+    let [primary, first, second] = script.get_members();
+    script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 7_000);
+    let session = script.open_session(primary);
+    assert_eq!(script.execute_in_session(session, "GET {s}:a"), "TRYAGAIN");
+    script.run_for(1_100);
+    assert_eq!(script.execute_in_session(session, "GET {s}:a"), "MOVED");
 }
 
 /// Starts five servers, each of which leads partitions with several pairs of backups.

@@ -138,9 +138,19 @@ pub fn run_adjusted_script(adjust_plan: impl Fn(&mut Plan), steps: impl Fn(&mut 
 
 impl Script {
     pub fn start_cluster(seed: u64, adjust_plan: impl Fn(&mut Plan)) -> Self {
+        Self::start_prepared_cluster(seed, adjust_plan, |_| {})
+    }
+
+    /// Like [`Self::start_cluster`], but calls `prepare_simulation` before any node starts.
+    pub fn start_prepared_cluster(
+        seed: u64,
+        adjust_plan: impl Fn(&mut Plan),
+        prepare_simulation: impl FnOnce(&mut Simulation),
+    ) -> Self {
         let mut plan = create_plan(seed);
         adjust_plan(&mut plan);
         let mut simulation = Simulation::new(&plan, Recording::Nothing, &Recorder::default());
+        prepare_simulation(&mut simulation);
         let machine_count = simulation.world.machines.len();
         expect_no_violation(simulation.start_nodes(machine_count));
         expect_no_violation(simulation.create_cluster(&plan, machine_count));
