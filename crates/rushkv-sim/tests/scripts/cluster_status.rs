@@ -140,6 +140,7 @@ fn primary_that_is_isolated_before_its_first_health_report_sends_clients_away() 
     assert_eq!(script.execute_in_session(session, "GET {s}:a"), "TRYAGAIN");
     script.run_for(1_100);
     assert_eq!(script.execute_in_session(session, "GET {s}:a"), "MOVED");
+    assert!(script.count_probe("server_isolated_redirect") > 0, "the redirect came only after the isolation");
 }
 
 /// Starts five servers, each of which leads partitions with several pairs of backups.
