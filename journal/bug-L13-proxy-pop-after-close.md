@@ -11,7 +11,7 @@
 
 | Symptom | Fix | Tests |
 |---|---|---|
-| A frozen server executed a pop long after its client had left | A native transaction of one blocking write gets `TRYAGAIN` instead of a start after 700 ms. The proxy does not repeat an abandoned pop | `pop_that_a_frozen_server_holds_takes_no_item_after_its_client_has_left` |
+| A frozen server executed a pop after its client had left | A native transaction of one blocking write gets `TRYAGAIN` instead of a start after 700 ms. The proxy does not repeat an abandoned pop | `pop_that_a_frozen_server_holds_takes_no_item_after_its_client_has_left` |
 | Requests behind a blocked command closed the connection | Backpressure during the wait. Before the pop, the proxy reads until the input ends, pauses for 300 ms, or exceeds what both kernels can hold | `pipelines_behind_blocked_commands_get_backpressure`, `pipeline_of_100_mb_behind_a_blocked_command_is_executed`, `client_that_ends_its_input_under_backpressure_takes_no_item` |
 | A half-closed pipeline of pops failed after 100 ms | A closed socket answers a reply with a reset, so each acknowledged reply renews the 100 ms | `half_closed_pipeline_of_pops_that_never_block_gets_all_items` |
 
@@ -19,5 +19,5 @@ These replace the two expected failures, and `excessive_input_behind_a_blocked_c
 
 - **Rejected:** `POLLRDHUP` alone, because the FIN waits behind a closed receive window. Pushing an item back would revive it after a `DEL`. A short envelope would also shorten the exactly-once record.
 - **Cost:** up to 300 ms for a pop after backpressure, and a round trip between pops after a half-close. A pop that waits 700 ms in each attempt fails with `TRYAGAIN`.
-- **What remains:** a client that leaves within those 700 ms, or after the execution, loses its item, as on a direct connection. No protocol without an acknowledgement by the consumer can exclude the latter.
+- **What remains:** a client that leaves within those 700 ms, or after the execution, loses its item, as on a direct connection (`known_issue_pop_takes_no_item_if_its_client_leaves_during_a_short_freeze`). No protocol without an acknowledgement by the consumer can exclude the latter.
   Many full connections that wake together still exceed the budget, and the largest are closed: `known_issue_full_pipelines_that_wake_together_stay_open`.

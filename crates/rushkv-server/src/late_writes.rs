@@ -9,7 +9,9 @@
 //!
 //! A blocking write follows only the second rule, because its client expects a long wait.
 //!
-//! Native calls carry their own deadline, and are never late. See `journal/late-writes.md`.
+//! Native calls carry their own deadline, and are never late. The exception is a pop of the proxy, a transaction of one
+//! blocking write. It gets `TRYAGAIN` instead of a late start, because only the proxy knows whether its client has left.
+//! See `journal/late-writes.md`.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -148,13 +150,18 @@ impl Server {
     pub(crate) fn compute_late_times(&self, submission: &Submission<'_>) -> (Instant, Instant) {
         let Submission { origin, operation, commands, .. } = *submission;
         let is_write = operation == Operation::Clear || commands.iter().any(|command| command.is_write());
-        if !is_write || matches!(origin.destination, Destination::Tag(_)) {
+        let is_native = matches!(origin.destination, Destination::Tag(_));
+        let is_proxy_pop = || {
+            matches!(operation, Operation::Transaction(_))
+                && matches!(commands, [command] if command.get_blocking_condition().is_some())
+        };
+        if !is_write || (is_native && !is_proxy_pop()) {
             return (Instant::NEVER, Instant::NEVER);
         }
         let remaining_duration = self.settings.late_write_timeout.saturating_sub(self.input_age);
         let deadline = self.arrival_clock.adjust_time(self.now) + remaining_duration;
         let can_block = operation == Operation::Command && commands[0].get_blocking_condition().is_some();
-        (deadline, if can_block { Instant::NEVER } else { deadline })
+        (deadline, if can_block || is_native { Instant::NEVER } else { deadline })
     }
 
     /// Returns whether the request of `origin` must get no error that clients retry by themselves.
@@ -177,8 +184,11 @@ impl Server {
                 self.arrival_clock.adjust_time(self.now) - time < self.settings.late_write_timeout
             });
         // A long request starts with its first attempt after the queue.
-        if header.has_long_work() || is_reading {
+        if header.has_long_work() || (is_reading && !connection.is_native) {
             Continue(())
+        } else if connection.is_native {
+            self.refuse_request(host, header.origin, header.partition, "has held the pop for too long");
+            Break(None)
         } else if connection.has_input_ended {
             host.count_event("server_abandoned_write_refused");
             self.refuse_request(

@@ -245,3 +245,82 @@ fn client_that_ends_its_input_under_backpressure_takes_no_item() {
     assert_eq!(closed.read_reply().unwrap(), "nil");
     proxy.connect().assert_replies(&[("LLEN jobs", "1")]);
 }
+
+/// Starts a cluster whose primary keeps its role during a freeze.
+fn start_cluster_without_failover(late_write_timeout_ms: u32) -> TestCluster {
+    let extra_arguments =
+        [("min-eviction", 60_000), ("max-eviction", 60_000), ("late-write", late_write_timeout_ms)]
+            .map(|(name, value)| format!("--server-option={name}-timeout={value}"))
+            .to_vec();
+    TestCluster::start_with_settings(ClusterSettings {
+        server_count: 3,
+        partition_count: 1,
+        extra_arguments,
+        ..ClusterSettings::default()
+    })
+}
+
+#[test]
+fn pop_that_a_frozen_server_holds_takes_no_item_after_its_client_has_left() {
+    let cluster = start_cluster_without_failover(300);
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    let mut closed = proxy.connect();
+    closed.assert_replies(&[("RPUSH jobs a", "1")]);
+    let name = cluster.find_node(&find_primary(&cluster)).unwrap();
+    cluster.freeze_node(&name).unwrap();
+    // The signal stops the threads asynchronously.
+    std::thread::sleep(Duration::from_millis(250));
+    closed.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
+    closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    // After 1 s the proxy would close its connection to the server.
+    std::thread::sleep(Duration::from_millis(600));
+    cluster.resume_node(&name).unwrap();
+    assert!(closed.read_reply().unwrap().starts_with('-'));
+    proxy.connect().assert_replies(&[("RPUSH jobs b", "2"), ("BLPOP jobs 0", "[jobs a]")]);
+}
+
+#[test]
+#[should_panic(expected = "the item is lost")]
+fn known_issue_pop_takes_no_item_if_its_client_leaves_during_a_short_freeze() {
+    let cluster = start_cluster_without_failover(60_000);
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    let name = cluster.find_node(&find_primary(&cluster)).unwrap();
+    // A slow proxy may notice the close before it sends the pop.
+    for index in 0..20 {
+        let mut closed = proxy.connect();
+        closed.assert_replies(&[(&format!("RPUSH jobs{index} a"), "1")]);
+        cluster.freeze_node(&name).unwrap();
+        write!(closed.stream, "BLPOP jobs{index} 0\r\n").unwrap();
+        drop(closed);
+        std::thread::sleep(Duration::from_millis(300));
+        cluster.resume_node(&name).unwrap();
+        assert!(proxy.connect().execute_command(&format!("RPUSH jobs{index} b")) != "1", "the item is lost");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a woken connection was closed")]
+fn known_issue_full_pipelines_that_wake_together_stay_open() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &["--threads", "1", "--thread-memory", "192MiB"]);
+    let pipeline = "PING\r\n".repeat(5 << 20);
+    // The second command keeps the input in the proxy, as a slow execution would.
+    let mut clients: Vec<_> = (1..=20)
+        .map(|count| block_client(&cluster, &proxy, "BLPOP jobs 0\r\nBLPOP other 0", count))
+        .collect();
+    std::thread::scope(|scope| {
+        for client in &mut clients {
+            client.stream.set_write_timeout(Some(Duration::from_secs(5))).unwrap();
+            scope.spawn(|| client.stream.write_all(pipeline.as_bytes()));
+        }
+        proxy.connect().execute_command(&format!("RPUSH jobs{}", " a".repeat(20)));
+    });
+    for mut client in clients {
+        client.stream.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        let result = std::io::copy(&mut client.stream, &mut std::io::sink());
+        assert!(
+            result.is_err_and(|error| error.kind() == ErrorKind::WouldBlock),
+            "a woken connection was closed"
+        );
+    }
+}

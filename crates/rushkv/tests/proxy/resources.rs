@@ -134,3 +134,30 @@ fn concurrent_commands_with_many_keys_wait_for_their_turn() {
     clients.iter_mut().for_each(|client| assert_eq!(client.read_reply().unwrap(), "0"));
     proxy.assert_peak_memory_below(128 << 20);
 }
+
+#[test]
+#[should_panic(expected = "a server has exceeded --memory")]
+fn known_issue_transaction_with_a_large_reply_and_large_writes_fits_the_memory() {
+    let mut extra_arguments =
+        ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=60000")).to_vec();
+    extra_arguments.push("--memory=256MiB".into());
+    let settings = crate::common::ClusterSettings {
+        server_count: 3,
+        partition_count: 1,
+        extra_arguments,
+        ..Default::default()
+    };
+    let cluster = TestCluster::start_with_settings(settings);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    client.execute_command("SETRANGE {a} 8000000 x");
+    let mut commands = vec!["MULTI".to_owned()];
+    commands.extend((0..8).map(|_| "GET {a}".to_owned()));
+    commands.extend((0..6).map(|index| format!("SETRANGE {{a}}{index} 8000000 x")));
+    commands.push("EXEC".to_owned());
+    client.execute_pipeline(&commands);
+    for name in cluster.list_nodes(crate::common::Role::Server) {
+        let peak_bytes = crate::support::read_peak_memory(cluster.get_node(&name).pid);
+        assert!(peak_bytes <= 256 << 20, "a server has exceeded --memory with {peak_bytes} bytes");
+    }
+}

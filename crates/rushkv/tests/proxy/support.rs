@@ -40,9 +40,7 @@ impl Proxy {
 
     #[track_caller]
     pub fn assert_peak_memory_below(&self, limit_bytes: u64) {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
-        let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
-        let peak_bytes = line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10;
+        let peak_bytes = read_peak_memory(self.child.id());
         assert!(
             peak_bytes < limit_bytes,
             "the proxy had {peak_bytes} resident bytes, expected below {limit_bytes}"
@@ -52,6 +50,13 @@ impl Proxy {
     pub fn connect(&self) -> PlainClient {
         PlainClient::connect(&self.address)
     }
+}
+
+/// Returns the most resident bytes that the process `pid` has had.
+pub fn read_peak_memory(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
 }
 
 /// Returns a loopback port that stays reserved until the tests end. A bound socket that does not listen keeps the
