@@ -21,7 +21,8 @@ const MAX_SENT_BATCH_COUNT: u8 = 32;
 /// Pairs a result with its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchId {
-    pub(super) slot: Slot,
+    /// The slot of the batch's steps.
+    pub slot: Slot,
     pub(super) number: u64,
 }
 

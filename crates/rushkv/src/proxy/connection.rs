@@ -152,6 +152,18 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Box::pin(self.execute_exclusive_request(&request)).await?;
                 continue;
             }
+            if !self.session.requests.failed_slots.is_empty()
+                && self.socket.input.get_bytes().is_empty()
+                && self.socket.tcp_state.count_unread_bytes()? == 0
+            {
+                // TLS may hold input that the kernel no longer counts.
+                if let Poll::Ready(1..) =
+                    poll_fn(|context| Poll::Ready(self.socket.poll_input(context))).await?
+                {
+                    continue;
+                }
+                self.session.requests.failed_slots.clear();
+            }
             self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
             let has_reply_memory = self.send_requests();
             let is_input_finished =
@@ -368,7 +380,7 @@ mod tests {
     use std::rc::Rc;
 
     use rushkv_client::ClientConfig;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, DuplexStream};
     use tokio::task::LocalSet;
 
     use super::super::{Backends, MemoryBudget, ThreadMetrics};
@@ -459,6 +471,37 @@ mod tests {
                 let mut reply = [0; 9];
                 client.read_exact(&mut reply).await.expect("the proxy has closed the connection");
                 assert_eq!(&reply, b"-TRYAGAIN");
+            }
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unexecuted_commands_behind_a_failed_one_of_their_slot_fail_too() {
+        let test = async {
+            let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let servers = vec![silent_server.local_addr().unwrap().to_string()];
+            let mut client = tokio::io::BufReader::new(open_connection_with(
+                1,
+                false,
+                servers,
+                &MemoryBudget::new(256 << 20),
+            ));
+            let earlier_failure = "an earlier command";
+            for (pipeline, expected) in [
+                ("BLMOVE {a}1 {a}2 LEFT LEFT 0\r\nDEL {a}1\r\n", earlier_failure),
+                ("SET a 1\r\nTIME\r\nRESET\r\nDEL a\r\n", earlier_failure),
+                ("WATCH a\r\nMULTI\r\nSET a 1\r\nEXEC\r\n", "EXECABORT"),
+                ("DEL a\r\n", "timed out"),
+                ("BLPOP a 0\r\nDEL b\r\n", "timed out"),
+            ] {
+                client.write_all(pipeline.as_bytes()).await.unwrap();
+                let mut reply = String::new();
+                for _ in pipeline.lines() {
+                    reply.clear();
+                    client.read_line(&mut reply).await.unwrap();
+                }
+                assert!(reply.contains(expected), "{pipeline:?} ended with {reply:?}");
             }
         };
         LocalSet::new().run_until(test).await;

@@ -57,6 +57,10 @@ pub struct SplitRequest {
 }
 
 impl SplitRequest {
+    pub fn list_slots(&self) -> Vec<Slot> {
+        self.groups.keys().copied().collect()
+    }
+
     pub fn is_write(&self) -> bool {
         self.groups.values().any(|group| group.is_write)
     }

@@ -1,5 +1,6 @@
 //! The unanswered requests of one connection, on a [`Pipeline`].
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -35,6 +36,8 @@ pub struct Requests {
     part_results: PartResults,
     /// The memory of the merge plans in `pipeline`.
     plan_bytes: usize,
+    /// The slots in which a request has failed since the input was last empty. Their later requests must fail too.
+    pub failed_slots: BTreeSet<Slot>,
 }
 
 impl Requests {
@@ -47,6 +50,7 @@ impl Requests {
             receiver,
             part_results: PartResults::default(),
             plan_bytes: 0,
+            failed_slots: BTreeSet::new(),
         }
     }
 
@@ -122,6 +126,9 @@ impl Requests {
         for (id, result) in
             first_result.into_iter().chain(std::iter::from_fn(|| self.receiver.try_recv().ok()))
         {
+            if result.is_err() {
+                self.failed_slots.insert(id.slot);
+            }
             self.pipeline.complete_batch(id, result);
         }
         Poll::Ready(())

@@ -12,7 +12,7 @@ use rushkv_resp::{
     Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, encode_request, is_http_line,
     split_arguments,
 };
-use rushkv_types::Version;
+use rushkv_types::{Slot, Version, compute_slot};
 
 use super::backends::Backends;
 use super::blocking::{BlockedCommand, BlockingPhase, INPUT_ENDED_ERROR, InputState};
@@ -110,6 +110,13 @@ impl Session {
             {
                 Err(INPUT_ENDED_ERROR.into())
             }
+            Ok(command) if self.follows_failure(command) => {
+                self.is_aborted |= self.is_queueing;
+                match command.spec.name {
+                    "exec" => self.start_command(command, frame),
+                    _ => Err("TRYAGAIN an earlier command in its slot has failed; it was not applied".into()),
+                }
+            }
             Ok(command) if self.is_exclusive(command) => {
                 let can_block = command.get_blocking_condition().is_some();
                 return Dispatch::Exclusive { argument_count: arguments.len(), can_block };
@@ -130,6 +137,18 @@ impl Session {
             Ok(()) => self.requests.push_reply(&std::mem::take(&mut self.reply)),
         }
         Dispatch::Started
+    }
+
+    fn list_slots(&self, command: Command<'_>) -> Vec<Slot> {
+        match command.spec.name {
+            "exec" => self.transaction.list_slots(),
+            _ => command.get_keys().into_iter().map(compute_slot).collect(),
+        }
+    }
+
+    fn follows_failure(&self, command: Command<'_>) -> bool {
+        let failed_slots = &self.requests.failed_slots;
+        !failed_slots.is_empty() && self.list_slots(command).iter().any(|slot| failed_slots.contains(slot))
     }
 
     /// Answers a request with `error`, which also aborts an open transaction.
@@ -246,12 +265,17 @@ impl Session {
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
+        let slots = self.list_slots(command);
         let result = self.execute_exclusive_command(command, frame, input_state, phase).await;
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
-        match result {
+        let reply = match result {
             Ok(()) => std::mem::take(&mut self.reply),
             Err(error) => self.encode_refusal(error),
+        };
+        if reply.starts_with(b"-TRYAGAIN ") || reply.starts_with(b"-UNCERTAIN ") {
+            self.requests.failed_slots.extend(slots);
         }
+        reply
     }
 
     async fn execute_exclusive_command(
@@ -263,14 +287,15 @@ impl Session {
     ) -> CommandResult {
         match (command.spec.name, self.client.clone()) {
             ("reset", _) => {
-                let refuses_writes = self.refuses_writes;
+                let (refuses_writes, failed_slots) =
+                    (self.refuses_writes, std::mem::take(&mut self.requests.failed_slots));
                 *self = Self::new(
                     self.id,
                     self.backends.clone(),
                     self.requests.metrics.clone(),
                     self.allows_non_atomic,
                 );
-                self.refuses_writes = refuses_writes;
+                (self.refuses_writes, self.requests.failed_slots) = (refuses_writes, failed_slots);
                 self.create_writer().write_simple("RESET");
             }
             ("auth", _) => self.execute_auth(command.arguments).await?,
