@@ -137,6 +137,7 @@ impl Leader {
                 suspects: self.liveness.list_suspects(&state.map, now),
                 wall_time: host.read_wall_clock(),
                 group: consensus.describe_group(now),
+                link_check_id: self.liveness.link_checks.latest_id,
             };
             self.send_reply(host, state, &reply_address, reply);
         }
@@ -315,6 +316,7 @@ impl Leader {
             recent_rates: self.liveness.loads.list_recent_rates(),
             failed_stores: self.liveness.accusations.list_failed_stores(now),
             links: self.liveness.build_link_view(now),
+            link_results: self.liveness.link_checks.results.clone(),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
         }

@@ -26,6 +26,7 @@ mod confirmations;
 mod consensus;
 mod health_reports;
 mod leader;
+mod link_checks;
 mod liveness;
 mod load;
 mod manager;

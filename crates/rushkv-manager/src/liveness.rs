@@ -11,6 +11,7 @@ use crate::ManagerSettings;
 use crate::accusations::Accusations;
 use crate::broken_links::{BrokenLinks, LinkView};
 use crate::leader::HEARTBEAT_WINDOW;
+use crate::link_checks::LinkChecks;
 use crate::load::LoadTable;
 
 /// Reports that follow the previous one sooner than this are not load samples.
@@ -116,6 +117,7 @@ pub struct Liveness {
     saturated_since: Instant,
     pub accusations: Accusations,
     broken_links: BrokenLinks,
+    pub link_checks: LinkChecks,
     /// The stores that their peers should check, and the time at which that list is outdated.
     suspects: (Vec<StoreId>, Instant),
     saturated_until: Instant,
@@ -137,6 +139,7 @@ impl Liveness {
             saturated_since: Instant::ZERO,
             accusations: Accusations::default(),
             broken_links: BrokenLinks::default(),
+            link_checks: LinkChecks::new(now.0),
             suspects: Default::default(),
             saturated_until: Instant::ZERO,
             replacement_start: Instant::ZERO,
@@ -234,6 +237,7 @@ impl Liveness {
             self.record_fault(sender.store, now);
         }
         self.record_unreachable_learners(map, sender, heartbeat.unreachable_learners, now);
+        self.link_checks.record_report(sender.store, heartbeat.link_report);
         is_urgent
     }
 
@@ -330,6 +334,29 @@ impl Liveness {
             activity.heard_at.is_some_and(|heard_at| heard_at < time && now - heard_at < self.absence_timeout)
                 && map.get_current_member(*store).is_some()
         })
+    }
+
+    /// Returns whether every running store of `map` has finished the link check `check_id`, or is overdue. If the
+    /// check `has_timed_out`, the remaining stores become overdue.
+    pub fn poll_link_check(
+        &mut self,
+        map: &ClusterMap,
+        check_id: u64,
+        has_timed_out: bool,
+        now: Instant,
+    ) -> bool {
+        let mut stores = map.stores.keys().copied().filter(|store| {
+            (self.link_checks.is_pending(*store, check_id) || self.find_heartbeat_time(*store).is_none())
+                && self.get_silence(*store, now) < self.absence_timeout
+                && map.get_current_member(*store).is_some()
+                && !self.link_checks.results.overdue_stores.contains(store)
+        });
+        if !has_timed_out {
+            return stores.next().is_none();
+        }
+        let stores: Vec<_> = stores.collect();
+        self.link_checks.results.overdue_stores.extend(stores);
+        true
     }
 
     /// Returns the stores that have missed a heartbeat, are unfit, or cannot reach their backups. An idle pair of servers

@@ -11,6 +11,7 @@ use rushkv_types::control::{PrimaryReport, ReplicaPosition};
 use rushkv_types::{Member, PartitionId, Random, StoreId};
 
 use crate::broken_links::LinkView;
+use crate::link_checks::LinkResults;
 use crate::liveness::StoreView;
 use crate::recovery::find_full_copy;
 use crate::state::ClusterState;
@@ -34,6 +35,7 @@ pub struct ClusterView {
     /// See [`PlanInput::failed_stores`].
     pub failed_stores: BTreeMap<PartitionId, Vec<StoreId>>,
     pub links: LinkView,
+    pub link_results: LinkResults,
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
 }

@@ -93,6 +93,18 @@ pub struct Heartbeat {
     /// With `report`, the reads per second that the server has answered as a backup.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub backup_read_rate: u32,
+    /// Absent only if the sender's release checks no links.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub link_report: Option<LinkReport>,
+}
+
+/// The result of a server's latest check of its links.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// The `link_check_id` of [`ManagerReply::Heartbeat`], or 0 before the first check has finished.
+    pub check_id: u64,
+    /// The other members of the sender's partitions that have answered no probe since the check started.
+    pub silent_stores: Vec<StoreId>,
 }
 
 /// Describes the logs of [`Heartbeat::positions`] further.
@@ -238,6 +250,9 @@ pub enum ManagerReply {
         wall_time: WallTime,
         /// The manager group.
         group: ManagerGroup,
+        /// A new value asks for a [`LinkReport`]. Earlier releases end the frame before this field.
+        #[serde(deserialize_with = "deserialize_or_default")]
+        link_check_id: Option<u64>,
     },
     /// Committed changes, pushed as they happen and in answer to an old `map_revision`.
     Map(MapDelta),
@@ -302,7 +317,10 @@ mod tests {
     fn heartbeat_without_log_details_is_decoded() {
         let (mut bytes, mut details) = (Vec::new(), Vec::new());
         append_value(&mut bytes, &Heartbeat { min_revision: 7, ..Heartbeat::default() });
-        append_value(&mut details, &(LogDetails::default(), Vec::<StoreId>::new(), 0_u32));
+        append_value(
+            &mut details,
+            &(LogDetails::default(), Vec::<StoreId>::new(), 0_u32, None::<LinkReport>),
+        );
         let heartbeat: Heartbeat = take_value(&mut &bytes[..bytes.len() - details.len()]).unwrap();
         assert_eq!(heartbeat.min_revision, 7);
     }

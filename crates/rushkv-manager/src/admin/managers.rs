@@ -2,11 +2,11 @@
 //!
 //! A hello stays valid for 500 ms, which is longer than a script needs to stop one manager and ask whether it may stop
 //! the next. These requests therefore wait until every manager has answered after their arrival, or its hello expires.
-//! They wait likewise for a heartbeat of every server, and for every manager's disk to sync a new entry.
+//! They wait likewise for a heartbeat and a link check of every server, and for every manager's disk to sync a new entry.
 
-use rushkv_types::Instant;
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::Host;
+use rushkv_types::{Duration, Instant};
 
 use super::{AdminReply, AdminRequest, ManagerStatus, parse_request};
 use crate::consensus::Consensus;
@@ -15,6 +15,8 @@ use crate::state::{ClusterState, ManagerChange, iter_voters};
 
 /// Further requests are dropped, and retransmitted by their servers.
 const MAX_HELD_REQUEST_COUNT: usize = 16;
+/// A server may have to finish an earlier link check first, and each takes up to a second.
+const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The smallest group that tolerates a failure.
 const MIN_VOTER_COUNT: u32 = 3;
 
@@ -23,6 +25,7 @@ struct HeldRequest {
     arrived_at: Instant,
     /// The index of the entry that tests the managers' disks.
     probe_index: u64,
+    link_check_id: u64,
     message: ToManager,
 }
 
@@ -39,6 +42,7 @@ impl ManagerProbe {
         &mut self,
         host: &mut dyn Host,
         consensus: &mut Consensus,
+        liveness: &mut Liveness,
         message: ToManager,
         now: Instant,
     ) -> Option<ToManager> {
@@ -50,7 +54,14 @@ impl ManagerProbe {
             && self.requests.iter().all(|held| held.request_id != request_id)
         {
             let probe_index = consensus.probe_disks(host);
-            self.requests.push(HeldRequest { request_id, arrived_at: now, probe_index, message });
+            let link_check_id = liveness.link_checks.start_check();
+            self.requests.push(HeldRequest {
+                request_id,
+                arrived_at: now,
+                probe_index,
+                link_check_id,
+                message,
+            });
             consensus.request_hellos(host);
         }
         None
@@ -60,13 +71,16 @@ impl ManagerProbe {
     pub fn take_ready_requests(
         &mut self,
         consensus: &Consensus,
-        liveness: &Liveness,
+        liveness: &mut Liveness,
         now: Instant,
     ) -> Vec<ToManager> {
+        let map = &consensus.get_state().map;
         let ready = self.requests.extract_if(.., |request| {
+            let has_timed_out = now - request.arrived_at >= LINK_CHECK_TIMEOUT;
             !consensus.has_hello_before(request.arrived_at, now)
                 && !consensus.has_unsynced_voter(request.probe_index, now)
-                && !liveness.has_heartbeat_before(&consensus.get_state().map, request.arrived_at, now)
+                && !liveness.has_heartbeat_before(map, request.arrived_at, now)
+                && liveness.poll_link_check(map, request.link_check_id, has_timed_out, now)
         });
         ready.map(|request| request.message).collect()
     }

@@ -233,6 +233,19 @@ fn describe_learners(view: &ClusterView, partition: PartitionId, joining: &[Stor
     }
 }
 
+/// Names a link that the members of `partition` would need after the stop of one, and that has failed its check.
+fn describe_broken_link(view: &ClusterView, partition: PartitionId) -> Option<String> {
+    let (state, results) = (&view.state, &view.link_results);
+    let iter_stores = || state.map.partitions[partition].iter_members().map(|member| member.store);
+    iter_stores().find_map(|store| {
+        if results.overdue_stores.contains(&store) {
+            return Some(format!("{} does not answer the managers' link check", state.get_address(store)));
+        }
+        let peer = iter_stores().find(|&peer| results.is_link_broken(store, peer))?;
+        Some(format!("{} do not reach each other", join_addresses(view, &[store, peer])))
+    })
+}
+
 /// Returns what is wrong with `partition` and what to do about it.
 fn diagnose_partition(
     view: &ClusterView,
@@ -259,7 +272,8 @@ fn diagnose_partition(
     let member_count =
         configuration.iter_full_members().filter(|member| view.is_working_member(*member)).count();
     if is_serving && member_count >= REPLICA_COUNT {
-        return None;
+        return describe_broken_link(view, partition)
+            .map(|cause| format!("degraded: {cause}; repair the network, and stop no other server"));
     }
     let is_working = |store: &StoreId| {
         view.stores[store].availability.is_working() && view.state.map.get_current_member(*store).is_some()

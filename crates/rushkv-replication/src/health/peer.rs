@@ -168,6 +168,11 @@ impl PeerMonitor {
         (self.is_probe_queued, self.last_probe_at) = (true, clock.now);
     }
 
+    /// Makes the next frame ask for an answer, without starting the failure timeout.
+    pub fn request_answer(&mut self) {
+        self.is_probe_queued = true;
+    }
+
     /// Records that this server, as a primary, needs the peer until `time`.
     #[inline]
     pub fn extend_activity(&mut self, time: RunTime) {

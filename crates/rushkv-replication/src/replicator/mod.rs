@@ -4,6 +4,7 @@ mod backup_reads;
 mod checkpoints;
 mod completions;
 mod configurations;
+mod link_check;
 mod log_markers;
 mod map_relay;
 mod memory_use;
@@ -19,6 +20,7 @@ use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult}
 use rushkv_types::{Duration, Instant, JobProgress, Member, PartitionId, Random, StoreId, WallTime};
 use smallvec::SmallVec;
 
+use self::link_check::LinkCheck;
 use self::log_markers::LogMarkers;
 use crate::clock::RunTime;
 use crate::cluster::map_relay::MapRelay;
@@ -52,6 +54,7 @@ pub struct Replicator {
     pub(crate) map_relay: MapRelay,
     pub(crate) promise: Promise,
     log_markers: LogMarkers,
+    link_check: LinkCheck,
     pub(crate) ticked_at: Instant,
 
     pub(crate) next_tick_at: Instant,
@@ -98,6 +101,7 @@ impl Replicator {
             map_relay: MapRelay::default(),
             promise: Promise::read_from(storage.disk)?,
             log_markers,
+            link_check: LinkCheck::default(),
             apply_payloads,
             ticked_at: Instant::ZERO,
 

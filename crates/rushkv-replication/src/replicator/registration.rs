@@ -66,7 +66,10 @@ impl Replicator {
             _ => return host.count_event("replication_foreign_manager_ignored"),
         }
         match message.reply {
-            ManagerReply::Heartbeat { sent_at, suspects, wall_time, group, .. } if is_answer => {
+            ManagerReply::Heartbeat { sent_at, suspects, wall_time, group, link_check_id, .. }
+                if is_answer =>
+            {
+                link_check_id.inspect(|&id| self.start_link_check(id));
                 let mut addresses = group.addresses;
                 addresses.retain(|address| !self.context.settings.managers.contains(address));
                 (self.context.manager.learned_addresses, self.context.manager.proposed_addresses) =
@@ -198,6 +201,7 @@ impl Replicator {
             min_revision: self.promise.min_revision,
             log_details: self.describe_logs(),
             unreachable_learners: self.list_unreachable_learners(),
+            link_report: Some(self.link_check.report.clone()),
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;

@@ -52,6 +52,7 @@ impl Replicator {
             self.tick_replicas();
         }
         self.wake_confirmation_waiters();
+        self.advance_link_check();
         self.send_heartbeat(host);
         self.context.peers.queue_due_probes(&self.context.clock);
         self.next_tick_at = self.ticked_at + IDLE_TICK_INTERVAL;
@@ -69,6 +70,7 @@ impl Replicator {
         if context.health.has_watched_peer
             || !context.watched.is_empty()
             || !context.confirmation_waiters.is_empty()
+            || self.link_check.is_running()
             || !self.is_registered()
         {
             self.next_tick_at = self.next_tick_at.min(self.ticked_at + TICK_INTERVAL);

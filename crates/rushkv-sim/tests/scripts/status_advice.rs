@@ -1,6 +1,7 @@
 //! The status agrees with what clients experience.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
+use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::FaultKind;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
@@ -81,4 +82,37 @@ fn rate_neither_jumps_at_a_failover_nor_drops_after_an_election() {
             }
         },
     );
+}
+
+#[test]
+fn idle_cluster_is_not_healthy_while_two_members_do_not_reach_each_other() {
+    for (source_index, destination_index) in [(0, 1), (2, 0), (1, 2)] {
+        run_script(|script| {
+            script.run_for(5_000);
+            assert!(fetch_status(script).healthy);
+            let (members, epoch) = (script.get_members(), script.get_configuration().epoch);
+            script.impair_link(
+                &[members[source_index]],
+                &[members[destination_index]],
+                LinkEffect::Drop,
+                3_000,
+            );
+            let status = fetch_status(script);
+            assert!(!status.healthy);
+            assert_problem(&status, "do not reach each other");
+            script.run_for(3_000);
+            assert!(fetch_status(script).healthy);
+            assert_eq!(script.get_configuration().epoch, epoch);
+        });
+    }
+}
+
+#[test]
+fn idle_cluster_is_not_healthy_while_a_member_receives_nothing_from_the_managers() {
+    run_script(|script| {
+        script.run_for(5_000);
+        let server = script.simulation.cluster.get_servers().last().unwrap();
+        script.impair_link(&MANAGERS, &[server], LinkEffect::Drop, 60_000);
+        assert_problem(&fetch_status(script), "does not answer the managers' link check");
+    });
 }
