@@ -309,6 +309,7 @@ impl Leader {
         ClusterView {
             stores: self.liveness.build_views(&state.map, now),
             loads: self.liveness.loads.publish_loads(now),
+            primary_limits: self.liveness.update_primary_limits(now),
             overdue_reports: self
                 .service_times
                 .list_overdue_reports(self.liveness.get_listening_duration(now), now),

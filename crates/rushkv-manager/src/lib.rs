@@ -30,6 +30,7 @@ mod link_checks;
 mod liveness;
 mod load;
 mod manager;
+mod primary_limits;
 mod publisher;
 mod reach;
 mod rebuild;

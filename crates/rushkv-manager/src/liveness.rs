@@ -13,6 +13,7 @@ use crate::broken_links::{BrokenLinks, LinkView};
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::link_checks::LinkChecks;
 use crate::load::LoadTable;
+use crate::primary_limits::{PrimaryLimits, StoreSample};
 
 /// Reports that follow the previous one sooner than this are not load samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
@@ -114,6 +115,7 @@ impl StoreView {
 pub struct Liveness {
     stores: BTreeMap<StoreId, StoreActivity>,
     pub loads: LoadTable,
+    primary_limits: PrimaryLimits,
     saturated_since: Instant,
     pub accusations: Accusations,
     broken_links: BrokenLinks,
@@ -136,6 +138,7 @@ impl Liveness {
         Self {
             stores: BTreeMap::new(),
             loads: LoadTable::default(),
+            primary_limits: PrimaryLimits::default(),
             saturated_since: Instant::ZERO,
             accusations: Accusations::default(),
             broken_links: BrokenLinks::default(),
@@ -264,6 +267,17 @@ impl Liveness {
     /// Returns the links between servers that do not work.
     pub fn build_link_view(&mut self, now: Instant) -> LinkView {
         self.broken_links.build_view(self.replacement_timeout.max(self.absence_timeout), now)
+    }
+
+    /// Returns the largest number of primaries for each store that is slower than the others.
+    pub fn update_primary_limits(&mut self, now: Instant) -> BTreeMap<StoreId, usize> {
+        let stores =
+            self.stores.iter().filter(|(_, activity)| now - activity.working_at < self.absence_timeout);
+        let samples = stores.map(|(&store, activity)| {
+            let member = Member { store, incarnation: activity.incarnation };
+            StoreSample::new(member, &activity.report, activity.backup_read_rate)
+        });
+        self.primary_limits.update_limits(&samples.collect::<Vec<_>>(), now)
     }
 
     /// Returns whether the cluster is overloaded. The rates then show capacities, not the demand. Only the

@@ -26,6 +26,8 @@ pub struct ClusterView {
     /// One element for every store in the map.
     pub stores: BTreeMap<StoreId, StoreView>,
     pub loads: Vec<PartitionLoad>,
+    /// See [`PlanInput::primary_limits`].
+    pub primary_limits: BTreeMap<StoreId, usize>,
     /// For each partition, whether it has not been reported as serving for some seconds.
     pub overdue_reports: Vec<bool>,
     /// The working targets that have not come closer to their admission for some time.
@@ -115,6 +117,7 @@ impl ClusterView {
             .into_iter()
             .chain(stores)
             .chain(loads)
+            .chain(self.primary_limits.iter().flat_map(|(store, limit)| [store.0, *limit as u64]))
             .chain(self.links.lost.iter().flat_map(|(primary, learner)| [primary.0, learner.0]))
             .chain(self.failed_stores.iter().chain(&holders).flat_map(|(&partition, stores)| {
                 stores.iter().map(move |store| store.0 ^ u64::from(partition.0))
@@ -129,6 +132,7 @@ impl ClusterView {
             availability: &self.stores.iter().map(|(store, view)| (*store, view.availability)).collect(),
             disks: &self.stores.iter().map(|(store, view)| (*store, view.report.disk_space)).collect(),
             loads: &self.loads,
+            primary_limits: &self.primary_limits,
             failed_stores: &self.failed_stores,
             lost_links: &self.links.lost,
             former_members: &self.list_holders(),

@@ -19,6 +19,7 @@ pub fn place_partitions(stores: &[StoreRecord], partition_count: u32) -> Vec<Vec
     let former_members = BTreeMap::new();
     let empty_map = ClusterMap::default();
     let input = PlanInput {
+        primary_limits: &Default::default(),
         lost_links: &Default::default(),
         disks: &BTreeMap::new(),
         map: &empty_map,

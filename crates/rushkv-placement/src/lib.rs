@@ -9,6 +9,7 @@
 //! | Repair | a target is lost or draining, or fewer than two work | missing replicas |
 //! | Spread | two replicas share a host or a zone | pairs in one host, then in one zone |
 //! | Space | the replicas of a store exceed 80% of its disk | the bytes above that limit |
+//! | Primary limit | a slow store exceeds its limit | the primaries above that limit |
 //! | Primary load | a store exceeds the load limit by a margin | the sorted loads above the limit |
 //! | Primary count | two stores differ by two primaries | the sum of squared primary counts |
 //! | Replica count | two stores differ by two replicas | the sum of squared replica counts |
@@ -33,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use initial::{build_first_configuration, place_partitions};
 use model::{Model, Partition};
+pub use primaries::MIN_RELEVANT_RATE;
 
 /// How far the manager relies on a store, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +76,8 @@ pub struct PlanInput<'a> {
     pub disks: &'a BTreeMap<StoreId, DiskSpace>,
     /// The load, indexed by partition. Missing partitions have none.
     pub loads: &'a [PartitionLoad],
+    /// The largest number of primaries of each store that is slower than the others. Such a store receives none.
+    pub primary_limits: &'a BTreeMap<StoreId, usize>,
     /// Evicted stores that still hold a partition's data.
     pub former_members: &'a BTreeMap<PartitionId, Vec<StoreId>>,
     /// The stores that do not work for the primary of a partition, although the manager may reach them.

@@ -53,6 +53,8 @@ pub struct Store {
     pub partitions: Vec<usize>,
     /// The partitions of which the store is, or is about to be, the primary.
     pub primaries: Vec<usize>,
+    /// See [`PlanInput::primary_limits`].
+    pub primary_limit: Option<usize>,
     pub load: u64,
     pub bytes: u64,
     /// The replicas that are no longer in `bytes`, but stay on the disk until their moves have finished.
@@ -96,6 +98,11 @@ impl Store {
     /// Returns whether the store still accepts writes after receiving `size_bytes`.
     pub fn can_hold(&self, size_bytes: u64) -> bool {
         self.disk.level != SpaceLevel::Full && !self.exceeds_fill(size_bytes, 100)
+    }
+
+    /// Returns whether the store takes part in the balancing of primaries.
+    pub fn accepts_primaries(&self) -> bool {
+        self.is_balanced() && self.primary_limit.is_none()
     }
 
     /// Returns whether the store takes part in balancing.
@@ -463,6 +470,7 @@ fn build_stores(input: PlanInput<'_>) -> Vec<Store> {
             state: record.state,
             partitions: Vec::new(),
             primaries: Vec::new(),
+            primary_limit: input.primary_limits.get(&id).copied(),
             load: 0,
             bytes: 0,
             leaving_bytes: 0,

@@ -19,7 +19,7 @@ const TRIGGER_PERCENT: u64 = 103;
 /// If the limit is out of reach, a path must still lower the store's load by this share of the limit.
 const MIN_GAIN_PERCENT: u64 = 2;
 /// Below this rate on every store, measured load is noise and only the counts matter.
-const MIN_RELEVANT_RATE: u64 = 1_000;
+pub const MIN_RELEVANT_RATE: u64 = 1_000;
 
 /// The swaps in progress. Every store that one of them involves receives the map changes of all, so the
 /// manager's output, and with it the pause of each swap, grows with the square of this number.
@@ -51,7 +51,7 @@ struct Balancer<'a> {
 
 /// Plans the swaps that even out load, and then the swaps that even out counts within the load limit.
 pub fn balance_primaries(model: &mut Model) {
-    let mut stores = model.list_balanced_stores();
+    let mut stores = list_receivers(model);
     let mut incoming_counts = vec![0; model.stores.len()];
     model
         .partitions
@@ -60,8 +60,11 @@ pub fn balance_primaries(model: &mut Model) {
         .for_each(|store| incoming_counts[store] += 1);
     let swap_count = incoming_counts.iter().sum();
     let free_swap_count = MAX_CONCURRENT_SWAP_COUNT.saturating_sub(swap_count);
-    let limit = compute_load_limit(model, &stores);
-    let mut balancer = Balancer { model, limit, free_swap_count, incoming_counts, examined_count: 0 };
+    let mut balancer =
+        Balancer { model, limit: u64::MAX, free_swap_count, incoming_counts, examined_count: 0 };
+    (0..balancer.model.stores.len()).for_each(|store| balancer.enforce_primary_limit(store));
+    let limit = compute_load_limit(balancer.model, &stores);
+    balancer.limit = limit;
     stores.sort_by_key(|store| Reverse(balancer.model.stores[*store].load));
     for &store in &stores {
         if is_overloaded(balancer.model.stores[store].load, limit) {
@@ -74,7 +77,7 @@ pub fn balance_primaries(model: &mut Model) {
 /// Copies a partition from each store that no swap can relieve to a lightly loaded store, which then
 /// becomes its primary.
 pub fn copy_hot_partitions(model: &mut Model) {
-    let mut stores = model.list_balanced_stores();
+    let mut stores = list_receivers(model);
     let limit = compute_load_limit(model, &stores);
     stores.sort_by_key(|store| model.stores[*store].load);
     while let Some(source) = stores.pop().filter(|store| is_overloaded(model.stores[*store].load, limit)) {
@@ -103,6 +106,10 @@ pub fn copy_hot_partitions(model: &mut Model) {
     }
 }
 
+fn list_receivers(model: &Model) -> Vec<usize> {
+    (0..model.stores.len()).filter(|store| model.stores[*store].accepts_primaries()).collect()
+}
+
 /// Returns the load that no swap may put on a store, or `u64::MAX` if load is irrelevant.
 fn compute_load_limit(model: &Model, stores: &[usize]) -> u64 {
     let stores = stores.iter().map(|store| &model.stores[*store]);
@@ -127,6 +134,26 @@ fn get_min_gain(limit: u64) -> u64 {
 }
 
 impl Balancer<'_> {
+    /// Passes the hottest primaries of `source` to their least loaded backups, until it is within its limit.
+    fn enforce_primary_limit(&mut self, source: usize) {
+        let Some(primary_limit) = self.model.stores[source].primary_limit else { return };
+        let mut indexes = self.model.stores[source].primaries.clone();
+        indexes.sort_by_key(|index| Reverse(self.model.partitions[*index].load));
+        for index in indexes {
+            let (stores, partition) = (&self.model.stores, &self.model.partitions[index]);
+            if stores[source].primaries.len() <= primary_limit || self.model.is_plan_full() {
+                return;
+            }
+            let receivers =
+                partition.members.iter().copied().filter(|store| stores[*store].accepts_primaries());
+            let receiver =
+                receivers.min_by_key(|store| (stores[*store].load, stores[*store].primaries.len()));
+            if let Some(receiver) = receiver.filter(|_| partition.is_settled) {
+                self.record_path(&[(index, receiver)], MoveReason::PrimaryLoad);
+            }
+        }
+    }
+
     fn shed_load(&mut self, source: usize) {
         let min_gain = get_min_gain(self.limit);
         while self.model.stores[source].load > self.limit {
@@ -194,7 +221,7 @@ impl Balancer<'_> {
                     continue;
                 }
                 for &receiver in &partition.members {
-                    if is_expanded[receiver] || !stores[receiver].is_balanced() {
+                    if is_expanded[receiver] || !stores[receiver].accepts_primaries() {
                         continue;
                     }
                     if let Some(rank) = self.rank_last_hop(source, goal, ceiling, (index, receiver)) {

@@ -235,6 +235,6 @@ pub fn choose_preferred(model: &Model, index: usize, targets: &[usize]) -> Optio
     }
     partition.members.iter().copied().filter(is_eligible).max_by_key(|store| {
         let store = &model.stores[*store];
-        (store.is_balanced(), Reverse((store.load, store.primaries.len())))
+        (store.accepts_primaries(), Reverse((store.load, store.primaries.len())))
     })
 }

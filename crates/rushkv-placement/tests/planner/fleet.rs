@@ -13,6 +13,7 @@ pub struct Fleet {
     pub map: ClusterMap,
     pub availability: BTreeMap<StoreId, Availability>,
     pub disks: BTreeMap<StoreId, DiskSpace>,
+    pub primary_limits: BTreeMap<StoreId, usize>,
     pub loads: Vec<PartitionLoad>,
     /// The stores in the order of their creation.
     pub stores: Vec<StoreId>,
@@ -42,6 +43,7 @@ impl Fleet {
             map: ClusterMap::default(),
             availability: BTreeMap::new(),
             disks: BTreeMap::new(),
+            primary_limits: BTreeMap::new(),
             loads: vec![
                 PartitionLoad { operation_rate: 0, size_bytes: 1_500 << 20 };
                 partition_count as usize
@@ -84,6 +86,7 @@ impl Fleet {
             availability: &self.availability,
             disks: &self.disks,
             loads: &self.loads,
+            primary_limits: &self.primary_limits,
             former_members: &BTreeMap::new(),
             is_balance_paused: false,
         })

@@ -266,3 +266,18 @@ fn measure_plan_time() {
         measure_plan("10% added", &fleet);
     }
 }
+
+#[test]
+fn slow_store_keeps_only_its_limit_of_primaries_until_that_ends() {
+    let mut fleet = Fleet::new(1, 4, 32, 1, 1);
+    fleet.loads.iter_mut().for_each(|load| load.operation_rate = 500);
+    fleet.run_until_settled();
+    let slow_store = fleet.stores[0];
+    fleet.primary_limits.insert(slow_store, 2);
+    assert_eq!(fleet.run_until_settled().copy_count, 0);
+    let configurations = fleet.map.partitions.iter();
+    assert_eq!(configurations.filter(|configuration| configuration.primary.store == slow_store).count(), 2);
+    fleet.primary_limits.clear();
+    fleet.run_until_settled();
+    assert_eq!(fleet.compute_count_spreads().0, 0);
+}
