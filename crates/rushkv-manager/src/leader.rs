@@ -134,7 +134,11 @@ impl Leader {
             let reply = ManagerReply::Heartbeat {
                 store: sender.store,
                 sent_at,
-                suspects: self.liveness.list_suspects(&state.map, now),
+                // An unregistered server has no peers, and after a restart of all servers the list names every store.
+                suspects: match sender.incarnation {
+                    0 => Vec::new(),
+                    _ => self.liveness.list_suspects(&state.map, now),
+                },
                 wall_time: host.read_wall_clock(),
                 group: consensus.describe_group(now),
                 link_check_id: self.liveness.link_checks.latest_id,
@@ -382,8 +386,10 @@ impl Leader {
         if record.member != sender {
             return;
         }
+        // A store is not at fault while its delta waits in the publisher's queue.
         heartbeat.is_unfit |=
-            self.liveness.detect_receive_failure(&state.map, sender.store, map_revision, now);
+            self.liveness.detect_receive_failure(&state.map, sender.store, map_revision, now)
+                && self.publisher.has_lost_deltas(sender.store);
         let snapshot_count =
             heartbeat.report.as_ref().map_or(0, |report| report.replaced_replica_count.min(1 << 40));
         if let Some(report) = &heartbeat.report {

@@ -6,6 +6,7 @@
 //! the cluster. Each turn sends a bounded amount, and stores at the same revision share one encoded frame.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use rushkv_types::control::ManagerReply;
 use rushkv_types::driver::{FrameLane, Host};
@@ -36,6 +37,29 @@ const RESEND_TIMEOUT_PER_KIB: Duration = Duration::from_micros(250);
 /// then applies even if an earlier delta was lost.
 const MAX_REPEATED_REVISION_COUNT: u64 = 64;
 
+/// A store that has lost this many deltas in a row may receive nothing. The time for a delta's bytes doubles as often.
+const MAX_LOSS_COUNT: u32 = 2;
+
+/// A frame of this size takes so long to encode that it is also sent at later revisions, with a second delta.
+const MIN_LARGE_FRAME_BYTES: usize = 64 << 10;
+const LARGE_FRAME_LIFETIME: Duration = Duration::from_millis(500);
+
+struct LargeFrame {
+    revisions: Range<u64>,
+    partition_count: usize,
+    expires_at: Instant,
+    bytes: Vec<u8>,
+}
+
+impl LargeFrame {
+    /// Returns whether the frame applies at `base`, and most of its partitions are both needed there and still current.
+    fn is_useful(&self, state: &ClusterState, base: u64) -> bool {
+        self.revisions.contains(&base)
+            && 4 * (state.count_changed_partitions(base) - state.count_changed_partitions(self.revisions.end))
+                > 3 * self.partition_count
+    }
+}
+
 struct Subscriber {
     address: Address,
     heard_at: Instant,
@@ -43,6 +67,8 @@ struct Subscriber {
     sent_revision: u64,
     /// The oldest unconfirmed delta's revision, and the time at which it counts as lost.
     outstanding: Option<(u64, Instant)>,
+    /// The deltas that have timed out since the server last confirmed one.
+    loss_count: u32,
     is_urgent: bool,
 }
 
@@ -59,6 +85,7 @@ pub struct Publisher {
     /// The frames that lead to `cached_revision`, by base revision. Emptied when the queues are.
     cached_frames: BTreeMap<u64, Vec<u8>>,
     cached_revision: u64,
+    large_frame: Option<LargeFrame>,
 }
 
 impl Publisher {
@@ -81,6 +108,7 @@ impl Publisher {
             confirmed_revision: revision,
             sent_revision: revision,
             outstanding: None,
+            loss_count: 0,
             is_urgent: false,
         });
         address.clone_into(&mut subscriber.address);
@@ -90,11 +118,14 @@ impl Publisher {
         match subscriber.outstanding {
             Some((expected, lost_at)) if revision < expected && now < lost_at => return,
             // Later deltas may be in flight; the next message shows whether they arrived.
-            Some((expected, _)) if revision >= expected => {
+            Some((expected, lost_at)) if revision >= expected => {
+                subscriber.loss_count = 0;
                 subscriber.outstanding = (revision < subscriber.sent_revision)
-                    .then(|| (subscriber.sent_revision, now + RESEND_TIMEOUT));
+                    .then(|| (subscriber.sent_revision, lost_at.max(now + RESEND_TIMEOUT)));
             }
-            _ => {
+            outstanding => {
+                subscriber.loss_count =
+                    MAX_LOSS_COUNT.min(subscriber.loss_count + u32::from(outstanding.is_some()));
                 subscriber.sent_revision = revision;
                 subscriber.outstanding = None;
             }
@@ -102,6 +133,11 @@ impl Publisher {
         if subscriber.sent_revision < latest_revision {
             self.prioritize_store(store);
         }
+    }
+
+    /// Returns whether several deltas in a row have been sent to `store` without effect.
+    pub fn has_lost_deltas(&self, store: StoreId) -> bool {
+        self.subscribers.get(&store).is_some_and(|subscriber| subscriber.loss_count >= MAX_LOSS_COUNT)
     }
 
     /// Sends `store` the latest map ahead of the sweep.
@@ -147,6 +183,7 @@ impl Publisher {
                 now + MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32);
             self.sweep_queue.extend(self.subscribers.keys());
         }
+        self.large_frame.take_if(|frame| now >= frame.expires_at);
         let mut frame_count = 0;
         while let Some(store) = self.urgent_queue.pop_front().or_else(|| self.sweep_queue.pop_front()) {
             let Some(subscriber) = self.subscribers.get_mut(&store) else { continue };
@@ -159,27 +196,57 @@ impl Publisher {
                 .outstanding
                 .is_none_or(|(_, lost_at)| lost_at - now <= 2 * RESEND_TIMEOUT)
                 && subscriber.sent_revision - subscriber.confirmed_revision <= MAX_REPEATED_REVISION_COUNT;
-            let base = if is_urgent && is_repeatable {
+            let mut base = if is_urgent && is_repeatable {
                 subscriber.confirmed_revision
             } else {
                 subscriber.sent_revision
             };
+            let mut sent_bytes = 0;
+            if let Some(frame) = self.large_frame.as_ref().filter(|frame| frame.is_useful(state, base)) {
+                host.send_frame(&subscriber.address, FrameLane::Control, &frame.bytes);
+                (base, sent_bytes) = (frame.revisions.end, frame.bytes.len());
+            }
             let frame = self.cached_frames.entry(base).or_insert_with(|| {
-                encode_server_frame(state, own_address, ManagerReply::Map(state.build_delta(base)))
+                let delta = state.build_delta(base);
+                let partition_count = delta.partitions.len();
+                let bytes = encode_server_frame(state, own_address, ManagerReply::Map(delta));
+                if bytes.len() >= MIN_LARGE_FRAME_BYTES && sent_bytes == 0 {
+                    host.count_event("manager_large_map_encoded");
+                    let (revisions, expires_at) = (base..revision, now + LARGE_FRAME_LIFETIME);
+                    self.large_frame =
+                        Some(LargeFrame { revisions, partition_count, expires_at, bytes: bytes.clone() });
+                }
+                bytes
             });
             host.send_frame(&subscriber.address, FrameLane::Control, frame);
-            let lost_at = now + RESEND_TIMEOUT + RESEND_TIMEOUT_PER_KIB * (frame.len() >> 10) as u32;
+            sent_bytes += frame.len();
+            let transfer_time = RESEND_TIMEOUT_PER_KIB * (sent_bytes >> 10) as u32;
+            let lost_at = now + RESEND_TIMEOUT + transfer_time * (1 << subscriber.loss_count);
             let (expected, earlier_lost_at) = subscriber.outstanding.unwrap_or((revision, lost_at));
             let is_large = lost_at - now > 2 * RESEND_TIMEOUT;
             subscriber.outstanding = Some((expected, if is_large { lost_at } else { earlier_lost_at }));
             subscriber.sent_revision = revision;
             frame_count += 1;
-            self.link_idle_at = self.link_idle_at.max(now) + SEND_TIME_PER_BYTE * frame.len() as u32;
+            self.link_idle_at = self.link_idle_at.max(now) + SEND_TIME_PER_BYTE * sent_bytes as u32;
             if frame_count >= MAX_FRAMES_PER_TURN || self.link_idle_at > now + MAX_LINK_BACKLOG {
                 return now + TURN_PAUSE;
             }
         }
         self.cached_frames.clear();
         if self.needs_sweep { self.next_sweep_at } else { Instant::NEVER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn store_that_waits_in_the_queue_has_lost_no_delta() {
+        let (mut publisher, store) = (Publisher::default(), StoreId(1));
+        for seconds in 0..10 {
+            publisher.record_revision(store, "server", 1, 2, Instant::ZERO + Duration::from_secs(seconds));
+        }
+        assert!(!publisher.has_lost_deltas(store));
     }
 }

@@ -253,6 +253,11 @@ impl ClusterState {
         }
     }
 
+    /// Returns the number of partitions in the delta from `base_revision`.
+    pub fn count_changed_partitions(&self, base_revision: u64) -> usize {
+        self.partition_revisions.iter().filter(|revision| **revision > base_revision).count()
+    }
+
     /// Returns the JSON reply to a request that has been applied.
     pub fn find_admin_reply(&self, request_id: u64) -> Option<&str> {
         self.admin_replies.iter().find(|(id, _)| *id == request_id).map(|(_, body)| body.as_str())

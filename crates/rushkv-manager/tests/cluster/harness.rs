@@ -33,6 +33,7 @@ struct TestHost {
     frames: Vec<(String, Vec<u8>)>,
     /// Each job with the time of its submission.
     jobs: VecDeque<(Instant, Job)>,
+    event_counts: BTreeMap<&'static str, usize>,
 }
 
 impl Host for TestHost {
@@ -53,7 +54,9 @@ impl Host for TestHost {
     }
     fn set_client_paused(&mut self, _connection: ConnectionId, _is_paused: bool) {}
     fn close_client(&mut self, _connection: ConnectionId) {}
-    fn count_event(&mut self, _name: &'static str) {}
+    fn count_event(&mut self, name: &'static str) {
+        *self.event_counts.entry(name).or_default() += 1;
+    }
     fn stop_node(&mut self, result: Result<(), String>) {
         result.expect("the manager failed");
     }
@@ -197,6 +200,10 @@ impl Cluster {
 
     pub fn find_leader(&self) -> Option<usize> {
         self.managers.iter().position(|node| node.manager.as_ref().is_some_and(Manager::is_leader))
+    }
+
+    pub fn count_events(&self, name: &str) -> usize {
+        self.managers.iter().filter_map(|node| node.host.event_counts.get(name)).sum()
     }
 
     pub fn count_voters(&self) -> usize {

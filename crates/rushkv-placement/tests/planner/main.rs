@@ -281,3 +281,21 @@ fn slow_store_keeps_only_its_limit_of_primaries_until_that_ends() {
     fleet.run_until_settled();
     assert_eq!(fleet.compute_count_spreads().0, 0);
 }
+
+#[test]
+fn full_target_list_gets_a_working_target_during_a_mass_failure() {
+    let mut fleet = Fleet::new(1, 6, 12, 1, 1);
+    let configuration = &mut fleet.map.partitions[0];
+    let mut others = fleet.stores.clone();
+    others.retain(|store| !configuration.targets.contains(store));
+    let spare_store = others.pop().unwrap();
+    configuration.targets.extend(others);
+    for store in configuration.targets.iter().filter(|store| **store != configuration.primary.store) {
+        fleet.availability.insert(*store, Availability::Lost);
+    }
+    let plan = fleet.compute_plan();
+    assert!(plan.is_repair_suspended);
+    assert!(
+        plan.ready.iter().any(|planned| planned.partition.0 == 0 && planned.targets.contains(&spare_store))
+    );
+}

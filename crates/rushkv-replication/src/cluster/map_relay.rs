@@ -4,7 +4,7 @@
 //! each other. Every frame therefore names its sender's revision, and a server fetches that map if it has no manager, or
 //! if it cannot use the frame without it.
 
-use rushkv_types::{ClusterMap, MapDelta, Member, PartitionId};
+use rushkv_types::{ClusterMap, Duration, MapDelta, Member, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::RunTime;
@@ -29,6 +29,8 @@ pub(crate) struct MapRelay {
     stores_revision: u64,
 
     pub next_request_at: RunTime,
+    /// Postpones `next_request_at` while the latest request is unanswered.
+    pub reply_timeout: Duration,
 }
 
 impl MapRelay {

@@ -9,16 +9,19 @@ use crate::cluster::map_relay::{RelayFrame, RelayMessage};
 use crate::protocol::messages::FrameHeader;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(25);
+/// An unanswered request is repeated this much later, since each may make a peer encode and send the whole map.
+const TIMEOUT_PER_PARTITION: Duration = Duration::from_micros(20);
 
 impl Replicator {
     /// Asks the sender of `header` for its map, if that is later and no request is outstanding.
     pub(crate) fn fetch_map(&mut self, host: &mut dyn Host, header: &FrameHeader) {
         let (now, map) = (self.context.get_run_time(), &self.context.map);
         if header.map_revision > map.revision
-            && now >= self.map_relay.next_request_at
+            && now >= self.map_relay.next_request_at + self.map_relay.reply_timeout
             && map.stores.contains_key(&header.sender.store)
         {
             self.map_relay.next_request_at = now + REQUEST_INTERVAL;
+            self.map_relay.reply_timeout = TIMEOUT_PER_PARTITION * map.get_partition_count();
             self.send_relay_message(
                 host,
                 header.sender,
@@ -34,6 +37,9 @@ impl Replicator {
     ) -> Result<(), FrameError> {
         let RelayFrame { sender, receiver, message } = take_value(&mut body)?;
         let map = &self.context.map;
+        if matches!(message, RelayMessage::Delta(_)) {
+            self.map_relay.reply_timeout = Duration::ZERO;
+        }
         match message {
             _ if receiver != self.context.member || !map.stores.contains_key(&sender.store) => {}
             RelayMessage::Request { base_revision } if base_revision < map.revision => {
