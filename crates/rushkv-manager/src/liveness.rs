@@ -360,8 +360,12 @@ impl Liveness {
         now: Instant,
     ) -> bool {
         let mut stores = map.stores.keys().copied().filter(|store| {
-            (self.link_checks.is_pending(*store, check_id) || self.find_heartbeat_time(*store).is_none())
-                && self.get_silence(*store, now) < self.absence_timeout
+            let silence = self.get_silence(*store, now);
+            let is_pending = match self.find_heartbeat_time(*store) {
+                Some(_) => silence < self.absence_timeout && self.link_checks.is_pending(*store, check_id),
+                None => silence < HEARTBEAT_WINDOW,
+            };
+            is_pending
                 && map.get_current_member(*store).is_some()
                 && !self.link_checks.results.overdue_stores.contains(store)
         });

@@ -123,3 +123,19 @@ fn worker_threads_do_not_change_a_run() {
     assert!(parallel.benchmark.is_some(), "{:?}", parallel.violation);
     assert_eq!((parallel.trace_hash, parallel.event_count), (serial.trace_hash, serial.event_count));
 }
+
+/// Runs `plan`, and requires that no request fails.
+fn assert_no_failed_request(plan: &Plan) {
+    let report = run_plan(plan);
+    let report = report.benchmark.unwrap_or_else(|| panic!("{:?}", report.violation));
+    assert_eq!(get_figure(&report, "failed_request_count"), 0.0, "the backlog has failed requests");
+}
+
+#[test]
+#[should_panic(expected = "the backlog has failed requests")]
+fn known_issue_backlog_of_a_power_loss_exceeds_the_queue_of_a_client() {
+    let mut plan = create_small_plan(Scenario::PowerLoss);
+    let benchmark = plan.benchmark.as_mut().unwrap();
+    (benchmark.client_count, benchmark.rate_ops_per_s) = (1, 160_000);
+    assert_no_failed_request(&plan);
+}

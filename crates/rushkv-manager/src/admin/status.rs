@@ -12,6 +12,7 @@ use super::space::{describe_exhausted_disks, has_full_disk, list_space_warnings}
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
+use crate::leader::HEARTBEAT_WINDOW;
 use crate::liveness::StoreView;
 use crate::recovery::{Assessment, Evidence, assess_partition, plan_data_loss};
 use crate::state::ForcedRecovery;
@@ -238,7 +239,9 @@ fn describe_broken_link(view: &ClusterView, partition: PartitionId) -> Option<St
     let (state, results) = (&view.state, &view.link_results);
     let iter_stores = || state.map.partitions[partition].iter_members().map(|member| member.store);
     iter_stores().find_map(|store| {
-        if results.overdue_stores.contains(&store) {
+        // A new leader assumes for a while that a silent store works.
+        let is_silent = !view.stores[&store].is_up && view.stores[&store].absence >= HEARTBEAT_WINDOW;
+        if is_silent || results.overdue_stores.contains(&store) {
             return Some(format!("{} does not answer the managers' link check", state.get_address(store)));
         }
         let peer = iter_stores().find(|&peer| results.is_link_broken(store, peer))?;
