@@ -14,6 +14,11 @@ request arrived. A manager that lacks an entry for 1 s is `stalled`, and a silen
 
 **Cost.** A status takes up to one heartbeat interval longer, or 1 s just after a failure, and one small write on each manager.
 
-**Still open.** A tester (a model) showed that the loop passes on an idle cluster in which one server reaches only the managers, as it did before this fix. Idle pairs
-exchange no frames. No fix was attempted: the status would have to make every pair probe, and wait for the results. After `admin verify` the loop does not pass.
-Test: `test_idle_cluster_is_not_healthy_while_a_server_reaches_no_other`.
+## Broken links on an idle cluster
+
+A tester (a model) showed that the loop still passed while one server reached only the managers, because idle pairs exchange no frames. Each status request now makes every
+server probe the other members of its partitions, including the other backup, and waits for the results. These probes start no failure timeout.
+
+**Tests.** `idle_cluster_is_not_healthy_while_two_members_do_not_reach_each_other` and `idle_cluster_is_not_healthy_while_a_member_receives_nothing_from_the_managers`.
+
+**Cost.** A status takes 0.5 s longer beside a broken link, and once 2 s beside a server that receives nothing from the managers.
