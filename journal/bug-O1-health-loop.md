@@ -22,3 +22,5 @@ server probe the other members of its partitions, including the other backup, an
 **Tests.** `idle_cluster_is_not_healthy_while_two_members_do_not_reach_each_other` and `idle_cluster_is_not_healthy_while_a_member_receives_nothing_from_the_managers`.
 
 **Cost.** A status takes 0.5 s longer beside a broken link, and once 2 s beside a server that receives nothing from the managers.
+
+A tester (a model) also found that `cluster_down_managers` ignored the state `stalled`, so no alert fired. It now counts that state. This has no test yet.

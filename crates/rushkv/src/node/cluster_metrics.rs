@@ -19,7 +19,8 @@ pub fn describe_manager(manager: &mut Manager, report: &mut Report) {
 fn describe_cluster(status: &ClusterStatus, report: &mut Report) {
     let ClusterStatus { partitions, servers, managers, counters, .. } = status;
     let single_copy_count = partitions.iter().filter(|partition| partition.has_single_copy()).count();
-    let down_manager_count = managers.iter().filter(|manager| manager.state == "down").count();
+    let down_manager_count =
+        managers.iter().filter(|manager| matches!(&*manager.state, "down" | "stalled")).count();
     for (name, help, count) in [
         ("cluster_partitions", "All partitions.", partitions.len()),
         (
