@@ -277,3 +277,18 @@ fn target_that_only_the_managers_reach_is_replaced() {
         });
     });
 }
+
+#[test]
+#[should_panic(expected = "the partition is down after 10 s")]
+fn known_issue_backups_that_reach_only_the_managers_remove_the_working_primary() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 5,
+        |script| {
+            let [_, first, second] = script.get_members();
+            let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+            script.cut_link(&[first, second], &servers, 12_000);
+            script.run_load(10_000);
+            assert!(script.is_serving(), "the partition is down after 10 s");
+        },
+    );
+}
