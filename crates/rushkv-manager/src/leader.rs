@@ -356,8 +356,11 @@ impl Leader {
         if !self.liveness.is_recently_active(store, self.absence_timeout, now) {
             return false;
         }
-        // A new leader assumes that every store runs. Only a heartbeat proves it.
-        if self.liveness.get_silence(store, now) < self.liveness.get_listening_duration(now) {
+        // A new leader assumes that every store runs. Only a heartbeat proves it. The process that receives frames at
+        // the registered address is never told to stop: the heartbeats may be delayed ones of its predecessor.
+        if address != reply_address
+            && self.liveness.get_silence(store, now) < self.liveness.get_listening_duration(now)
+        {
             let reply = ManagerReply::StoreInUse { store, address: address.clone() };
             self.send_reply(host, state, reply_address, reply);
         }
