@@ -21,6 +21,8 @@ use crate::view::ClusterView;
 
 /// Every running server has sent a heartbeat within this time.
 pub const HEARTBEAT_WINDOW: Duration = Duration::from_millis(300);
+/// A heartbeat that arrives within this time after a restart may be a delayed one of the stopped process.
+const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(5);
 
 /// The bound on the total length of a server's addresses and domain names.
 const MAX_STORE_INFO_BYTES: usize = 2048;
@@ -345,22 +347,22 @@ impl Leader {
         let Some(address) = state.map.stores.get(&store).map(|record| &record.info.peer_address) else {
             return false;
         };
-        // At the same address this is a restart, unless the registered process sends another heartbeat.
+        // At the same address this is a restart, unless the registered process keeps sending heartbeats.
         if address == reply_address {
             let appeared_at = self.liveness.record_unregistered_process(store, now);
             let heard_at = self.liveness.find_heartbeat_time(store);
             if heard_at.is_none_or(|time| time <= appeared_at) {
                 return heard_at.is_some_and(|time| now - time < HEARTBEAT_WINDOW);
             }
+            if heard_at.is_some_and(|time| time <= appeared_at + MAX_HEARTBEAT_DELAY) {
+                return self.liveness.is_recently_active(store, self.absence_timeout, now);
+            }
         }
         if !self.liveness.is_recently_active(store, self.absence_timeout, now) {
             return false;
         }
-        // A new leader assumes that every store runs. Only a heartbeat proves it. The process that receives frames at
-        // the registered address is never told to stop: the heartbeats may be delayed ones of its predecessor.
-        if address != reply_address
-            && self.liveness.get_silence(store, now) < self.liveness.get_listening_duration(now)
-        {
+        // A new leader assumes that every store runs. Only a heartbeat proves it.
+        if self.liveness.get_silence(store, now) < self.liveness.get_listening_duration(now) {
             let reply = ManagerReply::StoreInUse { store, address: address.clone() };
             self.send_reply(host, state, reply_address, reply);
         }
