@@ -23,4 +23,4 @@ server probe the other members of its partitions, including the other backup, an
 
 **Cost.** A status takes 0.5 s longer beside a broken link, and once 2 s beside a server that receives nothing from the managers.
 
-A tester (a model) also found that `cluster_down_managers` ignored the state `stalled`, so no alert fired. It now counts that state. This has no test yet.
+A tester (a model) also found that `cluster_down_managers` ignored the state `stalled`, so no alert fired. See [N2-t-tools-3](bug-N2-t-tools-3-stalled-manager-raises-no-alert.md).
