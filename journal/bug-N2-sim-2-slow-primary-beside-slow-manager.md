@@ -1,0 +1,15 @@
+# N2-sim-2: a slow primary keeps its role while the manager leader is slow
+
+**Found by** outage-swarm seed 412208300, one of about 150,000 fresh seeds. The shrunk plan fails for 192 of 200 latency seeds, and also with `hold_timeout_ms` 4000.
+
+**Timeline.** The cluster has one partition. At 4.0 s, its only backup gets a delay of 266 ms, and the manager leader one of 163 ms. The backup finds the working primary silent,
+and its failover commits at 5.7 s, before the primary's proposal to replace it. From 7.6 s on, all servers classify each other as `Healthy`, with a timeout of 480 ms,
+so nobody proposes another primary. Each commit takes over 530 ms, and requests queue and time out.
+
+**Cause, from the timeline and from reading.** `update_common_timeout` derives the largest normal latency floor from a server's own links: its linked peers and the manager leader.
+A backup of a single partition has two such links, and both are slow here. The primary is therefore not `Slow`, and `choose_failover_delay` returns `None`. All links of the primary are slow too.
+
+**Open.** No fix was tried, for lack of time. A backup needs a sample of a fast link: it could probe the other backups while its primary's floor exceeds `max_failure_timeout`,
+and include them in `compute_max_floor`. An absolute limit would cause endless failovers on a uniformly slow network.
+
+**Test.** `known_issue_slow_primary_keeps_its_role_while_the_manager_leader_is_slow`.
