@@ -2,5 +2,7 @@
 
 - **Found by** a tester (a model), in 6 of 6 runs on five real servers. No write succeeded until the links returned. 5d6e683 does the same.
 - **Cause, from reading:** a backup's failover proposal omits the former primary even if the proposer does not reach the other backup. The two then alternate as the primary.
-- **Open.** No fix was tried, for lack of time. The tester suggests keeping the former primary as a backup unless another full backup has recently answered.
+- **Open.** The tester suggests keeping the former primary as a backup unless another full backup has recently answered.
+- **Failed attempt:** `review_primary` also kept all members if every linked peer was `Unreachable`, and the primary was current and its connection not reset
+  (`is_alone || (!has_working_link && peer.is_current && !peer.monitor.is_reset)`). All other simulator scripts passed, but the partition was still down after 10 s. No swarm run was completed.
 - **Test:** `known_issue_backups_that_reach_only_the_managers_remove_the_working_primary`.
