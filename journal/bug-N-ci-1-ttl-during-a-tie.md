@@ -28,3 +28,9 @@ until the tie ends was rejected, because one wrong clock would stop all scripts.
 
 **Changed check.** The history checker already let a TTL end late if its write coincided with such a tie during an injected jump ahead. Under the same
 conditions, and by the same amount, it now accepts a short `PTTL`. That is weaker than before. The upper bound of `PTTL` and the earliest expiry are unchanged.
+
+**Review of that change,** by a second model, from the code alone. The former check was not wrong. No number is exact during the tie, but `PTTL` could fail with
+`TRYAGAIN` or wait, and only scripts that call it would need to fail. That fix is untried, so the exemption excuses an open bug. It is also wider than necessary, and has not been narrowed:
+
+- The probe of a tied write excuses a short `PTTL`, and the probe of a tied `PTTL` or script excuses a late expiry of an overlapping write.
+- Only the time of a probe is recorded, so a tie at one server excuses concurrent calls in every partition.
