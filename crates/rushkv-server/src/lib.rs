@@ -25,7 +25,6 @@ mod blocking;
 mod clients;
 mod commits;
 mod connection;
-mod cursor_key;
 mod departures;
 mod execution;
 mod exports;
@@ -56,9 +55,7 @@ mod topology;
 mod transaction;
 mod users;
 mod waiting;
-mod watch_notices;
 
-pub use cursor_key::CursorKey;
 pub use local::{REDIS_VERSION, write_hello_reply};
 pub use server::Server;
 pub use settings::ServerSettings;
