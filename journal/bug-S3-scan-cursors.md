@@ -9,3 +9,6 @@ The slot stays visible, because the proxy routes by it, and so does the number o
 narrow down a foreign hash; that needs many writes per bit.
 
 **Tests:** `users_get_only_their_role_and_their_keys`, `encrypted_position_keeps_only_its_slot`. **Cost:** 32 SHA-256 blocks per page for such users.
+
+**The salt was the wrong key.** An application that moved to a new user during a scan decrypted its cursor to another position, and skipped keys of that slot. The key now derives from
+`peer.secret`. `users_get_only_their_role_and_their_keys` compares the cursors of two users.

@@ -9,8 +9,8 @@
 //! | `RKV.ONCE` | `r`, key, request id | 0, command digest, RESP2 reply, RESP3 reply (empty if equal) |
 //!
 //! An `RKV.ONCE` record of version 0.1 lacks the first two fields. It starts with the length of the RESP2 reply,
-//! which is never 0. A command digest has 8 bytes, or 28 if it starts with [`SCRIPT_MARKER`]. Earlier releases stored the
-//! short one for scripts too.
+//! which is never 0. A command digest has 8 bytes, or 28 if it starts with [`LONG_DIGEST_MARKER`]. Earlier releases stored the
+//! short one for every command.
 
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
 use rushkv_resp::native::{Envelope, MAX_ENVELOPE_LIFETIME_MS, Predecessor};
@@ -31,8 +31,8 @@ pub const ONCE_RETENTION_MS: u64 = 10 * 60 * 1000;
 
 /// The first byte of an `RKV.ONCE` record that has a command digest.
 const DIGEST_MARKER: u8 = 0;
-/// The start of the digest of a script, which also versions it. A SHA-1 follows.
-const SCRIPT_MARKER: [u8; 8] = *b"script\0\x01";
+/// The start of a long digest, which also versions it. A SHA-1 follows.
+const LONG_DIGEST_MARKER: [u8; 8] = *b"script\0\x01";
 
 /// What to do with an enveloped write.
 pub(crate) enum Admission<'a> {
@@ -143,10 +143,12 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
     let key = Key::from_hidden(&name);
     let command = resolve_command(&arguments[3..])?;
     let key_prefixes = context.options.scripts.map_or(&[][..], |access| access.key_prefixes);
-    let digest = compute_digest(command, key_prefixes);
+    let digest = compute_digest(command, arguments[1], key_prefixes);
     if let Some(record) = find_once_record(context.view, key, context.environment.now)? {
         let replies = match record {
-            [DIGEST_MARKER, rest @ ..] if rest.starts_with(&SCRIPT_MARKER) => rest.strip_prefix(&*digest),
+            [DIGEST_MARKER, rest @ ..] if rest.starts_with(&LONG_DIGEST_MARKER) => {
+                rest.strip_prefix(&*digest)
+            }
             [DIGEST_MARKER, rest @ ..] => rest.strip_prefix(&hash_arguments(command)),
             replies => Some(replies),
         };
@@ -204,23 +206,35 @@ impl Command<'_> {
 ///
 /// A script counts as its SHA-1, because clients and proxies exchange `EVAL` and `EVALSHA` between attempts. Its reply
 /// may hold any data that its caller's `key_prefixes` permit. So they count too, in a hash that no caller can forge.
-fn compute_digest(command: Command<'_>, key_prefixes: &[String]) -> SmallVec<[u8; 32]> {
-    let Some(script) = command.get_script_command() else { return hash_arguments(command)[..].into() };
+///
+/// The reply of another command holds only data of its keys, which are checked at every attempt. It needs that hash if it
+/// has a key other than `record_key`. Otherwise it keeps the short digest, which servers of 0.2 accept during an upgrade.
+fn compute_digest(command: Command<'_>, record_key: &[u8], key_prefixes: &[String]) -> SmallVec<[u8; 32]> {
+    let Some(script) = command.get_script_command() else {
+        return match command.get_keys().iter().all(|&key| key == record_key) {
+            true => hash_arguments(command)[..].into(),
+            false => compute_long_digest(&[&[command.spec.name.as_bytes()], &command.arguments[1..]]),
+        };
+    };
     let mut key_prefixes: Vec<_> = key_prefixes.iter().map(String::as_bytes).collect();
     key_prefixes.sort_unstable();
     // The operands of `RKV.IFVERSION`, if that wraps the script.
     let condition = command.arguments[..command.arguments.len() - script.arguments.len()].get(1..);
     let (script_digest, access) = (get_script_digest(script), [u8::from(script.is_write())]);
     let identity = [&script_digest[..], &access];
+    compute_long_digest(&[&key_prefixes, condition.unwrap_or_default(), &identity, &script.arguments[2..]])
+}
+
+fn compute_long_digest(lists: &[&[&[u8]]]) -> SmallVec<[u8; 32]> {
     let mut hasher = sha1_smol::Sha1::new();
-    for parts in [&key_prefixes, condition.unwrap_or_default(), &identity, &script.arguments[2..]] {
+    for &parts in lists {
         hasher.update(&(parts.len() as u64).to_le_bytes());
         for part in parts {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
         }
     }
-    SCRIPT_MARKER.into_iter().chain(hasher.digest().bytes()).collect()
+    LONG_DIGEST_MARKER.into_iter().chain(hasher.digest().bytes()).collect()
 }
 
 /// Hashes the arguments of `command`, and its name without regard to case.
@@ -270,4 +284,20 @@ fn write_stored_reply(context: &mut Context<'_>, mut value: &[u8]) -> Result {
     let reply = if context.reply.is_resp3() && !value.is_empty() { value } else { resp2_reply };
     context.reply.write_raw(reply);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn command_with_another_key_than_that_of_its_record_has_a_long_digest() {
+        for (line, expected_bytes) in
+            [("INCR a", 8), ("GETDEL b", 28), ("LMOVE b a LEFT LEFT", 28), ("RKV.IFVERSION a 1 GETDEL b", 28)]
+        {
+            let arguments: Vec<_> = line.split(' ').map(str::as_bytes).collect();
+            let digest = compute_digest(resolve_command(&arguments).unwrap(), b"a", &[]);
+            assert_eq!(digest.len(), expected_bytes, "{line}");
+        }
+    }
 }

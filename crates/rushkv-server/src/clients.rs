@@ -67,6 +67,8 @@ pub(crate) struct Clients {
     unauthenticated_bytes: usize,
     /// The paused RESP connections that are not stalled yet.
     paused: BTreeSet<ConnectionId>,
+    /// The connections with [`Connection::is_reset`], in the order of the times at which they are removed.
+    reset_connections: VecDeque<(Instant, ConnectionId)>,
     /// The connections in [`Admission::Waiting`], oldest first.
     admission_queue: VecDeque<ConnectionId>,
     /// When to close the largest connection, if large transfers are waiting for memory.
@@ -101,6 +103,7 @@ impl Clients {
             unauthenticated: BTreeSet::new(),
             unauthenticated_bytes: 0,
             paused: BTreeSet::new(),
+            reset_connections: VecDeque::new(),
             admission_queue: VecDeque::new(),
             admission_deadline: Instant::NEVER,
             max_memory_bytes: settings.client_buffer_bytes,
@@ -155,6 +158,11 @@ impl Clients {
         Some(connection)
     }
 
+    /// Returns the connections that the next flush includes.
+    pub(crate) fn get_modified_connections(&self) -> &[ConnectionId] {
+        &self.dirty
+    }
+
     pub(crate) fn add_connection(
         &mut self,
         id: ConnectionId,
@@ -185,8 +193,25 @@ impl Clients {
         }
     }
 
-    /// Forgets a connection that the client closed. Replies to it are dropped from now on.
-    pub(crate) fn remove_connection(&mut self, id: ConnectionId) {
+    /// Keeps a RESP connection whose socket is gone until its received requests have run, at most until `deadline`.
+    pub(crate) fn reset_connection(&mut self, id: ConnectionId, deadline: Instant) {
+        let Some(connection) = self.modify_connection(id) else { return };
+        if connection.is_native || (connection.parked_count == 0 && !connection.has_backlog) {
+            return self.remove_connection(id);
+        }
+        (connection.is_reset, connection.has_input_ended, connection.is_write_blocked) = (true, true, false);
+        self.reset_connections.push_back((deadline, id));
+    }
+
+    /// Removes the reset connections whose deadline has passed at `now`.
+    pub(crate) fn expire_reset_connections(&mut self, now: Instant) {
+        while let Some((_, id)) = self.reset_connections.pop_front_if(|(deadline, _)| *deadline <= now) {
+            self.remove_connection(id);
+        }
+    }
+
+    /// Forgets a connection. Replies to it are dropped from now on.
+    fn remove_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
         self.memory_bytes -= connection.charged_bytes;
         self.has_abandoned_requests |= connection.parked_count > 0;
@@ -200,10 +225,10 @@ impl Clients {
 
     /// Closes a connection without sending its remaining replies.
     pub(crate) fn close_connection(&mut self, host: &mut dyn Host, id: ConnectionId) {
-        if self.connections.contains_key(&id) {
+        if self.connections.get(&id).is_some_and(|connection| !connection.is_reset) {
             host.close_client(id);
-            self.remove_connection(id);
         }
+        self.remove_connection(id);
     }
 
     /// Returns the connection that has been unauthenticated for the longest time, with the start of that time.
@@ -383,8 +408,9 @@ impl Clients {
         } else {
             PAUSE_INPUT_BYTES
         };
-        let should_pause = connection.admission == Admission::Waiting
-            || (connection.has_backlog && input_bytes >= max_backlog_bytes);
+        let should_pause = !connection.is_reset
+            && (connection.admission == Admission::Waiting
+                || (connection.has_backlog && input_bytes >= max_backlog_bytes));
         connection.is_input_end_hidden = should_pause && is_behind_blocking_command;
         if should_pause && !connection.is_stalled && !connection.is_native {
             self.paused.insert(id);
@@ -421,7 +447,7 @@ impl Clients {
             let bytes = connection.output.get_sendable();
             let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES_PER_TURN - written_bytes)];
             let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(|| host.read_clock());
-            let accepted_bytes = host.write_client(id, bytes);
+            let accepted_bytes = if connection.is_reset { bytes.len() } else { host.write_client(id, bytes) };
             self.large_output_duration += started_at.map_or(Duration::ZERO, |time| host.read_clock() - time);
             connection.is_write_blocked = accepted_bytes < bytes.len();
             connection.output.consume_sendable(accepted_bytes);

@@ -117,6 +117,8 @@ pub(crate) struct Connection {
     pub is_paused: bool,
     /// Whether the client will send nothing more. The connection closes after its last reply.
     pub has_input_ended: bool,
+    /// Whether the driver has dropped the socket. The input has then ended, and replies are discarded.
+    pub is_reset: bool,
     /// The ages of the bytes of `input` from `input_offset` on.
     pub input_ages: InputAges,
     /// Whether the connection has executed nothing for so long that the server reads ahead.

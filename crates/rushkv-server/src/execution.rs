@@ -1,6 +1,6 @@
 //! The execution of a request in its partition: the route, the store, the lease and the log.
 
-use std::ops::ControlFlow::Break;
+use std::ops::ControlFlow::{self, Break};
 
 use rushkv_commands::{
     BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, Watch, execute_keyless_command,
@@ -18,6 +18,7 @@ use crate::Server;
 use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::commits::Dependency;
 use crate::connection::Identity;
+use crate::late_writes::LateTimes;
 use crate::local::CommandResult;
 use crate::request::{Operation, Origin, Request, RequestHeader, merge_slots};
 use crate::scripts::get_script_access;
@@ -98,7 +99,8 @@ impl Server {
         let slot = slot.or_else(|| self.choose_script_slot(submission.commands));
         let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
         let Ok(partition_count) = self.get_partition_count() else {
-            let origin = Origin { late_at: self.compute_late_times(&submission).1, ..submission.origin };
+            let origin =
+                Origin { late_at: self.compute_late_times(&submission).late_at, ..submission.origin };
             return Err(
                 format!("{} {NO_MAP_REASON}", self.choose_error_code(host, origin, "CLUSTERDOWN")).into()
             );
@@ -133,7 +135,7 @@ impl Server {
         slot: Slot,
         submission: Submission<'_>,
     ) {
-        let ((start_deadline, late_at), read_mode) =
+        let (LateTimes { start_deadline, reset_deadline, late_at }, read_mode) =
             (self.compute_late_times(&submission), self.choose_read_mode(&submission, partition));
         let watch_role = self.choose_watch_role(&submission, partition);
         let origin = Origin { late_at, read_mode, watch_role, ..submission.origin };
@@ -147,6 +149,7 @@ impl Server {
             envelope,
             received_at: self.now,
             start_deadline,
+            reset_deadline,
             ready_at: self.find_scan_arrival(origin).unwrap_or_else(|| self.replicator.get_arrival(self.now)),
             ticket: None,
             has_passed_long_queue: false,
@@ -209,7 +212,7 @@ impl Server {
         sees_pending: bool,
     ) -> Option<Wait> {
         let header @ RequestHeader { partition, .. } = &request.header;
-        if self.arrival_clock.adjust_time(self.now) >= header.start_deadline
+        if self.arrival_clock.adjust_time(self.now) >= header.reset_deadline
             && let Break(wait) = self.check_late_write(host, header)
         {
             return wait;
@@ -224,7 +227,7 @@ impl Server {
         match route {
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
-            Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
+            Route::Serve if let Break(wait) = self.admit_transaction(host, request) => return wait,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
@@ -279,6 +282,15 @@ impl Server {
         match wait {
             Some(Wait::WriteCapacity(partition)) if is_large => Some(Wait::LongQueue(partition)),
             wait => wait,
+        }
+    }
+
+    /// Applies the rules for watches. Returns the reason to wait, or `None` after a refusal.
+    #[inline]
+    fn admit_transaction(&mut self, host: &mut dyn Host, request: &Request<'_>) -> ControlFlow<Option<Wait>> {
+        match request.is_write() {
+            true => self.check_lost_watch(host, request),
+            false => self.admit_watch(host, &request.header),
         }
     }
 

@@ -166,7 +166,9 @@ impl Server {
             self.monitor.input_arrived_at = connection.description.last_input_at;
             let arrived_at = self.arrival_clock.record_input(self.now);
             let now = self.arrival_clock.adjust_time(self.now);
-            self.input_age = connection.input_ages.get_age(offset).max(now - arrived_at);
+            let (age, buffered_at) = connection.input_ages.get_age_and_arrival(offset);
+            (self.input_age, self.input_arrived_at) =
+                (age.max(now - arrived_at), buffered_at.min(arrived_at));
             let caller = Caller::new(id, connection);
             let step = match connection.is_native {
                 true => self.execute_frame(host, caller, &input[offset..]),

@@ -64,15 +64,15 @@ impl InputAges {
         self.chunks.iter_mut().for_each(|chunk| chunk.age = chunk.age.max(age));
     }
 
-    /// Returns the age of the byte at `offset`, or zero if that is not in the buffer.
+    /// Returns the age and the arrival of the byte at `offset`, or zero and `NEVER` if that is not in the buffer.
     #[inline]
-    pub(crate) fn get_age(&self, offset: usize) -> Duration {
+    pub(crate) fn get_age_and_arrival(&self, offset: usize) -> (Duration, Instant) {
         let mut end_offset = 0;
         let chunk = self.chunks.iter().find(|chunk| {
             end_offset += chunk.byte_count;
             offset < end_offset
         });
-        chunk.map_or(Duration::ZERO, |chunk| chunk.age)
+        chunk.map_or((Duration::ZERO, Instant::NEVER), |chunk| (chunk.age, chunk.arrived_at))
     }
 }
 
@@ -92,6 +92,9 @@ mod tests {
             ages.record_stall(create_instant(end_ms));
         }
         ages.remove_bytes(4);
-        assert_eq!([5, 6, 25, 26].map(|offset| ages.get_age(offset).as_millis()), [1_900, 500, 500, 0]);
+        assert_eq!(
+            [5, 6, 25, 26].map(|offset| ages.get_age_and_arrival(offset).0.as_millis()),
+            [1_900, 500, 500, 0]
+        );
     }
 }

@@ -9,6 +9,9 @@
 //!
 //! A blocking write follows only the second rule, because its client expects a long wait.
 //!
+//! A reset also ends the input, because a socket that was closed normally answers the first reply with one. The remaining
+//! requests then run without replies. Each write counts its whole time since its arrival, and no blocking write starts.
+//!
 //! Native calls carry their own deadline, and are never late. The exception is a pop of the proxy, a transaction of one
 //! blocking write. It gets `TRYAGAIN` instead of a late start, because only the proxy knows whether its client has left.
 //! See `journal/late-writes.md`.
@@ -20,6 +23,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, WallTime};
 
 use crate::Server;
+use crate::connection::Barrier;
 use crate::execution::Submission;
 use crate::request::{Destination, Operation, Origin, RequestHeader};
 use crate::waiting::Wait;
@@ -144,10 +148,17 @@ impl ArrivalClock {
     }
 }
 
+/// The values of [`RequestHeader::start_deadline`], [`RequestHeader::reset_deadline`] and [`Origin::late_at`].
+pub(crate) struct LateTimes {
+    pub start_deadline: Instant,
+    pub reset_deadline: Instant,
+    pub late_at: Instant,
+}
+
 impl Server {
-    /// Returns the values of [`RequestHeader::start_deadline`] and [`Origin::late_at`] for the request that is being parsed.
+    /// Returns the times for the request that is being parsed.
     #[inline]
-    pub(crate) fn compute_late_times(&self, submission: &Submission<'_>) -> (Instant, Instant) {
+    pub(crate) fn compute_late_times(&self, submission: &Submission<'_>) -> LateTimes {
         let Submission { origin, operation, commands, .. } = *submission;
         let is_write = operation == Operation::Clear || commands.iter().any(|command| command.is_write());
         let is_native = matches!(origin.destination, Destination::Tag(_));
@@ -156,12 +167,21 @@ impl Server {
                 && matches!(commands, [command] if command.get_blocking_condition().is_some())
         };
         if !is_write || (is_native && !is_proxy_pop()) {
-            return (Instant::NEVER, Instant::NEVER);
+            return LateTimes {
+                start_deadline: Instant::NEVER,
+                reset_deadline: Instant::NEVER,
+                late_at: Instant::NEVER,
+            };
         }
         let remaining_duration = self.settings.late_write_timeout.saturating_sub(self.input_age);
         let deadline = self.arrival_clock.adjust_time(self.now) + remaining_duration;
         let can_block = operation == Operation::Command && commands[0].get_blocking_condition().is_some();
-        (deadline, if can_block || is_native { Instant::NEVER } else { deadline })
+        let (reset_deadline, late_at) = match can_block {
+            true => (Instant::ZERO, Instant::NEVER),
+            false if is_native => (deadline, Instant::NEVER),
+            false => (deadline.min(self.input_arrived_at + self.settings.late_write_timeout), deadline),
+        };
+        LateTimes { start_deadline: deadline, reset_deadline, late_at }
     }
 
     /// Returns whether the request of `origin` must get no error that clients retry by themselves.
@@ -169,7 +189,7 @@ impl Server {
         self.arrival_clock.adjust_time(host.read_clock()) >= origin.late_at
     }
 
-    /// Decides whether a late write may start. If not, returns the reason to wait, or `None` after a refusal.
+    /// Decides whether a write may start after its `reset_deadline`. If not, returns the reason to wait, or `None` after a refusal.
     #[cold]
     pub(crate) fn check_late_write(
         &mut self,
@@ -178,13 +198,19 @@ impl Server {
     ) -> ControlFlow<Option<Wait>> {
         let connection =
             self.clients.get_connection(header.origin.connection).expect("a request has a connection");
+        if connection.is_reset {
+            return self.drop_reset_write(host, header);
+        }
         // A closed socket answers output with a reset, so a client that applies backpressure is still reading.
         let is_reading = connection.is_write_blocked
             || connection.unblocked_at.is_some_and(|time| {
                 self.arrival_clock.adjust_time(self.now) - time < self.settings.late_write_timeout
             });
         // A long request starts with its first attempt after the queue.
-        if header.has_long_work() || (is_reading && !connection.is_native) {
+        if header.has_long_work()
+            || (is_reading && !connection.is_native)
+            || self.arrival_clock.adjust_time(self.now) < header.start_deadline
+        {
             Continue(())
         } else if connection.is_native {
             self.refuse_request(host, header.origin, header.partition, "has held the pop for too long");
@@ -204,6 +230,15 @@ impl Server {
         } else {
             Continue(())
         }
+    }
+
+    /// Drops a write of a reset connection, and the input behind it.
+    fn drop_reset_write(&mut self, host: &mut dyn Host, header: &RequestHeader) -> ControlFlow<Option<Wait>> {
+        host.count_event("server_abandoned_write_refused");
+        self.send_error(host, header.origin, "TIMEDOUT the connection was reset");
+        let connection = self.clients.modify_connection(header.origin.connection);
+        connection.expect("a request has a connection").barrier = Barrier::Closing;
+        Break(None)
     }
 
     /// Returns the error code for a request of `origin` that has had no effect, in place of `retryable_code`.

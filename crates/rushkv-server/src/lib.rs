@@ -25,6 +25,7 @@ mod blocking;
 mod clients;
 mod commits;
 mod connection;
+mod cursor_key;
 mod departures;
 mod execution;
 mod exports;
@@ -55,7 +56,9 @@ mod topology;
 mod transaction;
 mod users;
 mod waiting;
+mod watch_notices;
 
+pub use cursor_key::CursorKey;
 pub use local::{REDIS_VERSION, write_hello_reply};
 pub use server::Server;
 pub use settings::ServerSettings;

@@ -63,12 +63,13 @@ impl Server {
     /// Returns the form of a scan's `position` that `identity` may see. A position identifies the next key, whoever owns it.
     pub(crate) fn mask_position(&self, identity: Identity, position: u64) -> u64 {
         self.find_restricted_user(identity)
-            .map_or(position, |user| user.password_hash.encrypt_position(position))
+            .map_or(position, |_| self.settings.cursor_key.encrypt_position(position))
     }
 
     /// Reverses [`Self::mask_position`].
     pub(crate) fn unmask_position(&self, identity: Identity, cursor: u64) -> u64 {
-        self.find_restricted_user(identity).map_or(cursor, |user| user.password_hash.decrypt_position(cursor))
+        self.find_restricted_user(identity)
+            .map_or(cursor, |_| self.settings.cursor_key.decrypt_position(cursor))
     }
 
     fn find_restricted_user(&self, identity: Identity) -> Option<&User> {

@@ -105,6 +105,8 @@ pub(crate) struct RequestHeader {
     pub received_at: Instant,
     /// The adjusted time from which the write does not start if its input has ended. See [`crate::late_writes`].
     pub start_deadline: Instant,
+    /// The same if its connection has been reset. It is at most `start_deadline`.
+    pub reset_deadline: Instant,
     /// The time that the lease or a confirmation must cover: the receipt, or the timeout of a blocking command.
     pub ready_at: Arrival,
     /// The load that the previous attempt waited for.

@@ -6,7 +6,8 @@
 //! permits. A count or a flush cannot be repeated harmlessly, so they fail instead. See `journal/cluster-scans.md`.
 //!
 //! A server that loses its last partition leaves the slot map, so a client with a current list never asks it. The partitions
-//! that it has lost are then *orphaned*, and every other server covers them for a while.
+//! that it has lost are then *orphaned*, and every other server covers them for a while. A restarted server does not know
+//! which servers have left, so all partitions count as orphaned at its start.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -97,6 +98,9 @@ impl ScanCoverage {
             if !map.partitions.is_empty() {
                 inherited_partitions.retain(|partition| partition.0 < map.get_partition_count());
             }
+            if !inherited_partitions.is_empty() {
+                self.orphans.extend(map.iter_partition_ids().map(|partition| (partition, change)));
+            }
             self.gain_revision = map.revision;
             match map.is_current(own_member) {
                 true => self.led_partitions.extend(self.inherited_partitions.take().into_iter().flatten()),
@@ -180,9 +184,10 @@ impl ScanCoverage {
     }
 
     /// Returns a revision after which every partition was orphaned that a scan in progress may have to cover.
-    pub(crate) fn compute_oldest_scan_revision(&self, map_revision: u64, now: Instant) -> u64 {
+    /// `scan_revision` is [`ClientRevisions::scan`].
+    pub(crate) fn compute_oldest_scan_revision(&self, scan_revision: u64, now: Instant) -> u64 {
         let departures = self.orphans.values().filter(|departure| now - departure.time < SCAN_WINDOW);
-        departures.map(|departure| departure.revision - 1).fold(map_revision, u64::min)
+        departures.map(|departure| departure.revision - 1).fold(scan_revision, u64::min)
     }
 
     /// Yields the partitions that were orphaned after `revision`.

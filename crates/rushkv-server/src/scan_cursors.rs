@@ -15,7 +15,7 @@ const TAG_COUNT: u64 = 64;
 /// The tag of a scan that needs no saved plan. Tag 0 marks a plan for which no other tag was free.
 const STATELESS_TAG: u64 = TAG_COUNT - 1;
 const SAVED_TAG_COUNT: u64 = TAG_COUNT - 2;
-pub(crate) const FORGOTTEN_SCAN_ERROR: &str = "UNCERTAIN a server has left the slot map, and this one has forgotten the cursor; repeat the scan on all servers";
+pub(crate) const FORGOTTEN_SCAN_ERROR: &str = "UNCERTAIN a server may have left the slot map, and this one has forgotten the cursor; repeat the scan on all servers";
 const MAX_SAVED_SCAN_COUNT: usize = 1024;
 /// Limits the work of a scan during a rolling restart, in which all partitions are orphaned in turn.
 const MAX_LATER_PASS_COUNT: u32 = 8;

@@ -26,6 +26,7 @@ use crate::scan_cursors::ScanCursors;
 use crate::slow_log::SlowLog;
 use crate::topology::Topology;
 use crate::waiting::{Wait, WaitingRequests};
+use crate::watch_notices::WatchNotices;
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -75,6 +76,7 @@ pub struct Server {
     pub(crate) scan_cursors: ScanCursors,
     pub(crate) recent_primaries: RecentPrimaries,
     pub(crate) forwarded_scans: ForwardedScans,
+    pub(crate) watch_notices: WatchNotices,
     pub(crate) departures: Departures,
     /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
     pub(crate) promoted_partitions: BTreeSet<PartitionId>,
@@ -97,6 +99,8 @@ pub struct Server {
     pub(crate) arrival_clock: ArrivalClock,
     /// The estimated age of the request that is being parsed.
     pub(crate) input_age: Duration,
+    /// The adjusted time of its estimated arrival.
+    pub(crate) input_arrived_at: Instant,
     pub(crate) started_at: Option<Instant>,
     pub(crate) phase: Phase,
     pub(crate) turn: TurnUsage,
@@ -134,6 +138,7 @@ impl Server {
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
             scan_cursors: ScanCursors::new(random.fork_stream()),
+            watch_notices: WatchNotices::new(random.fork_stream()),
             slow_log: SlowLog::default(),
             monitor: Monitor::default(),
             scripts: ScriptEngine::default(),
@@ -143,6 +148,7 @@ impl Server {
             now: Instant::ZERO,
             arrival_clock: ArrivalClock::default(),
             input_age: Duration::ZERO,
+            input_arrived_at: Instant::ZERO,
             started_at: None,
             phase: Phase::AwaitingMap,
             turn: TurnUsage::default(),
@@ -418,6 +424,7 @@ impl Server {
             return;
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
+        self.clients.expire_reset_connections(self.now);
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();
@@ -477,6 +484,7 @@ impl Node for Server {
                     self.process_notifications(host);
                     self.handle_scan_frame(host, body)
                 }
+                Ok((FrameKind::WatchNotice, body)) => self.handle_watch_frame(host, body),
                 Ok((FrameKind::Health, body)) => {
                     self.topology.record_health(body, self.replicator.get_cluster(), self.now)
                 }
@@ -492,7 +500,9 @@ impl Node for Server {
                 }
             }
             Event::ClientInputEnded(id) => self.handle_input_end(host, id),
-            Event::ClientClosed(id) => self.clients.remove_connection(id),
+            Event::ClientClosed(id) => {
+                self.clients.reset_connection(id, self.now + self.settings.late_write_timeout)
+            }
             Event::ShutdownRequested => self.begin_shutdown(),
         }
     }
@@ -524,6 +534,7 @@ impl Node for Server {
         let has_late_notifications = self.process_notifications(host);
         self.start_long_requests();
         let departure_deadline = self.announce_departures();
+        self.update_watch_notices(host);
         self.flush_clients(host);
         // No output of this turn waits for its loads and its eviction.
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
@@ -550,6 +561,7 @@ impl Node for Server {
             .min(store_deadline)
             .min(phase_deadline)
             .min(export_deadline)
+            .min(self.watch_notices.get_deadline())
             .min(client_deadline);
         let deadline = if has_more_work { self.now } else { deadline };
         let deadline = self.arrival_clock.finish_turn(started_at + turn_duration, deadline);

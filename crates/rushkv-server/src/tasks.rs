@@ -202,7 +202,7 @@ fn choose_scan_plan(
         // The scan finishes the partition that it has begun, and anything else that its plan may have had.
         let (slot, partition_count) = (get_position(cursor) >> CURSOR_SLOT_SHIFT, map.get_partition_count());
         let begun_partition = get_partition(slot as Slot, partition_count);
-        let revision = coverage.compute_oldest_scan_revision(map.revision, server.now);
+        let revision = coverage.compute_oldest_scan_revision(revisions.scan, server.now);
         ScanPlan::resume_pass(
             cursor,
             coverage.iter_known_partitions().chain([begun_partition]),

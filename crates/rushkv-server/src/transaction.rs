@@ -47,6 +47,10 @@ impl Transaction {
         self.frames.is_some()
     }
 
+    pub(crate) fn has_watches(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
     pub(crate) fn get_memory_bytes(&self) -> usize {
         self.watches.capacity() + self.frames.as_ref().map_or(0, Vec::capacity)
     }
@@ -231,6 +235,7 @@ pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> Comma
         transaction.partition_version = Some(commit_version);
         transaction.guarded_partition = Some(partition);
     }
+    server.announce_watch(call.host, call.connection, partition, slot);
     visit_commands(&frames, |commands| {
         let origin = server
             .begin_task(call.connection, TaskKind::Watch(keys.iter().map(|key| key.to_vec()).collect()));

@@ -21,8 +21,6 @@ pub const DEFAULT_USER_NAME: &str = "default";
 /// The length of a password salt.
 pub const SALT_BYTES: usize = 16;
 
-const FEISTEL_ROUND_COUNT: u8 = 8;
-
 const HASH_SCHEME: &str = "sha256";
 
 /// What a user may do. Each role includes the ones before it.
@@ -81,35 +79,6 @@ impl PasswordHash {
     /// Returns whether `password` has this hash. The comparison takes constant time.
     pub fn verify_password(&self, password: &[u8]) -> bool {
         Self::new(password, self.salt).digest.ct_eq(&self.digest).into()
-    }
-
-    /// Permutes the low 32 bits of a scan's `position`. The key is the salt, which every server knows and no user does.
-    /// The slot stays, and so does the start of a slot, because the proxy builds those cursors.
-    pub(crate) fn encrypt_position(&self, position: u64) -> u64 {
-        self.run_feistel_rounds(position, 0..FEISTEL_ROUND_COUNT) ^ self.compute_position_offset(position)
-    }
-
-    /// Reverses [`Self::encrypt_position`].
-    pub(crate) fn decrypt_position(&self, cursor: u64) -> u64 {
-        self.run_feistel_rounds(cursor ^ self.compute_position_offset(cursor), (0..FEISTEL_ROUND_COUNT).rev())
-    }
-
-    fn compute_position_offset(&self, position: u64) -> u64 {
-        self.run_feistel_rounds(position >> 32 << 32, 0..FEISTEL_ROUND_COUNT) % (1 << 32)
-    }
-
-    /// Each round changes one 16-bit half by a hash of all other bits, and is its own inverse.
-    fn run_feistel_rounds(&self, position: u64, rounds: impl Iterator<Item = u8>) -> u64 {
-        rounds.fold(position, |position, round| {
-            let shift = 16 * u32::from(round % 2);
-            let other_bits = position & !(0xffff << shift);
-            let digest = Sha256::new()
-                .chain_update(self.salt)
-                .chain_update([round])
-                .chain_update(other_bits.to_le_bytes())
-                .finalize();
-            position ^ u64::from(u16::from_le_bytes([digest[0], digest[1]])) << shift
-        })
     }
 }
 
@@ -211,17 +180,6 @@ mod tests {
         {
             assert_eq!(malformed.parse::<PasswordHash>(), Err(InvalidPasswordHash), "{malformed}");
         }
-    }
-
-    #[test]
-    fn encrypted_position_keeps_only_its_slot() {
-        let [first, second] = [1, 2].map(|salt| PasswordHash::new(b"secret", [salt; SALT_BYTES]));
-        for position in [1, 7 << 32 | 0x1234_5678, (1 << 46) - 1] {
-            let cursor = first.encrypt_position(position);
-            assert!(cursor != position && cursor != second.encrypt_position(position));
-            assert_eq!((cursor >> 32, first.decrypt_position(cursor)), (position >> 32, position));
-        }
-        assert_eq!([0, 7 << 32].map(|position| first.encrypt_position(position)), [0, 7 << 32]);
     }
 
     #[test]

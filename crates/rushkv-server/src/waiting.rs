@@ -641,7 +641,8 @@ impl Server {
         let mut held_partitions = Vec::new();
         self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
             // These queues are not in the order of their timeouts, so any request may expire first.
-            let is_unordered = matches!(wait, Wait::LongQueue(_) | Wait::WriteCapacity(_));
+            let is_unordered =
+                matches!(wait, Wait::LongQueue(_) | Wait::WriteCapacity(_) | Wait::Precedence(_));
             let is_ended =
                 |request: &ParkedRequest| is_abandoned(request) || is_unordered && is_expired(wait, request);
             if (has_abandoned_requests || is_unordered) && requests.iter().any(is_ended) {
@@ -682,6 +683,7 @@ mod tests {
             envelope: None,
             received_at: Instant(arrival),
             start_deadline: Instant::NEVER,
+            reset_deadline: Instant::NEVER,
             ready_at: Default::default(),
             ticket: None,
             has_passed_long_queue: false,

@@ -26,6 +26,8 @@ pub enum FrameKind {
     KeyScan = 5,
     /// A [`crate::control::ClusterHealth`] message.
     Health = 6,
+    /// The notice of a client's open `WATCH`, between two servers.
+    WatchNotice = 7,
 }
 
 /// The reason why a frame cannot be decoded.
@@ -102,6 +104,7 @@ pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
         [WIRE_VERSION, 4, body @ ..] => Ok((FrameKind::MapRelay, body)),
         [WIRE_VERSION, 5, body @ ..] => Ok((FrameKind::KeyScan, body)),
         [WIRE_VERSION, 6, body @ ..] => Ok((FrameKind::Health, body)),
+        [WIRE_VERSION, 7, body @ ..] => Ok((FrameKind::WatchNotice, body)),
         [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),
         _ => Err(FrameError::InvalidEnvelope),
     }

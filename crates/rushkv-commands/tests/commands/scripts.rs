@@ -274,7 +274,15 @@ fn once_repeats_the_reply_of_a_script_only_to_a_caller_with_the_same_key_prefixe
 
 #[test]
 fn once_repeats_a_script_record_whose_digest_covers_the_plain_arguments() {
-    let parts = ["eval", "return(1)", "1", "k"];
+    assert_short_digest_is_accepted(&["eval", "return(1)", "1", "k"]);
+}
+
+#[test]
+fn once_repeats_a_record_of_an_earlier_release_for_a_command_with_another_key() {
+    assert_short_digest_is_accepted(&["incr", "{k}other"]);
+}
+
+fn assert_short_digest_is_accepted(parts: &[&str]) {
     let digest = parts.iter().fold(0, |digest, part| xxh3_64_with_seed(part.as_bytes(), digest));
     let value = [&[0][..], &digest.to_le_bytes(), b"\x04:7\r\n"].concat();
     let header = Header {
@@ -287,5 +295,6 @@ fn once_repeats_a_script_record_whose_digest_covers_the_plain_arguments() {
     let (mut partition, mut mutations) = (Partition::default(), MutationBuffer::default());
     mutations.push_change(Key::from_hidden(b"r\x01kid"), Change::PutHeader(header));
     partition.apply_mutations(&mutations);
-    partition.check_script(&[("RKV.ONCE k id EVAL return(1) 1 k", ":7")]);
+    let line = format!("RKV.ONCE k id {} {}", parts[0].to_uppercase(), parts[1..].join(" "));
+    partition.check_script(&[(&line, ":7")]);
 }

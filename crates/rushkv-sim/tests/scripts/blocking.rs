@@ -205,3 +205,20 @@ fn blocked_calls_never_stop_a_native_connection() {
         );
     }
 }
+
+#[test]
+fn write_behind_woken_clients_is_refused_after_the_hold_timeout() {
+    run_adjusted_script(
+        |plan| {
+            (plan.tuning.hold_timeout_ms, plan.tuning.max_requests_per_turn) = (100, 1);
+            plan.hardware.event_cost_ns = 1_000_000;
+        },
+        |script| {
+            let consumers: Vec<_> = (0..600).map(|_| block_session(script, "BLPOP {q} 0")).collect();
+            let session =
+                block_session(script, &format!("RPUSH {{q}}{}\nSET {{q}}:next 1", " a".repeat(600)));
+            assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["600", "TRYAGAIN"]);
+            consumers.into_iter().for_each(|consumer| assert_popped(script, consumer, "a"));
+        },
+    );
+}

@@ -175,6 +175,33 @@ fn scan_with_a_forgotten_cursor_fails_if_a_server_has_left_the_slot_map() {
     }
 }
 
+/// Writes the keys that `server` leads, and returns their number.
+fn write_led_keys(script: &mut Script, server: Endpoint) -> usize {
+    let session = script.open_session(server);
+    let is_written =
+        |index: &usize| script.execute_in_session(session, &format!("SET scanned:{index} 1")) == "OK";
+    (0..10 * KEY_COUNT).filter(is_written).count()
+}
+
+#[test]
+fn scan_is_complete_or_fails_if_its_server_restarts_after_another_has_left() {
+    let mut script = Script::start_cluster(1, |plan| {
+        (plan.topology.server_count, plan.topology.partition_count) = (6, 24)
+    });
+    let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+    let key_count: usize = servers.iter().map(|&server| write_led_keys(&mut script, server)).sum();
+    let session = script.open_session(servers[1]);
+    let cursor = scan_page(&mut script, session, "0", &mut Vec::new());
+    assert_ne!(cursor, "0");
+    for (server, duration_ms) in [(servers[0], 60_000), (servers[1], 100)] {
+        script.inject_fault(&[server], CRASH, duration_ms);
+        script.run_for(3_000);
+    }
+    let session = script.open_session(servers[1]);
+    assert_eq!(script.execute_in_session(session, &format!("SCAN {cursor} COUNT 1000")), "UNCERTAIN");
+    assert_eq!(count_scanned_keys(&mut script, session), key_count);
+}
+
 #[test]
 fn restarted_server_covers_a_lost_partition_that_it_no_longer_stores() {
     run_adjusted_script(

@@ -130,17 +130,60 @@ fn parked_pipeline_does_not_age_while_its_client_does_not_read() {
 }
 
 #[test]
-#[should_panic(expected = "the write was dropped")]
-fn known_issue_close_before_a_reply_drops_a_write_that_waits_for_a_round_trip() {
+fn close_before_a_reply_keeps_a_write_that_waits_for_a_round_trip() {
+    // The write is parked, is parked behind a read, and stays in the input behind a barrier.
+    for lines in
+        ["SET {half} 1 EX 100", "GET {half}\nSET {half} 1", "WATCH {half}\nMULTI\nSET {half} 1\nEXEC"]
+    {
+        run_script(|script| {
+            let [primary, first, second] = script.get_members();
+            let [closed, open] = [(); 2].map(|()| script.open_session(primary));
+            script.impair_link(&[first, second], &[primary], LinkEffect::DelayMs(2), 100);
+            script.send_lines(closed, &format!("PING\n{lines}"));
+            script.simulation.world.close_client_end(closed);
+            script.run_for(200);
+            assert_eq!(script.execute_in_session(open, "EXISTS {half}"), "1", "{lines:?} was dropped");
+        });
+    }
+}
+
+#[test]
+fn blocking_pop_of_a_reset_connection_takes_no_element() {
     run_script(|script| {
         let [primary, first, second] = script.get_members();
         let [closed, open] = [(); 2].map(|()| script.open_session(primary));
+        assert_eq!(script.execute_in_session(open, "RPUSH {half} element"), "1");
         script.impair_link(&[first, second], &[primary], LinkEffect::DelayMs(2), 100);
-        script.send_lines(closed, "PING\nSET {half} 1 EX 100");
+        script.send_lines(closed, "PING\nSET {half}:before 1 EX 100\nBLPOP {half} 0\nSET {half}:after 1");
         script.simulation.world.close_client_end(closed);
         script.run_for(100);
-        assert_eq!(script.execute_in_session(open, "EXISTS {half}"), "1", "the write was dropped");
+        let replies = ["{half}:before", "{half}", "{half}:after"]
+            .map(|key| script.execute_in_session(open, &format!("EXISTS {key}")));
+        assert_eq!(replies, ["1", "1", "0"]);
     });
+}
+
+#[test]
+fn write_behind_unread_replies_does_not_start_after_a_late_reset() {
+    // The write is parked under the first limit, and stays in the input under the second.
+    for max_waiting_requests in [4_096, 2] {
+        let limit_buffers = |plan: &mut Plan| {
+            (plan.tuning.connection_output_bytes, plan.hardware.socket_buffer_bytes) = (256, 512);
+            plan.tuning.max_waiting_requests = max_waiting_requests;
+        };
+        run_adjusted_script(limit_buffers, |script| {
+            let (primary, client) = (script.get_primary(), script.simulation.operator.endpoint);
+            let session = script.open_session(primary);
+            script.execute_in_session(session, &format!("SET {{slow}}:page {}", "x".repeat(1_000)));
+            script.impair_link(&[primary], &[client], LinkEffect::DelayMs(2_000), 100);
+            script.send_lines(session, &format!("{}SET {{slow}} 1", "GET {slow}:page\n".repeat(5)));
+            script.run_for(1_000);
+            script.simulation.world.reset_connections(client);
+            script.run_for(2_000);
+            let session = script.open_session(primary);
+            assert_eq!(script.execute_in_session(session, "EXISTS {slow}"), "0");
+        });
+    }
 }
 
 #[test]

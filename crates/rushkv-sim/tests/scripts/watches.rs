@@ -5,7 +5,7 @@ use rushkv_sim::plan::FaultKind;
 use rushkv_types::PartitionId;
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
 
 /// Watches `{w}` on the primary, and then replaces that server, which returns as a backup.
 fn watch_key_and_replace_primary(script: &mut Script) -> ConnectionId {
@@ -117,7 +117,73 @@ fn watch_on_a_server_that_slot_maps_may_lack_fails_if_its_connection_closes() {
     });
 }
 
-/// Imitates a library that reloads its slot map after a failover, and sends the transaction to the new primary.
+fn open_library_session(script: &mut Script, library_name: &str) -> ConnectionId {
+    let session = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(session, &format!("CLIENT SETINFO LIB-NAME {library_name}")), "OK");
+    session
+}
+
+#[test]
+fn transaction_that_follows_a_new_primary_without_its_watch_is_refused_once() {
+    for (fault, library_name) in
+        [(CRASH, "ioredis"), (FaultKind::Freeze, "GlideJS"), (FaultKind::Drain, "iovalkey")]
+    {
+        run_adjusted_script(
+            |plan| plan.topology.server_count = 4,
+            |script| {
+                let (primary, session) = (script.get_primary(), open_library_session(script, library_name));
+                assert_eq!(script.execute_in_session(session, "WATCH {w}"), "OK");
+                script.inject_fault(&[primary], fault.clone(), 3_000);
+                script.execute_command("SET {s}:a 1");
+                script.wait_until(|script| script.get_primary() != primary);
+                script.run_for(100);
+                let [session, other_session] =
+                    [library_name, "redis-py"].map(|name| open_library_session(script, name));
+                assert_eq!(execute_transaction(script, session), "UNCERTAIN", "{fault:?}");
+                assert_eq!(script.execute_in_session(session, "EXISTS {w}"), "0");
+                for session in [session, other_session] {
+                    assert_eq!(execute_transaction(script, session), r#"["OK"]"#);
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn transaction_that_follows_a_reconnect_without_its_watch_is_refused_for_a_minute() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [older, closed] = [(); 2].map(|()| open_library_session(&mut script, "ioredis"));
+    assert_eq!(script.execute_in_session(closed, "WATCH {w}"), "OK");
+    script.simulation.world.close_client_end(closed);
+    for (delay_ms, expected) in [(10, "UNCERTAIN"), (61_000, r#"["OK"]"#)] {
+        script.run_for(delay_ms);
+        let session = open_library_session(&mut script, "ioredis");
+        assert_eq!(execute_transaction(&mut script, session), expected);
+        assert_eq!(execute_transaction(&mut script, older), r#"["OK"]"#);
+    }
+}
+
+#[test]
+fn watch_that_has_ended_causes_no_refusal() {
+    for lines in ["UNWATCH", "QUIT", "MULTI\nSET {w} 1\nEXEC"] {
+        run_script(|script| {
+            let session = open_library_session(script, "ioredis");
+            assert_eq!(script.execute_in_session(session, "WATCH {w}:other"), "OK");
+            let concurrent_session = open_library_session(script, "ioredis");
+            assert_eq!(execute_transaction(script, concurrent_session), r#"["OK"]"#);
+            lines.lines().for_each(|line| _ = script.execute_in_session(session, line));
+            script.simulation.world.close_client_end(session);
+            script.run_for(10);
+            script.inject_fault(&[script.get_primary()], CRASH, 1_000);
+            script.run_for(1);
+            script.execute_command("SET {s}:a 1");
+            let session = open_library_session(script, "ioredis");
+            assert_eq!(execute_transaction(script, session), r#"["OK"]"#, "{lines:?}");
+        });
+    }
+}
+
+/// Imitates a library without a name that reloads its slot map after a failover, and sends the transaction to the new primary.
 #[test]
 #[should_panic(expected = "the transaction ignored its watch")]
 fn known_issue_transaction_that_follows_a_failover_loses_its_watch() {

@@ -10,6 +10,7 @@ fn create_credentials(directory: &str) {
     for arguments in [
         vec!["create", directory, "--plaintext"],
         vec!["add-user", directory, "inbox", "--role", "read-write", "--key-prefix", "{u}:inbox"],
+        vec!["add-user", directory, "next-inbox", "--role", "read-write", "--key-prefix", "{u}:inbox"],
         vec!["add-user", directory, "reader", "--role", "read-only"],
     ] {
         assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
@@ -19,11 +20,12 @@ fn create_credentials(directory: &str) {
 /// Requires that a restricted user's cursor differs from the position of the second of two keys, and continues there.
 fn assert_cursors_are_masked(connect_user: impl Fn(&str) -> PlainClient) {
     for command in ["SCAN 0 COUNT 1", "RKV.PARTITION 0 SCAN 0 COUNT 1"] {
-        let [restricted_cursor, position] = ["inbox", "admin"].map(|user| {
+        let [restricted_cursor, next_user_cursor, position] = ["inbox", "next-inbox", "admin"].map(|user| {
             let reply = connect_user(user).execute_command(command);
             reply[1..].split(' ').next().unwrap().parse::<u64>().unwrap()
         });
         assert!(position != 0 && restricted_cursor as u32 != position as u32, "{command}");
+        assert_eq!(restricted_cursor as u32, next_user_cursor as u32, "the cursor depends on the password");
         let next_command = command.replace("SCAN 0", &format!("SCAN {restricted_cursor}"));
         let replies = connect_user("inbox").execute_pipeline(&[command, &next_command]).concat();
         assert_eq!(replies.matches("{u}:inbox").count(), 1, "{replies}");

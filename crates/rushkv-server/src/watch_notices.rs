@@ -1,0 +1,229 @@
+//! Transactions that may have lost their `WATCH`.
+//!
+//! ioredis and GLIDE send `MULTI` on another connection than `WATCH` if they reconnect or learn of a new primary in between.
+//! That transaction equals one without a watch. So a server sends a *notice* of each open watch of these libraries to the
+//! members of its partition, and withdraws it when the watch ends. If its connection ends first, the notice stays, and the server
+//! stores it too. While a slot has a notice, each connection of these libraries has one write transaction without a watch refused.
+//!
+//! A notice precedes the confirmation of its `WATCH` on the same lane, and is repeated in case it was lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use rushkv_types::driver::{ConnectionId, FrameLane, Host};
+use rushkv_types::frame::{FrameKind, encode_frame, take_value};
+use rushkv_types::{ClusterId, Duration, Instant, PartitionId, Random, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::Server;
+use crate::connection::{Barrier, Connection};
+use crate::request::{Operation, Request, RequestHeader};
+use crate::waiting::Wait;
+
+const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest time that a client is assumed to need from the loss of its watch to `EXEC`.
+const NOTICE_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a transaction waits for a withdrawal that may be in flight.
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_millis(100);
+/// Further notices are dropped. It is the default limit of connections of eight servers.
+const MAX_NOTICE_COUNT: usize = 1 << 18;
+
+/// The body of a [`FrameKind::WatchNotice`] frame.
+#[derive(Serialize, Deserialize)]
+struct Message {
+    cluster: Option<ClusterId>,
+    slot: Slot,
+    watch_id: u64,
+    is_open: bool,
+}
+
+/// The watches of one connection of this server in one slot.
+#[derive(Clone, Copy)]
+struct OpenWatch {
+    id: u64,
+    partition: PartitionId,
+    started_at: Instant,
+}
+
+struct Notice {
+    expires_at: Instant,
+    /// A connection that is older than this cannot have replaced the watching one.
+    min_connected_at: Instant,
+    refused_connections: BTreeSet<ConnectionId>,
+}
+
+pub(crate) struct WatchNotices {
+    open_watches: BTreeMap<(ConnectionId, Slot), OpenWatch>,
+    /// The notices by their slot and the random id of their watch.
+    notices: BTreeMap<(Slot, u64), Notice>,
+    next_repetition_at: Instant,
+    random: Random,
+}
+
+impl WatchNotices {
+    pub(crate) fn new(random: Random) -> Self {
+        Self {
+            open_watches: BTreeMap::new(),
+            notices: BTreeMap::new(),
+            next_repetition_at: Instant::ZERO,
+            random,
+        }
+    }
+
+    /// Returns the time by which [`Server::update_watch_notices`] must be called again.
+    pub(crate) fn get_deadline(&self) -> Instant {
+        if self.open_watches.is_empty() { Instant::NEVER } else { self.next_repetition_at }
+    }
+
+    fn store_notice(&mut self, key: (Slot, u64), min_connected_at: Instant, now: Instant) {
+        let expires_at = now + NOTICE_LIFETIME;
+        if let Some(notice) = self.notices.get_mut(&key) {
+            notice.expires_at = expires_at;
+        } else if self.notices.len() < MAX_NOTICE_COUNT {
+            self.notices
+                .insert(key, Notice { expires_at, min_connected_at, refused_connections: BTreeSet::new() });
+        }
+    }
+}
+
+fn can_lose_watches(connection: &Connection) -> bool {
+    let library_name = &connection.description.library_name;
+    !connection.is_native
+        && ["ioredis", "iovalkey", "Glide"].iter().any(|name| library_name.starts_with(name))
+}
+
+impl Server {
+    /// Announces a `WATCH` of the connection `id`, if its library can lose it.
+    pub(crate) fn announce_watch(
+        &mut self,
+        host: &mut dyn Host,
+        id: ConnectionId,
+        partition: PartitionId,
+        slot: Slot,
+    ) {
+        let WatchNotices { open_watches, random, .. } = &mut self.watch_notices;
+        if self.clients.get_connection(id).is_some_and(can_lose_watches)
+            && !open_watches.contains_key(&(id, slot))
+        {
+            let watch = OpenWatch { id: random.draw_u64(), partition, started_at: self.now };
+            open_watches.insert((id, slot), watch);
+            self.send_watch_notice(host, slot, watch, true);
+        }
+    }
+
+    /// Sends a notice, or its withdrawal, to the other members and targets of the partition of `watch`.
+    fn send_watch_notice(&self, host: &mut dyn Host, slot: Slot, watch: OpenWatch, is_open: bool) {
+        let map = self.replicator.get_map();
+        let Some(configuration) = map.find_configuration(watch.partition) else { return };
+        let mut stores: BTreeSet<_> = configuration.iter_members().map(|member| member.store).collect();
+        stores.extend(&configuration.targets);
+        stores.remove(&self.replicator.get_member().store);
+        let message = Message { cluster: self.replicator.get_cluster(), slot, watch_id: watch.id, is_open };
+        let frame = encode_frame(FrameKind::WatchNotice, &message);
+        for record in stores.iter().filter_map(|store| map.stores.get(store)) {
+            host.send_frame(&record.info.peer_address, FrameLane::Control, &frame);
+        }
+    }
+
+    pub(crate) fn handle_watch_frame(&mut self, host: &mut dyn Host, mut body: &[u8]) {
+        match take_value(&mut body) {
+            Ok(Message { cluster, .. }) if cluster != self.replicator.get_cluster() => {}
+            Ok(Message { slot, watch_id, is_open: true, .. }) => {
+                self.watch_notices.store_notice((slot, watch_id), Instant::ZERO, self.now)
+            }
+            Ok(Message { slot, watch_id, .. }) => _ = self.watch_notices.notices.remove(&(slot, watch_id)),
+            Err(_) => host.count_event("server_invalid_frame"),
+        }
+    }
+
+    /// Ends the watches that have ended in this turn, and repeats the notices of the others. It must precede the flush.
+    #[inline]
+    pub(crate) fn update_watch_notices(&mut self, host: &mut dyn Host) {
+        if !self.watch_notices.open_watches.is_empty() {
+            for id in self.clients.get_modified_connections().to_vec() {
+                self.end_watches(host, id);
+            }
+        }
+        if self.now < self.watch_notices.next_repetition_at {
+            return;
+        }
+        self.watch_notices.next_repetition_at = self.now + REPETITION_INTERVAL;
+        self.watch_notices.notices.retain(|_, notice| self.now < notice.expires_at);
+        for (id, _) in self.watch_notices.open_watches.keys().copied().collect::<Vec<_>>() {
+            self.end_watches(host, id);
+        }
+        // A library that has followed a new primary never ends its watch here.
+        for (&(_, slot), &watch) in &self.watch_notices.open_watches {
+            if self.promoted_partitions.contains(&watch.partition) {
+                self.send_watch_notice(host, slot, watch, true);
+            }
+        }
+    }
+
+    /// Withdraws the notices of the connection `id` if it has finished its transaction, or stores them if it has ended before.
+    fn end_watches(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        let is_lost = match self.clients.get_connection(id) {
+            None => true,
+            Some(connection) if connection.barrier == Barrier::Closing && !connection.is_reset => false,
+            Some(connection) if connection.has_input_ended => true,
+            Some(connection)
+                if connection.output.get_reservation_count() > 0
+                    || connection
+                        .transaction
+                        .as_ref()
+                        .is_some_and(|transaction| transaction.has_watches()) =>
+            {
+                return;
+            }
+            Some(_) => false,
+        };
+        let watches = self.watch_notices.open_watches.extract_if((id, 0)..=(id, Slot::MAX), |_, _| true);
+        for ((_, slot), watch) in watches.collect::<Vec<_>>() {
+            match is_lost {
+                true => self.watch_notices.store_notice((slot, watch.id), watch.started_at, self.now),
+                false => self.send_watch_notice(host, slot, watch, false),
+            }
+        }
+    }
+
+    /// Decides whether the write `request` may run, if it is a transaction without watches. Returns the reason to wait, or
+    /// `None` after a refusal.
+    #[inline]
+    pub(crate) fn check_lost_watch(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+    ) -> ControlFlow<Option<Wait>> {
+        let RequestHeader { origin, operation, partition, slot, received_at, ticket, .. } = request.header;
+        if !matches!(operation, Operation::Transaction(_)) || !request.watches.is_empty() || ticket.is_some()
+        {
+            return Continue(());
+        }
+        let connection = self.clients.get_connection(origin.connection);
+        let Some(connection) = connection.filter(|connection| can_lose_watches(connection)) else {
+            return Continue(());
+        };
+        let mut is_refused = false;
+        for (_, notice) in self.watch_notices.notices.range_mut((slot, 0)..=(slot, u64::MAX)) {
+            if self.now < notice.expires_at
+                && connection.description.connected_at >= notice.min_connected_at
+                && !notice.refused_connections.contains(&origin.connection)
+            {
+                if self.now - received_at < WITHDRAWAL_TIMEOUT {
+                    return Break(Some(Wait::Route(partition)));
+                }
+                is_refused |= notice.refused_connections.insert(origin.connection);
+            }
+        }
+        if !is_refused {
+            return Continue(());
+        }
+        host.count_event("server_lost_watch_refused");
+        // The library may be repeating a transaction that its former connection has applied.
+        let message = format!(
+            "UNCERTAIN the transaction may have lost a WATCH of slot {slot} to a reconnect or a change of primary; this attempt was not applied"
+        );
+        self.send_error(host, origin, message);
+        Break(None)
+    }
+}
