@@ -105,6 +105,22 @@ class ClusterTest(unittest.TestCase):
         self.assertRegex(text, f"{address}.*paused")
         self.assertIn(f"took over as primary from {address}", text)
 
+    def test_manager_with_a_stalled_disk_counts_as_down(self) -> None:
+        cluster = self.enterContext(DevCluster(partition_count=1, options=["--faults", "--managers=3"]))
+
+        def has_manager_counts(follower_count: int, stalled_count: int) -> bool:
+            states = [manager["state"] for manager in cluster.fetch_status()["managers"]]
+            down_count = fetch_metrics(*cluster.managers).get("cluster_down_managers")
+            counts = (states.count("follower"), states.count("stalled"), down_count)
+            return counts == (follower_count, stalled_count, stalled_count)
+
+        wait_until(lambda: has_manager_counts(2, 0), "two followers")
+        leader_address = cluster.fetch_status()["manager_leader"]
+        follower = next(manager for manager in cluster.managers if manager.address != leader_address)
+        with follower.keep_fault("stall-disk"):
+            wait_until(lambda: has_manager_counts(1, 1), "a stalled manager in cluster_down_managers")
+        wait_until(lambda: has_manager_counts(2, 0), "the return of cluster_down_managers to 0")
+
     def test_slow_commit_enters_the_slow_log(self) -> None:
         cluster = self.enterContext(DevCluster())
         key, primary_node = "{a}" + "k" * 100, cluster.fetch_primary("a")

@@ -6,7 +6,7 @@ use rushkv_commands::{
     BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, Watch, execute_keyless_command,
     is_transaction_delimiter,
 };
-use rushkv_replication::Route;
+use rushkv_replication::{Route, SizeClass};
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
 use rushkv_resp::native::{Envelope, Watches};
 use rushkv_resp::{Protocol, ReplyWriter};
@@ -29,6 +29,8 @@ use crate::waiting::Wait;
 const MAX_RETAINED_REPLY_BYTES: usize = 1 << 20;
 /// The size of the fragments of large writes after which a turn logs no further one.
 const FRAGMENT_BYTES_PER_TURN: usize = 128 << 10;
+/// The usual size of the deletions of one step of the expiry sweep.
+const SWEEP_WRITE_BYTES: usize = 4 << 10;
 
 /// A request whose partition has not been determined. The fields are those of [`Request`].
 pub(crate) struct Submission<'a> {
@@ -171,6 +173,14 @@ impl Server {
             {
                 Some(Wait::WriteCapacity(partition))
             }
+            false
+                if let wait = Wait::LearnerPacing(partition, request.get_size_class())
+                    && self.waiting.has_queue(wait)
+                    && frames.len() < LARGE_TRANSFER_BYTES
+                    && request.is_write() =>
+            {
+                Some(wait)
+            }
             false => self.attempt_request(host, &request, predecessors.is_any_uncommitted),
         };
         if matches!(wait, Some(Wait::Route(_) | Wait::Confirmation(_)))
@@ -279,10 +289,8 @@ impl Server {
         if wait.is_none() && self.uncommitted.get_reply_count() == uncommitted_count {
             self.log_answered_request(request);
         }
-        match wait {
-            Some(Wait::WriteCapacity(partition)) if is_large => Some(Wait::LongQueue(partition)),
-            wait => wait,
-        }
+        let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
+        if is_held && is_large { Some(Wait::LongQueue(*partition)) } else { wait }
     }
 
     /// Applies the rules for watches. Returns the reason to wait, or `None` after a refusal.
@@ -339,6 +347,9 @@ impl Server {
                 let next_version = match header.ticket {
                     Some(ticket) if self.store.has_fragmented_write(partition, ticket) => {
                         self.replicator.get_next_version(partition)
+                    }
+                    _ if !self.replicator.admit_paced_write(partition, original.get_size_class()) => {
+                        return Some(Wait::LearnerPacing(partition, original.get_size_class()));
                     }
                     _ => self.get_next_version(partition),
                 };
@@ -557,7 +568,10 @@ impl Server {
 
     /// Logs the deletions that the expiry sweep has found. If that is not possible now, a change of the route or a later sweep does.
     pub(crate) fn delete_expired_keys(&mut self, partition: PartitionId) {
-        if !self.store.has_expired_keys(partition) || !self.replicator.is_serving(partition) {
+        if !self.store.has_expired_keys(partition)
+            || !self.replicator.is_serving(partition)
+            || !self.replicator.admit_paced_write(partition, SizeClass::from_request_bytes(SWEEP_WRITE_BYTES))
+        {
             return;
         }
         let Some(next_version) = self.get_next_version(partition) else { return };

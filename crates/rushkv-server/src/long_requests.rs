@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use rushkv_replication::SizeClass;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId};
 
@@ -61,9 +62,13 @@ impl Server {
                 || self.waiting.has_held_read(Wait::Route(partition), idle_since)
                 || is_yielding && self.waiting.has_active_request(partition, idle_since);
             // A read needs neither write capacity nor working backups, so it passes the writes that wait for those.
-            let allows_write = ![Wait::Route(partition), Wait::WriteCapacity(partition)]
-                .into_iter()
-                .any(|wait| self.waiting.has_held_request(wait, idle_since));
+            let allows_write = ![
+                Wait::Route(partition),
+                Wait::WriteCapacity(partition),
+                Wait::LearnerPacing(partition, SizeClass::LARGEST),
+            ]
+            .into_iter()
+            .any(|wait| self.waiting.has_held_request(wait, idle_since));
             let max_write_bytes = self.replicator.compute_long_write_limit(partition);
             // The size of a request predicts that of its entries only if it carries the data.
             let fits_log = |request: &ParkedRequest| {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rushkv_commands::{Command, CommandError, RequestBody, SharedBuffer, Watch, resolve_command};
-use rushkv_replication::Arrival;
+use rushkv_replication::{Arrival, SizeClass};
 use rushkv_resp::limits::{LimitError, MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
 use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
@@ -139,6 +139,15 @@ pub(crate) struct Request<'a> {
 }
 
 impl<'a> Request<'a> {
+    /// Returns the class in which a write is paced for a learner. The size of a long request does not predict its output.
+    #[inline]
+    pub(crate) fn get_size_class(&self) -> SizeClass {
+        match self.header.has_passed_long_queue {
+            true => SizeClass::LARGEST,
+            false => SizeClass::from_request_bytes(self.frames.len()),
+        }
+    }
+
     /// Returns the body of a command, a transaction with `watches`, or a batch.
     #[inline]
     pub(crate) fn get_body(&self, watches: &'a [Watch<'a>]) -> RequestBody<'a> {

@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hashbrown::hash_map::Entry;
+use rushkv_replication::SizeClass;
 use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_resp::native::{DeclineReason, ReadMode};
 use rushkv_store::{KeyPage, Ticket};
@@ -41,6 +42,8 @@ pub(crate) enum Wait {
     Confirmation(PartitionId),
     /// The partition accepts no more writes for now.
     WriteCapacity(PartitionId),
+    /// The writes of this class have used up their share of the rate that lets a learner catch up.
+    LearnerPacing(PartitionId, SizeClass),
     /// The request is long. See [`crate::long_requests`].
     LongQueue(PartitionId),
     /// The store is loading data.
@@ -65,6 +68,7 @@ impl Wait {
             Self::WriteCapacity(_) => {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
+            Self::LearnerPacing(..) => "limits writes of this size until a new copy has caught up",
             Self::LongQueue(_) => "has a queue of long requests",
             Self::Load(_) => "is waiting for the disk, for memory or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
@@ -191,6 +195,10 @@ impl WaitingRequests {
         self.wake_queue(Wait::Confirmation(partition));
         self.wake_queue(Wait::Route(partition));
         self.wake_queue(Wait::WriteCapacity(partition));
+        let range = Wait::LearnerPacing(partition, SizeClass::default())
+            ..=Wait::LearnerPacing(partition, SizeClass::LARGEST);
+        let paced_waits: Vec<_> = self.queues.range(range).map(|(&wait, _)| wait).collect();
+        paced_waits.into_iter().for_each(|wait| self.wake_queue(wait));
     }
 
     /// Retries all requests that wait for `wait`, even if the first has to wait again.
@@ -346,10 +354,12 @@ impl WaitingRequests {
             }
             Wait::Keys => self.blocked.insert_request(request),
             // A request that has already waited in the store keeps its position among later arrivals.
-            Wait::WriteCapacity(_) | Wait::LongQueue(_) => {
+            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::LongQueue(_) => {
                 let requests = &mut self.queues.entry(wait).or_default().requests;
                 let index = requests.partition_point(|other| match wait {
-                    Wait::WriteCapacity(_) => other.get_write_order() <= request.get_write_order(),
+                    Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => {
+                        other.get_write_order() <= request.get_write_order()
+                    }
                     _ => other.held_since <= request.held_since,
                 });
                 requests.insert(index, request);
@@ -414,8 +424,11 @@ impl Server {
             Wait::Confirmation(_) => {
                 self.waiting.is_queue_stalled(wait, self.now) && !self.replicator.is_serving(partition)
             }
-            Wait::WriteCapacity(_) => true,
-            Wait::LongQueue(_) => self.waiting.has_queue(Wait::WriteCapacity(partition)),
+            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => true,
+            Wait::LongQueue(_) => {
+                self.waiting.has_queue(Wait::WriteCapacity(partition))
+                    || self.waiting.has_queue(Wait::LearnerPacing(partition, SizeClass::LARGEST))
+            }
             _ => false,
         };
         // Large writes occupy their partition in turn, and are paced best by a pause. Only a script takes seconds.
@@ -641,8 +654,10 @@ impl Server {
         let mut held_partitions = Vec::new();
         self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
             // These queues are not in the order of their timeouts, so any request may expire first.
-            let is_unordered =
-                matches!(wait, Wait::LongQueue(_) | Wait::WriteCapacity(_) | Wait::Precedence(_));
+            let is_unordered = matches!(
+                wait,
+                Wait::LongQueue(_) | Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::Precedence(_)
+            );
             let is_ended =
                 |request: &ParkedRequest| is_abandoned(request) || is_unordered && is_expired(wait, request);
             if (has_abandoned_requests || is_unordered) && requests.iter().any(is_ended) {
@@ -651,8 +666,10 @@ impl Server {
                 removed.extend(ended.into_iter().map(|request| (wait, request)));
             }
             // A client that reads slowly gets its replies late, not errors.
-            if let Wait::Route(partition) | Wait::Confirmation(partition) | Wait::WriteCapacity(partition) =
-                wait
+            if let Wait::Route(partition)
+            | Wait::Confirmation(partition)
+            | Wait::WriteCapacity(partition)
+            | Wait::LearnerPacing(partition, _) = wait
             {
                 while let Some(request) = requests.pop_front_if(|request| is_expired(wait, request)) {
                     removed.push((wait, request));

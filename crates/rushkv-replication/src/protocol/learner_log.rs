@@ -7,6 +7,8 @@
 //! | Above one budget | Their copies are urgent |
 //! | Above two | Their partitions slow their writes, until the learner has caught up |
 //! | Above four | The entries are freed, so that a copy starts again |
+//!
+//! The busy [`SizeClass`]es of a partition share its rate equally.
 
 use rushkv_types::storage::is_continued_payload;
 use rushkv_types::{Duration, Version};
@@ -15,6 +17,7 @@ use super::context::Context;
 use super::primary::{LearnerPacer, Primary};
 use super::progress::{Progress, Stream};
 use super::state::ReplicaState;
+use crate::SizeClass;
 use crate::clock::RunTime;
 use crate::settings::TICK_INTERVAL;
 
@@ -93,9 +96,14 @@ impl Primary {
 }
 
 impl LearnerPacer {
+    /// Returns whether a request of `class` may write now. If so, the next entry is charged to that class.
     #[inline]
-    pub fn permits_write(&self, now: RunTime) -> bool {
-        self.ends_at <= now || self.is_inside_write || self.busy_until <= now + TICK_INTERVAL * 2
+    pub fn admit_write(&mut self, class: SizeClass, now: RunTime) -> bool {
+        let is_admitted = self.ends_at <= now || self.busy_until[class.to_index()] <= now + TICK_INTERVAL * 2;
+        if is_admitted {
+            self.admitted_class = class;
+        }
+        is_admitted
     }
 
     #[inline]
@@ -109,7 +117,11 @@ impl LearnerPacer {
         let share_bytes = free_bytes / memory_use.learner_partition_count.max(1);
         let rate = share_bytes as f64 / (MIN_MEMORY_LIFETIME + (now - self.started_at)).as_secs_f64();
         let delay = Duration::from_secs_f64(payload.len() as f64 / rate.max(MIN_BYTES_PER_SECOND));
-        self.busy_until = (self.busy_until.max(now) + delay).min(now + MAX_WRITE_DELAY);
-        self.is_inside_write = is_continued_payload(payload);
+        let was_inside_write = std::mem::replace(&mut self.is_inside_write, is_continued_payload(payload));
+        let class =
+            if was_inside_write || self.is_inside_write { SizeClass::LARGEST } else { self.admitted_class };
+        let start_time = std::mem::take(&mut self.busy_until[class.to_index()]).max(now);
+        let class_count = 1 + self.busy_until.iter().filter(|&&time| time > now).count() as u32;
+        self.busy_until[class.to_index()] = (start_time + delay * class_count).min(now + MAX_WRITE_DELAY);
     }
 }

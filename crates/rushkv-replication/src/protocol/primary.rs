@@ -10,6 +10,7 @@ use super::messages::Message;
 use super::peers::PeerIndex;
 use super::progress::{CommitRole, Progress};
 use super::state::ReplicaState;
+use crate::SizeClass;
 use crate::clock::RunTime;
 use crate::{Notification, TransactionToken};
 
@@ -44,9 +45,11 @@ pub(crate) struct Lag {
 pub(crate) struct LearnerPacer {
     pub started_at: RunTime,
     pub ends_at: RunTime,
-    /// The time until which the writes so far have used up the rate.
-    pub busy_until: RunTime,
-    /// The last entry is part of a write of several entries, which holds all other writes until it ends.
+    /// For each size class, the time until which its writes so far have used up its share of the rate.
+    pub busy_until: [RunTime; SizeClass::COUNT],
+    /// The class of the latest admitted request.
+    pub admitted_class: SizeClass,
+    /// The last entry is part of a write of several entries.
     pub is_inside_write: bool,
 }
 
@@ -109,7 +112,6 @@ impl Primary {
             && context.log.file.get_unsynced_bytes() < MAX_UNSYNCED_BYTES
             && self.is_within_write_limits(context)
             && self.is_within_unacknowledged_limit(context)
-            && self.learner_pacer.permits_write(context.get_run_time())
             && !context.log.file.is_out_of_space()
             && context.health.failure.is_none()
             && self.has_log_space(context.get_run_time())

@@ -8,7 +8,9 @@ use rushkv_types::{
 use crate::protocol::messages::Message;
 use crate::protocol::primary::Primary;
 use crate::protocol::replica::{Replica, Role};
-use crate::{Arrival, EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, WriteOutcome};
+use crate::{
+    Arrival, EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, SizeClass, WriteOutcome,
+};
 
 /// A write needs no lease. It still waits if the last one ended this long before it arrived, because a primary that has
 /// been replaced could not say for a long time whether the write was applied.
@@ -187,6 +189,20 @@ impl Replicator {
         primary.has_held_write = true;
         state.request_tick(&mut self.context);
         None
+    }
+
+    /// Returns whether the pacing for a learner lets a request of `class` write to a served partition now. If not,
+    /// [`Notification::RouteChanged`] follows.
+    #[inline]
+    pub fn admit_paced_write(&mut self, partition: PartitionId, class: SizeClass) -> bool {
+        let (primary, state) =
+            self.replicas.find_primary(partition).expect("a served partition has a primary");
+        let is_admitted = primary.learner_pacer.admit_write(class, self.context.get_run_time());
+        if !is_admitted {
+            primary.has_held_write = true;
+            state.request_tick(&mut self.context);
+        }
+        is_admitted
     }
 
     /// Returns the size of the largest long write that `partition` can start now, or `None` if no log replica limits it.

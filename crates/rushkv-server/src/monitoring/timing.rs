@@ -77,7 +77,7 @@ impl From<Wait> for DelayCause {
     fn from(wait: Wait) -> Self {
         match wait {
             Wait::Route(_) | Wait::Confirmation(_) => Self::Reconfiguration,
-            Wait::WriteCapacity(_) => Self::Backpressure,
+            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => Self::Backpressure,
             Wait::LongQueue(_) => Self::LongRequest,
             Wait::Load(_) => Self::DiskRead,
             Wait::Output(_) | Wait::Memory => Self::Output,

@@ -315,8 +315,27 @@ fn known_issue_writes_at_the_minimum_rate_restart_a_slow_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the small write waited for")]
-fn known_issue_small_write_waits_behind_writes_that_are_paced_for_a_learner() {
+fn small_write_does_not_wait_for_the_delay_of_a_long_write_beside_a_learner() {
+    run_adjusted_script(retain_short_log, |script| {
+        let (primary, learner) = (script.get_primary(), start_copy(script, 400, 8_000));
+        script.run_for(100);
+        script.impair_link(&[primary], &[learner], LinkEffect::DelayMs(100), 12_000);
+        script.run_for(1_000);
+        for value_bytes in [270_000, 100_000, 100_000, 270_000] {
+            script.submit_command(&build_set_command(script, PartitionId(0), 0, value_bytes));
+            script.run_for(100);
+        }
+        assert!(script.count_probe("replication_writes_paced_for_learner") > 0);
+        for _ in 0..10 {
+            let write = script.submit_command(&build_set_command(script, PartitionId(0), 1, 10));
+            let duration_ms = script.wait_until(|script| script.is_finished(write));
+            assert!(duration_ms < 500, "the small write waited for {duration_ms} simulated ms");
+        }
+    });
+}
+
+#[test]
+fn small_write_passes_writes_that_are_paced_for_a_learner() {
     run_adjusted_script(retain_short_log, |script| {
         let (primary, learner) = (script.get_primary(), start_copy(script, 400, 8_000));
         script.run_for(100);
