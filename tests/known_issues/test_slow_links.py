@@ -1,0 +1,75 @@
+"""Repairs over links that the writes of clients saturate."""
+
+import contextlib
+import os
+import signal
+import socket
+import threading
+import time
+import unittest
+
+from connection import Connection
+from dev_cluster import DevCluster, fetch_metrics
+from known_issue import known_issue
+
+LINK_BYTES_PER_SECOND = 4e6
+
+
+class SlowLinkTest(unittest.TestCase):
+    is_rate_limited = False
+
+    def start_relay(self, address: str) -> str:
+        """Returns an address whose connections are forwarded to `address`."""
+        listener = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        host, port = address.rsplit(":", 1)
+
+        def accept_connections() -> None:
+            while listener.fileno() >= 0:
+                with contextlib.suppress(OSError):
+                    sockets = listener.accept()[0], socket.create_connection((host, int(port)))
+                    for pair in (sockets, sockets[::-1]):
+                        threading.Thread(target=self.forward_bytes, args=pair, daemon=True).start()
+
+        threading.Thread(target=accept_connections, daemon=True).start()
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def forward_bytes(self, source: socket.socket, destination: socket.socket) -> None:
+        with contextlib.suppress(OSError), source, destination:
+            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 18):
+                destination.sendall(data)
+                if self.is_rate_limited:
+                    time.sleep(len(data) / LINK_BYTES_PER_SECOND)
+
+    @known_issue
+    def test_repairs_over_saturated_links_do_not_start_again(self) -> None:
+        cluster = self.enterContext(DevCluster(4, 16, ["--server-option=memory=256MiB"]))
+        for server in cluster.servers[:2]:
+            with server.keep_stopped(signal.SIGTERM):
+                server.command.append(f"--peer-advertise={self.start_relay(server.peer_address)}")
+            time.sleep(1)
+            cluster.wait_until_healthy()
+        proxy_address, value = self.enterContext(cluster.run_proxy()).address, os.urandom(100_000)
+        with contextlib.closing(Connection(proxy_address)) as connection:
+            for key in range(2_400):
+                connection.execute_command("SET", key, value)
+        self.is_rate_limited = True
+        for server in cluster.servers[2:]:
+            server.stop_process()
+        end_time = time.monotonic() + 25
+
+        def count_aborted_copies() -> float:
+            metrics = fetch_metrics(cluster.servers[:2])
+            return sum(count for name, count in metrics.items() if "replication_copy_aborted" in name)
+
+        def write_values(key: int) -> None:
+            with contextlib.suppress(OSError), contextlib.closing(Connection(proxy_address)) as connection:
+                while time.monotonic() < end_time:
+                    connection.execute_command("SET", key, value)
+
+        aborted_count = count_aborted_copies()
+        for key in range(128):
+            threading.Thread(target=write_values, args=(key,), daemon=True).start()
+        while time.monotonic() < end_time:
+            self.assertLess(count_aborted_copies() - aborted_count, 8)
+            time.sleep(1)
