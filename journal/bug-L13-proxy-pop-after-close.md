@@ -19,5 +19,20 @@ These replace the two expected failures, and `excessive_input_behind_a_blocked_c
 
 - **Rejected:** `POLLRDHUP` alone, because the FIN waits behind a closed receive window. Pushing an item back would revive it after a `DEL`. A short envelope would also shorten the exactly-once record.
 - **Cost:** up to 300 ms for a pop after backpressure, and a round trip between pops after a half-close. A pop that waits 700 ms in each attempt fails with `TRYAGAIN`.
-- **What remains:** a client that leaves within those 700 ms, or after the execution, loses its item, as on a direct connection (`known_issue_pop_takes_no_item_if_its_client_leaves_during_a_short_freeze`). No protocol without an acknowledgement by the consumer can exclude the latter.
-  Many full connections that wake together still exceed the budget, and the largest are closed: `known_issue_full_pipelines_that_wake_together_stay_open`.
+
+## The window of 700 ms, and pipelines that wake together
+
+| Symptom | Fix | Tests |
+|---|---|---|
+| A pop that a server had held for under 700 ms took an item | The proxy sends `RKV.ABANDON`. Before each attempt of a pop, the server executes the connection's input to the end of the socket. Pops have their own connections, so that input is short | `pops_take_no_items_if_their_clients_leave_during_a_short_freeze` |
+| The same within the 100 ms for a half-close | `sock_diag` shows whether a local client has closed its socket | `pop_of_a_local_client_that_has_closed_takes_no_item` |
+| Full connections that woke together exceeded the budget, and were closed | One at a time reads its input, below high pressure | `full_pipelines_that_wake_together_get_their_items`, `full_pipelines_that_wake_together_and_block_again_stay_open` |
+
+Beside a bulk load, 100 consumers left during freezes of each of 50, 300 and 600 ms. All 300 items were lost before the fix, and none after it.
+`half_closed_pipeline_of_pops_that_never_block_gets_all_items` again ends its input before the first pop is sent.
+
+- **Cost:** a second set of connections once a proxy thread pops, and a copy and a system call per pop at the server. A half-closed client gets an error if its pop has not started after 100 ms, instead of 700 ms.
+  A woken pop gets `TRYAGAIN` after 15 s if other blocked connections keep the memory.
+- **Rejected:** a new frame kind, at which older servers would close the connection. Urgent TCP data as a probe for a reset, because a middlebox can turn it into a byte of the reply.
+- **What remains:** a pop that has executed before the notice arrives. The close of a remote client is the same FIN as a half-close, so its pop may start for 100 ms after the request
+  (`known_issue_pop_takes_no_item_for_a_remote_client_that_closes_at_once`).

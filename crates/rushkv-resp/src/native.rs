@@ -61,6 +61,10 @@ const FLAG_HEDGE: u8 = 128;
 /// Pairs a reply with its call. The server treats it as opaque.
 pub type Tag = u64;
 
+/// The tag and the start of the only command of [`write_abandonment`]. Its argument is the tag of the pop.
+const ABANDONMENT_TAG: Tag = Tag::MAX;
+const ABANDONMENT_PREFIX: &[u8] = b"*2\r\n$11\r\nRKV.ABANDON\r\n$8\r\n";
+
 /// The furthest that [`Envelope::expires_at`] may be ahead of the partition's time, in milliseconds.
 pub const MAX_ENVELOPE_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -525,6 +529,21 @@ pub fn write_call(output: &mut Vec<u8>, call: &Call<'_>) {
     }
     output.extend_from_slice(call.commands);
     finish_frame(output, start);
+}
+
+/// Appends the notice that the pop `tag`, a transaction of one blocking write, must be refused unless it has started. It has
+/// no reply. It is encoded as a call, so that an older server answers with an error instead of closing the connection.
+pub fn write_abandonment(output: &mut Vec<u8>, tag: Tag) {
+    let commands = [ABANDONMENT_PREFIX, &tag.to_le_bytes(), b"\r\n"].concat();
+    write_call(output, &Call { tag: ABANDONMENT_TAG, commands: &commands, ..Call::default() });
+}
+
+/// Returns the tag of the abandoned pop, if `call` is from [`write_abandonment`].
+#[inline]
+pub fn parse_abandonment(call: &Call<'_>) -> Option<Tag> {
+    let commands = (call.tag == ABANDONMENT_TAG).then_some(call.commands)?;
+    let argument = commands.strip_prefix(ABANDONMENT_PREFIX)?.strip_suffix(b"\r\n")?;
+    Some(Tag::from_le_bytes(argument.try_into().ok()?))
 }
 
 /// Appends a `Subscribe` frame.

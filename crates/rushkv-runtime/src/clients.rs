@@ -242,6 +242,11 @@ impl Clients {
         })
     }
 
+    pub fn has_unread_input(&self, id: ConnectionId) -> bool {
+        // The recorded readiness may be from before a freeze.
+        self.clients.get(&id).is_some_and(|client| matches!(client.stream.get_socket().peek(&mut [0]), Ok(1)))
+    }
+
     pub fn set_client_paused(&mut self, id: ConnectionId, is_paused: bool) {
         self.update_client(id, |client| client.state = if is_paused { State::Paused } else { State::Open });
     }

@@ -181,6 +181,10 @@ impl Host for RuntimeHost {
         self.clients.find_listener_index(connection) == Some(1)
     }
 
+    fn has_unread_input(&self, connection: ConnectionId) -> bool {
+        self.clients.has_unread_input(connection)
+    }
+
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
         self.clients.set_client_paused(connection, is_paused);
     }

@@ -4,6 +4,7 @@ use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALU
 use rushkv_resp::{Protocol, RequestParser};
 use rushkv_types::Instant;
 
+use crate::abandoned_pops::PopState;
 use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::input_ages::InputAges;
 use crate::reply_queue::ReplyQueue;
@@ -133,6 +134,7 @@ pub(crate) struct Connection {
     pub is_scheduled: bool,
     /// The connection's share of the total memory, as of its last flush.
     pub charged_bytes: usize,
+    pub pops: PopState,
     pub revisions: ClientRevisions,
     pub announced_primaries: AnnouncedPrimaries,
     pub description: ClientDescription,

@@ -142,6 +142,15 @@ impl Server {
 
     /// Executes requests from the start of `input`, and returns the number of bytes consumed.
     fn execute_input(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
+        let (byte_count, stop) = self.execute_requests(host, id, input);
+        if self.clients.get_connection(id).is_some_and(|connection| connection.is_native) {
+            self.record_native_input(host, id, byte_count, stop == Stop::Blocked);
+        }
+        (byte_count, stop)
+    }
+
+    #[inline]
+    fn execute_requests(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
         let (max_request_count, max_reply_bytes) = match self.clients.has_scheduled() {
             true => (REQUESTS_PER_ROUND, self.turn.reply_bytes + REPLY_BYTES_PER_ROUND),
             false => (usize::MAX, usize::MAX),
@@ -171,7 +180,10 @@ impl Server {
                 (age.max(now - arrived_at), buffered_at.min(arrived_at));
             let caller = Caller::new(id, connection);
             let step = match connection.is_native {
-                true => self.execute_frame(host, caller, &input[offset..]),
+                true => {
+                    connection.pops.is_executing_input = true;
+                    self.execute_frame(host, caller, &input[offset..])
+                }
                 false => {
                     let parsed = connection.parser.parse_request(&input[offset..]);
                     self.execute_parsed_request(host, caller, parsed)
@@ -272,6 +284,9 @@ impl Server {
             Err(error) => return self.fail_connection(host, caller.id, &error.to_string()),
         };
         match frame {
+            ClientFrame::Call(call) if let Some(tag) = native::parse_abandonment(&call) => {
+                self.abandon_pop(caller.id, tag)
+            }
             ClientFrame::Call(call) => {
                 self.counters.commands += 1;
                 let origin = Origin {

@@ -14,7 +14,7 @@
 //!
 //! Native calls carry their own deadline, and are never late. The exception is a pop of the proxy, a transaction of one
 //! blocking write. It gets `TRYAGAIN` instead of a late start, because only the proxy knows whether its client has left.
-//! See `journal/late-writes.md`.
+//! See [`crate::abandoned_pops`] and `journal/late-writes.md`.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -176,9 +176,8 @@ impl Server {
         let remaining_duration = self.settings.late_write_timeout.saturating_sub(self.input_age);
         let deadline = self.arrival_clock.adjust_time(self.now) + remaining_duration;
         let can_block = operation == Operation::Command && commands[0].get_blocking_condition().is_some();
-        let (reset_deadline, late_at) = match can_block {
+        let (reset_deadline, late_at) = match can_block || is_native {
             true => (Instant::ZERO, Instant::NEVER),
-            false if is_native => (deadline, Instant::NEVER),
             false => (deadline.min(self.input_arrived_at + self.settings.late_write_timeout), deadline),
         };
         LateTimes { start_deadline: deadline, reset_deadline, late_at }
@@ -201,6 +200,9 @@ impl Server {
         if connection.is_reset {
             return self.drop_reset_write(host, header);
         }
+        if connection.is_native {
+            return self.check_proxy_pop(host, header);
+        }
         // A closed socket answers output with a reset, so a client that applies backpressure is still reading.
         let is_reading = connection.is_write_blocked
             || connection.unblocked_at.is_some_and(|time| {
@@ -208,13 +210,10 @@ impl Server {
             });
         // A long request starts with its first attempt after the queue.
         if header.has_long_work()
-            || (is_reading && !connection.is_native)
+            || is_reading
             || self.arrival_clock.adjust_time(self.now) < header.start_deadline
         {
             Continue(())
-        } else if connection.is_native {
-            self.refuse_request(host, header.origin, header.partition, "has held the pop for too long");
-            Break(None)
         } else if connection.has_input_ended {
             host.count_event("server_abandoned_write_refused");
             self.refuse_request(

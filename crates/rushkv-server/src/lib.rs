@@ -20,6 +20,7 @@
 //! - The requests of one RESP connection take effect in order within a partition, and are answered in order.
 //! - A turn executes a bounded number of requests, so client load cannot starve probes and acknowledgements.
 
+mod abandoned_pops;
 mod backup_reads;
 mod blocking;
 mod clients;

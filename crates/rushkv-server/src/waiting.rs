@@ -50,6 +50,8 @@ pub(crate) enum Wait {
     Load(Ticket),
     /// The connection has too many unsent replies.
     Output(ConnectionId),
+    /// The connection has unexecuted input, which may abandon this pop. See [`crate::abandoned_pops`].
+    Input(ConnectionId),
     /// The reply is large, and the client buffers have no spare memory.
     Memory,
     /// An earlier request of the same connection and partition is parked.
@@ -73,7 +75,9 @@ impl Wait {
             Self::Load(_) => "is waiting for the disk, for memory or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Keys => "has too many blocked commands of this connection",
-            Self::Output(_) | Self::Predecessor | Self::Precedence(_) => "was not reached before the timeout",
+            Self::Output(_) | Self::Input(_) | Self::Predecessor | Self::Precedence(_) => {
+                "was not reached before the timeout"
+            }
         }
     }
 }

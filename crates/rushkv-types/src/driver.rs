@@ -140,6 +140,11 @@ pub trait Host {
         false
     }
 
+    /// Returns whether bytes of `connection` have arrived that no [`Event::ClientData`] has delivered yet.
+    fn has_unread_input(&self, _connection: ConnectionId) -> bool {
+        false
+    }
+
     /// Stops or resumes the delivery of [`Event::ClientData`] for `connection`.
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool);
 

@@ -53,6 +53,8 @@ pub struct Client {
     driver: Arc<Driver>,
     turn_task: Arc<TaskGuard>,
     waiting_client: Arc<OnceLock<Client>>,
+    /// Sends the abandonable calls. On shared connections, a backlog of other calls would delay their abandonment.
+    abandoning_client: Arc<OnceLock<Client>>,
 }
 
 impl Client {
@@ -60,14 +62,19 @@ impl Client {
     pub fn new(config: ClientConfig) -> Self {
         let driver = Arc::new(Driver::new(config));
         let turn_task = Arc::new(TaskGuard::spawn_task(driver.clone().run_turns()));
-        Self { driver, turn_task, waiting_client: Arc::default() }
+        Self { driver, turn_task, waiting_client: Arc::default(), abandoning_client: Arc::default() }
     }
 
     /// Returns a client with its own connections, for blocking commands. On this one they would look like the late
     /// replies of an overloaded server, and use up the calls that a server holds during a failover. Call it for
     /// each command, because it returns another client once one is full.
     pub fn get_waiting_client(&self) -> &Client {
-        let client = self.waiting_client.get_or_init(|| {
+        self.get_separate_client(&self.waiting_client)
+    }
+
+    /// Returns the first client that is not full in the chain that starts at `cell`, and creates it if necessary.
+    fn get_separate_client<'a>(&self, cell: &'a OnceLock<Client>) -> &'a Client {
+        let client = cell.get_or_init(|| {
             let mut config = self.driver.config.clone();
             // Only a primary blocks.
             let settings = &mut config.settings;
@@ -88,18 +95,20 @@ impl Client {
     }
 
     /// Executes a call that is already encoded. Once `abandonment` is ready, or the future is dropped, a write is not
-    /// sent or sent again. An attempt that is at a server may still succeed.
+    /// sent or sent again. A server refuses a transaction of one blocking write that it has not started. Any other
+    /// attempt may still succeed.
     pub async fn execute_abandonable_request(
         &self,
         request: Request<'_>,
         abandonment: impl Future<Output = ()>,
     ) -> Result<RawResponse, CallError> {
         let (sender, receiver) = oneshot::channel();
-        let result = self
+        let client = self.get_separate_client(&self.abandoning_client);
+        let result = client
             .driver
             .update_core(|core, now| core.submit_abandonable_call(now, request, Responder::Future(sender)));
-        let guard = WriteGuard { driver: &self.driver, id: result.map_err(|(_, error)| error)? };
-        let mut call = PendingCall { receiver, _turn_task: self.turn_task.clone() };
+        let guard = WriteGuard { driver: &client.driver, id: result.map_err(|(_, error)| error)? };
+        let mut call = PendingCall { receiver, _turn_task: client.turn_task.clone() };
         tokio::select! {
             biased;
             result = &mut call => return result,

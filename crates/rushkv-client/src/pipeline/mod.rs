@@ -76,6 +76,11 @@ impl<Token> Pipeline<Token> {
         self.steps.get_step_count()
     }
 
+    /// Returns whether a result that has not been removed is an error.
+    pub fn has_failed_steps(&self) -> bool {
+        self.steps.has_failed_steps()
+    }
+
     /// Returns the size of the commands of the unanswered steps.
     pub fn get_request_bytes(&self) -> usize {
         self.steps.request_bytes

@@ -66,6 +66,10 @@ impl<Token> Steps<Token> {
         self.entries.len()
     }
 
+    pub fn has_failed_steps(&self) -> bool {
+        !self.errors.is_empty()
+    }
+
     pub fn get_table_bytes(&self) -> usize {
         self.entries.capacity() * size_of::<Step<Token>>()
     }

@@ -1,5 +1,6 @@
-//! Writes whose caller has left. An attempt that is at a server may still succeed, but no further one is sent.
+//! Writes whose caller has left. No further attempt is sent, and a server refuses a pop that it has not started.
 
+use rushkv_resp::native;
 use rushkv_types::Instant;
 
 use super::calls::{CallIndex, Phase};
@@ -35,9 +36,14 @@ impl<Token> ClientCore<Token> {
         let call = self.calls.get_call_mut(index);
         if is_unfinished && call.submission_index == submission_index {
             call.is_abandoned = true;
-            if !matches!(call.phase, Phase::Sent(_)) {
+            let (Phase::Sent(generation), server) = (call.phase, call.server) else {
                 self.end_attempt(index, true);
-                self.route_call(index);
+                return self.route_call(index);
+            };
+            let link = &mut self.links[server as usize];
+            if link.generation == generation && call.is_transaction {
+                native::write_abandonment(&mut link.output, self.calls.get_tag(index));
+                self.mark_dirty(server);
             }
         }
     }

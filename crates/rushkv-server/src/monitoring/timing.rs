@@ -82,7 +82,7 @@ impl From<Wait> for DelayCause {
             Wait::Load(_) => Self::DiskRead,
             Wait::Output(_) | Wait::Memory => Self::Output,
             // A command that can wait for keys is not timed.
-            Wait::Predecessor | Wait::Keys | Wait::Precedence(_) => Self::Predecessor,
+            Wait::Predecessor | Wait::Input(_) | Wait::Keys | Wait::Precedence(_) => Self::Predecessor,
         }
     }
 }

@@ -19,6 +19,8 @@ use super::{CommandResult, convert_call_error};
 /// The error of a write that does not start because its client may have left.
 pub const INPUT_ENDED_ERROR: &str =
     "ERR the client ended its input while the command waited; it was not applied";
+const UNREADABLE_INPUT_ERROR: &str =
+    "TRYAGAIN --thread-memory has no room for the requests behind this blocked command; it was not applied";
 /// The longest `RKV.AWAIT`. With a failover, it still ends within the call timeout.
 const MAX_WAIT_DURATION: Duration = Duration::from_secs(4);
 /// An `RKV.AWAIT` that is overdue by this much is given up. A failover restarts its timeout.
@@ -33,6 +35,8 @@ pub enum InputState {
     Open,
     /// Backpressure may hide the end of the input. The command may wait, but not pop after a wait.
     Unknown,
+    /// The state has stayed unknown after a wait, for lack of memory for the input. The command fails.
+    Unreadable,
     /// The input has ended right after the request, as that of a client that only shuts down its sending side does. The
     /// command may pop, but not wait.
     JustEnded,
@@ -49,7 +53,7 @@ impl InputState {
 /// The progress of a blocking command.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BlockingPhase {
-    FirstAttempt,
+    Attempt,
     Waiting,
     /// The keys are ready. The next attempt starts once the input is known to be open.
     Woken,
@@ -89,7 +93,14 @@ impl BlockedCommand<'_> {
                 let is_ready = self.wait_for_keys(slot, &keys, deadline).await?;
                 if is_ready && command.is_write() {
                     self.phase.set(BlockingPhase::Woken);
-                    self.wait_for_input_state(|state| state == InputState::Open).await;
+                    self.wait_for_input_state(|state| {
+                        matches!(state, InputState::Open | InputState::Unreadable)
+                    })
+                    .await;
+                    if self.input_state.get() == InputState::Unreadable {
+                        return Err(UNREADABLE_INPUT_ERROR.into());
+                    }
+                    self.phase.set(BlockingPhase::Attempt);
                 }
                 CommandResult::Ok(is_ready)
             };

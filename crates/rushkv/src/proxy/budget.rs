@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
@@ -47,6 +47,8 @@ pub struct MemoryBudget {
     admission_deadline: Cell<Option<Instant>>,
     spare_memory: Notify,
     eviction_count: Cell<u64>,
+    /// See [`MemoryAccount::try_acquire_drain_permit`].
+    drain_permits: Semaphore,
 }
 
 impl MemoryBudget {
@@ -59,6 +61,7 @@ impl MemoryBudget {
             admission_deadline,
             spare_memory,
             eviction_count,
+            drain_permits: Semaphore::new(1),
         })
     }
 
@@ -161,6 +164,16 @@ impl MemoryAccount {
     /// budget, which is half of the share from which [`Self::wait_for_spare_memory`] closes connections.
     pub fn get_read_ahead_bytes(&self) -> usize {
         (self.budget.limit_bytes / 8).saturating_sub(self.budget.used_bytes.get())
+    }
+
+    /// Returns how much input a woken pop may read to find its end. The pressure stays below high, which closes connections.
+    pub fn get_drain_bytes(&self) -> usize {
+        (self.budget.limit_bytes / 32 * 15).saturating_sub(self.budget.used_bytes.get())
+    }
+
+    /// Returns the only permit to read a long input before a pop. Concurrent reads would use up the memory before any ends.
+    pub fn try_acquire_drain_permit(&self) -> Option<SemaphorePermit<'_>> {
+        self.budget.drain_permits.try_acquire().ok()
     }
 
     /// Records that the connection has `usage`, and closes the largest connections while the limit is exceeded.

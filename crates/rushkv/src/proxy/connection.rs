@@ -145,6 +145,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             }
             let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
             self.session.requests.collect_replies(&mut self.socket.output);
+            self.release_failed_slots()?;
             let stop = self.execute_input(limits);
             self.session.requests.metrics.finish_pass();
             if let Stop::Exclusive(request) = stop {
@@ -153,6 +154,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 continue;
             }
             if !self.session.requests.failed_slots.is_empty()
+                && !self.session.requests.failed_slots.is_input_drained
                 && self.socket.input.get_bytes().is_empty()
                 && self.socket.tcp_state.count_unread_bytes()? == 0
             {
@@ -162,7 +164,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 {
                     continue;
                 }
-                self.session.requests.failed_slots.clear();
+                self.session.requests.failed_slots.is_input_drained = true;
             }
             self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
             let has_reply_memory = self.send_requests();
@@ -197,6 +199,17 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 self.confirmed_at = Instant::now();
             }
         }
+    }
+
+    /// Lets the commands of the failed slots run again, if new input does not belong to the pipeline of the failure.
+    fn release_failed_slots(&mut self) -> io::Result<()> {
+        let requests = &mut self.session.requests;
+        if requests.failed_slots.is_input_drained && !self.socket.input.get_bytes().is_empty() {
+            let read_offset =
+                if requests.has_unreported_failure() { 0 } else { self.socket.estimate_read_offset()? };
+            requests.failed_slots.record_input(read_offset);
+        }
+        Ok(())
     }
 
     fn get_limits(&self) -> Limits {
@@ -273,21 +286,21 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         if request.can_block {
             self.confirm_client(request_bytes).await?;
         }
-        let (input_state, phase) = (Cell::new(InputState::Open), Cell::new(BlockingPhase::FirstAttempt));
+        let (input_state, phase) = (Cell::new(InputState::Open), Cell::new(BlockingPhase::Attempt));
         let mut monitor = request.can_block.then(|| InputMonitor::new(self.confirmed_at));
+        let reply_offset = self.socket.output.get_end_offset();
         let mut execution =
-            pin!(self.session.execute_exclusive_request(&request.frame, &input_state, &phase));
+            pin!(self.session.execute_exclusive_request(&request.frame, reply_offset, &input_state, &phase));
         let reply = poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
             _ = self.socket.poll_output(context)?;
             let previous_phase = phase.get();
             if let Some(monitor) = &mut monitor {
-                let spare_bytes = self.account.get_read_ahead_bytes();
                 input_state.set(monitor.poll_state(
                     context,
                     &mut self.socket,
                     previous_phase,
-                    spare_bytes,
+                    &self.account,
                 )?);
             }
             let socket_bytes = self.socket.input.get_memory_bytes() + self.socket.output.get_byte_count();
@@ -303,8 +316,12 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         })
         .await?;
         self.socket.output.adopt_reply(reply);
+        drop(monitor);
         // The writes behind a wait that has timed out must not run if the client has left during it.
-        if phase.get() == BlockingPhase::Waiting && input_state.get() == InputState::Unknown {
+        if matches!(
+            (phase.get(), input_state.get()),
+            (BlockingPhase::Waiting, InputState::Unknown) | (_, InputState::Unreadable)
+        ) {
             timeout(RESET_TIMEOUT, self.socket.confirm_delivery()).await.unwrap_or(Ok(()))?;
         }
         Ok(())

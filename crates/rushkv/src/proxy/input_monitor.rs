@@ -9,13 +9,15 @@ use std::task::Context;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::blocking::{BlockingPhase, InputState};
+use super::budget::MemoryAccount;
 use super::socket::{CHUNK_BYTES, Socket};
 
 /// For this long after the last sign of its client, a blocking command may pop although the input has ended. That end
-/// does not show whether the client has left, or has only shut down its sending side.
+/// does not show whether the client has left, or has only shut down its sending side. The close of a local client does.
 pub const HALF_CLOSE_PERIOD: Duration = Duration::from_millis(100);
 /// The most input that is read behind a blocking command before its keys are ready.
 const MAX_READ_AHEAD_BYTES: usize = 32 << 20;
@@ -25,54 +27,89 @@ const MAX_SEND_BUFFER_BYTES: usize = 32 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// After backpressure, the client's kernel counts as empty once no bytes have arrived for this long.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
+/// The most input that a woken pop reads without [`MemoryAccount::try_acquire_drain_permit`].
+const SHORT_INPUT_BYTES: usize = 512 << 10;
+/// A woken pop fails if it still waits for memory after this time.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The progress of reading the input before a woken pop.
+struct Drain<'a> {
+    /// The size of the input that proves that the client has sent bytes after the latest wait.
+    proof_bytes: usize,
+    memory_deadline: Instant,
+    permit: Option<SemaphorePermit<'a>>,
+}
 
 /// Reads ahead behind one blocking command.
-pub struct InputMonitor {
+pub struct InputMonitor<'a> {
     half_close_deadline: Instant,
     /// Until this time, earlier backpressure may hide the end of the input.
     drain_deadline: Option<Instant>,
-    /// The size of the input that proves that the client has sent bytes after the latest wait.
-    proof_bytes: Option<usize>,
+    drain: Option<Drain<'a>>,
     timer: Pin<Box<Sleep>>,
 }
 
-impl InputMonitor {
+impl<'a> InputMonitor<'a> {
     /// The client was still connected at `confirmed_at`.
     pub fn new(confirmed_at: Instant) -> Self {
         Self {
             half_close_deadline: confirmed_at + HALF_CLOSE_PERIOD,
             drain_deadline: None,
-            proof_bytes: None,
+            drain: None,
             timer: Box::pin(sleep(CHECK_INTERVAL)),
         }
     }
 
-    /// Reads what `phase` requires, or else up to `spare_bytes`. The task is woken when the result may have changed.
+    /// Returns the size up to which the input is read in `phase`.
+    fn compute_max_input_bytes(
+        &mut self,
+        socket: &Socket<impl AsyncRead + AsyncWrite + Unpin>,
+        phase: BlockingPhase,
+        account: &'a MemoryAccount,
+    ) -> io::Result<usize> {
+        let input_bytes = socket.input.get_bytes().len();
+        if phase != BlockingPhase::Woken {
+            self.drain = None;
+            return Ok(
+                (input_bytes + account.get_read_ahead_bytes()).clamp(CHUNK_BYTES, MAX_READ_AHEAD_BYTES)
+            );
+        }
+        let drain = match &mut self.drain {
+            Some(drain) => drain,
+            None => self.drain.insert(Drain {
+                proof_bytes: input_bytes + socket.tcp_state.count_unread_bytes()? + MAX_SEND_BUFFER_BYTES,
+                memory_deadline: Instant::now() + MEMORY_TIMEOUT,
+                permit: None,
+            }),
+        };
+        if drain.permit.is_none() && input_bytes >= SHORT_INPUT_BYTES {
+            drain.permit = account.try_acquire_drain_permit();
+        }
+        let max_bytes = if drain.permit.is_some() { drain.proof_bytes } else { SHORT_INPUT_BYTES };
+        Ok((input_bytes + account.get_drain_bytes()).clamp(CHUNK_BYTES, max_bytes))
+    }
+
+    /// Reads what `phase` requires and `account` allows. The task is woken when the result may have changed.
     pub fn poll_state(
         &mut self,
         context: &mut Context<'_>,
         socket: &mut Socket<impl AsyncRead + AsyncWrite + Unpin>,
         phase: BlockingPhase,
-        spare_bytes: usize,
+        account: &'a MemoryAccount,
     ) -> io::Result<InputState> {
         let (now, previous_bytes) = (Instant::now(), socket.input.get_bytes().len());
-        if phase != BlockingPhase::Woken {
-            self.proof_bytes = None;
-        } else if self.proof_bytes.is_none() {
-            self.proof_bytes =
-                Some(previous_bytes + socket.tcp_state.count_unread_bytes()? + MAX_SEND_BUFFER_BYTES);
-        }
-        let max_bytes = self
-            .proof_bytes
-            .unwrap_or((previous_bytes + spare_bytes).clamp(CHUNK_BYTES, MAX_READ_AHEAD_BYTES));
+        let max_bytes = self.compute_max_input_bytes(socket, phase, account)?;
         while !socket.input.is_closed
             && socket.input.get_bytes().len() < max_bytes
             && socket.poll_input(context)?.is_ready()
         {}
         let input_bytes = socket.input.get_bytes().len();
+        let is_proven = self.drain.as_ref().is_some_and(|drain| input_bytes >= drain.proof_bytes);
         let is_full = input_bytes >= max_bytes;
+        let has_backpressure = is_full && socket.tcp_state.count_unread_bytes()? > 0;
+        let has_timed_out = self.drain.as_ref().is_some_and(|drain| now >= drain.memory_deadline);
         // A client that sends a few bytes at a time does not extend the deadline, because it has no backlog.
-        if is_full
+        if has_backpressure
             || (self.drain_deadline.is_some() && input_bytes / CHUNK_BYTES > previous_bytes / CHUNK_BYTES)
         {
             self.drain_deadline = Some(Instant::now() + DRAIN_TIMEOUT);
@@ -80,9 +117,14 @@ impl InputMonitor {
         self.drain_deadline.take_if(|deadline| now >= *deadline);
         let has_ended = socket.input.is_closed || (is_full && socket.tcp_state.has_input_ended()?);
         let (state, wake_at) = match (has_ended, is_full) {
-            (true, _) if now >= self.half_close_deadline => (InputState::Ended, None),
+            (true, _) if now >= self.half_close_deadline || socket.tcp_state.is_local_peer_closed() => {
+                (InputState::Ended, None)
+            }
             (true, _) => (InputState::JustEnded, Some(self.half_close_deadline)),
-            (_, true) if self.proof_bytes.is_some() => (InputState::Open, Some(now + CHECK_INTERVAL)),
+            (_, true) if is_proven || self.drain_deadline.is_none() => {
+                (InputState::Open, Some(now + CHECK_INTERVAL))
+            }
+            (_, true) if has_timed_out => (InputState::Unreadable, None),
             (_, true) => (InputState::Unknown, Some(now + CHECK_INTERVAL)),
             _ if self.drain_deadline.is_some() => (InputState::Unknown, self.drain_deadline),
             _ => (InputState::Open, None),

@@ -1,6 +1,5 @@
 //! The unanswered requests of one connection, on a [`Pipeline`].
 
-use std::collections::BTreeSet;
 use std::mem::take;
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -12,6 +11,7 @@ use rushkv_types::Slot;
 use tokio::sync::mpsc;
 
 use super::convert_call_error;
+use super::failed_slots::FailedSlots;
 use super::metrics::{RequestTiming, ThreadMetrics};
 use super::multi_key::{MergePlan, PartResults, SplitRequest};
 use super::socket::Output;
@@ -36,8 +36,7 @@ pub struct Requests {
     part_results: PartResults,
     /// The memory of the merge plans in `pipeline`.
     plan_bytes: usize,
-    /// The slots in which a request has failed since the input was last empty. Their later requests must fail too.
-    pub failed_slots: BTreeSet<Slot>,
+    pub failed_slots: FailedSlots,
 }
 
 impl Requests {
@@ -50,7 +49,7 @@ impl Requests {
             receiver,
             part_results: PartResults::default(),
             plan_bytes: 0,
-            failed_slots: BTreeSet::new(),
+            failed_slots: FailedSlots::default(),
         }
     }
 
@@ -73,6 +72,11 @@ impl Requests {
     /// See [`Pipeline::set_reading_ahead`].
     pub fn set_reading_ahead(&mut self, is_reading_ahead: bool) {
         self.pipeline.set_reading_ahead(is_reading_ahead);
+    }
+
+    /// Returns whether the error of a failed request waits behind an unanswered request.
+    pub fn has_unreported_failure(&self) -> bool {
+        self.pipeline.has_failed_steps()
     }
 
     /// Returns whether any call is unfinished. Each holds a clone of the sender.
@@ -127,7 +131,7 @@ impl Requests {
             first_result.into_iter().chain(std::iter::from_fn(|| self.receiver.try_recv().ok()))
         {
             if result.is_err() {
-                self.failed_slots.insert(id.slot);
+                self.failed_slots.add_slots([id.slot]);
             }
             self.pipeline.complete_batch(id, result);
         }
@@ -139,6 +143,10 @@ impl Requests {
         self.pipeline.drain_results(|(purpose, timing), result| {
             self.metrics.finish_request(*timing);
             let result = result.inspect_err(|error| self.metrics.count_failure(error));
+            match &result {
+                Ok(reply) => self.failed_slots.record_reply(output.get_end_offset(), reply),
+                Err(_) => self.failed_slots.record_failure(output.get_end_offset()),
+            }
             match (purpose, result) {
                 (Purpose::Reply, Ok(reply)) if reply.spilled() => output.adopt_reply(take(reply).into_vec()),
                 (Purpose::Reply, Ok(reply)) => output.copy_reply(reply),

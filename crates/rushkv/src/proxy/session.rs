@@ -148,7 +148,8 @@ impl Session {
 
     fn follows_failure(&self, command: Command<'_>) -> bool {
         let failed_slots = &self.requests.failed_slots;
-        !failed_slots.is_empty() && self.list_slots(command).iter().any(|slot| failed_slots.contains(slot))
+        !failed_slots.is_empty()
+            && self.list_slots(command).into_iter().any(|slot| failed_slots.contains_slot(slot))
     }
 
     /// Answers a request with `error`, which also aborts an open transaction.
@@ -252,10 +253,11 @@ impl Session {
     }
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
-    /// reply. A command that blocks sets `phase`, and ends when `input_state` changes.
+    /// reply, which starts at `reply_offset`. A command that blocks sets `phase`, and ends when `input_state` changes.
     pub async fn execute_exclusive_request(
         &mut self,
         frame: &[u8],
+        reply_offset: u64,
         input_state: &Cell<InputState>,
         phase: &Cell<BlockingPhase>,
     ) -> Vec<u8> {
@@ -273,7 +275,8 @@ impl Session {
             Err(error) => self.encode_refusal(error),
         };
         if reply.starts_with(b"-TRYAGAIN ") || reply.starts_with(b"-UNCERTAIN ") {
-            self.requests.failed_slots.extend(slots);
+            self.requests.failed_slots.add_slots(slots);
+            self.requests.failed_slots.record_failure(reply_offset);
         }
         reply
     }

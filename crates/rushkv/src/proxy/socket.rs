@@ -30,11 +30,18 @@ pub struct Output {
     offset: usize,
     /// The total length of the chunks.
     byte_count: usize,
+    /// The total length of the chunks that have been sent and removed.
+    removed_bytes: u64,
 }
 
 impl Output {
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    /// Returns the offset of the next reply among all replies of the connection.
+    pub fn get_end_offset(&self) -> u64 {
+        self.removed_bytes + self.byte_count as u64
     }
 
     pub fn copy_reply(&mut self, reply: &[u8]) {
@@ -119,6 +126,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             }
             (output.offset, has_progress, self.needs_flush) = (output.offset + size, true, true);
             if output.offset == chunk.len() {
+                output.removed_bytes += chunk.len() as u64;
                 output.byte_count -= std::mem::take(&mut output.offset);
                 output.chunks.pop_front();
             }
@@ -147,6 +155,12 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             self.input.is_closed = buffer.filled().is_empty();
             Poll::Ready(Ok(buffer.filled().len()))
         })
+    }
+
+    /// Returns the offset up to which the client may have read its replies. With TLS it is too low while any is unread.
+    pub fn estimate_read_offset(&self) -> io::Result<u64> {
+        let sent_bytes = self.output.removed_bytes + self.output.offset as u64;
+        Ok(sent_bytes.saturating_sub(self.tcp_state.count_unread_output_bytes()? as u64))
     }
 
     /// Sends the output, and waits until the client's kernel has acknowledged it. Fails if the client has closed its socket.

@@ -1,7 +1,11 @@
 //! What the kernel knows about a client's connection, without a read.
 
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+
+use socket2::SockRef;
+
+use super::local_peer::{LocalPeer, find_local_peer};
 
 /// Queries a socket that it does not own. The default value has no socket, and reports an open and empty one.
 #[derive(Clone, Copy, Default)]
@@ -32,6 +36,29 @@ impl TcpState {
     /// A client that has closed its socket acknowledges no further bytes, and resets the connection instead.
     pub fn count_unacknowledged_bytes(self) -> io::Result<usize> {
         self.query_byte_count(libc::TIOCOUTQ)
+    }
+
+    /// Returns a lower bound of the sent bytes that the client has not read. It is exact for a local client.
+    pub fn count_unread_output_bytes(self) -> io::Result<usize> {
+        let unacknowledged_bytes = self.count_unacknowledged_bytes()?;
+        // A delayed acknowledgement makes the two counts overlap.
+        let unsent_bytes = self.query_byte_count(libc::SIOCOUTQNSD as libc::Ioctl)?;
+        Ok(self
+            .find_local_peer()
+            .map_or(0, |peer| peer.unread_bytes + unsent_bytes)
+            .max(unacknowledged_bytes))
+    }
+
+    /// Returns whether the client is local, and has closed its socket.
+    pub fn is_local_peer_closed(self) -> bool {
+        self.find_local_peer().is_some_and(|peer| peer.is_closed)
+    }
+
+    fn find_local_peer(self) -> Option<LocalPeer> {
+        // SAFETY: The connection that holds this value also owns the socket.
+        let fd = unsafe { BorrowedFd::borrow_raw(self.0?) };
+        let socket = SockRef::from(&fd);
+        find_local_peer(socket.peer_addr().ok()?.as_socket()?, socket.local_addr().ok()?.as_socket()?)
     }
 
     fn query_byte_count(self, request: libc::Ioctl) -> io::Result<usize> {

@@ -9,7 +9,7 @@ use anyhow::ensure;
 
 use crate::common::{ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
 use crate::mock_server::start_mock_cluster;
-use crate::support::Proxy;
+use crate::support::{Proxy, wait_until_stopped};
 
 fn start_cluster() -> TestCluster {
     TestCluster::start_with_settings(ClusterSettings {
@@ -174,13 +174,12 @@ const POP_REPLY: &[u8] = b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n";
 
 #[test]
 fn half_closed_pipeline_of_pops_that_never_block_gets_all_items() {
-    let (proxy, calls) = start_mock_cluster(|_| {
+    let (proxy, _calls) = start_mock_cluster(|_| {
         std::thread::sleep(Duration::from_millis(300));
         Some(POP_REPLY.to_vec())
     });
     let mut client = proxy.connect();
     client.stream.write_all("BLPOP jobs 1\r\n".repeat(10).as_bytes()).unwrap();
-    calls.recv_timeout(TIMEOUT).unwrap();
     client.stream.shutdown(std::net::Shutdown::Write).unwrap();
     let replies: Vec<_> = std::iter::from_fn(|| client.read_reply()).collect();
     assert_eq!(replies, ["[jobs a]"; 10]);
@@ -280,47 +279,108 @@ fn pop_that_a_frozen_server_holds_takes_no_item_after_its_client_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "the item is lost")]
-fn known_issue_pop_takes_no_item_if_its_client_leaves_during_a_short_freeze() {
+fn pops_take_no_items_if_their_clients_leave_during_a_short_freeze() {
     let cluster = start_cluster_without_failover(60_000);
     let proxy = Proxy::start(&cluster, &["--threads", "1"]);
     let name = cluster.find_node(&find_primary(&cluster)).unwrap();
-    // A slow proxy may notice the close before it sends the pop.
-    for index in 0..20 {
-        let mut closed = proxy.connect();
-        closed.assert_replies(&[(&format!("RPUSH jobs{index} a"), "1")]);
+    // With the long key, the pops exceed one read of the server.
+    for (key, client_count) in [("jobs".to_owned(), 1), ("j".repeat(1000), 50)] {
+        let (push, pop) = (format!("RPUSH {key} a"), format!("BLPOP {key} 0"));
+        let mut producer = proxy.connect();
+        producer.assert_replies(&[(&push, "1"), (&push, "2"), (&pop, &format!("[{key} a]"))]);
         cluster.freeze_node(&name).unwrap();
-        write!(closed.stream, "BLPOP jobs{index} 0\r\n").unwrap();
-        drop(closed);
-        std::thread::sleep(Duration::from_millis(300));
+        wait_until_stopped(cluster.get_node(&name).pid);
+        let mut clients: Vec<_> = (0..client_count).map(|_| proxy.connect()).collect();
+        for client in &mut clients {
+            client.stream.write_all(format!("{pop}\r\n").as_bytes()).unwrap();
+        }
+        std::thread::sleep(Duration::from_millis(100));
+        drop(clients);
+        std::thread::sleep(Duration::from_millis(200));
+        // Each round trip gives the proxy a turn in which to notice the closes.
+        producer.assert_replies(&[("PING", "PONG"); 10]);
         cluster.resume_node(&name).unwrap();
-        assert!(proxy.connect().execute_command(&format!("RPUSH jobs{index} b")) != "1", "the item is lost");
+        // This pop follows the abandoned ones on their connection.
+        producer.assert_replies(&[("BLPOP other 0.01", "nil"), (&push, "2")]);
     }
 }
 
 #[test]
-#[should_panic(expected = "a woken connection was closed")]
-fn known_issue_full_pipelines_that_wake_together_stay_open() {
+fn pop_of_a_local_client_that_has_closed_takes_no_item() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    let mut closed = proxy.connect();
+    closed.assert_replies(&[("RPUSH jobs a b", "2"), ("BLPOP jobs 0", "[jobs a]")]);
+    proxy.run_while_frozen(|| {
+        closed.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
+        drop(closed);
+        // A process that another test is spawning holds a copy of the socket until its `exec`.
+        std::thread::sleep(Duration::from_millis(500));
+    });
+    proxy.connect().assert_replies(&[("BLPOP other 0.2", "nil"), ("RPUSH jobs c", "2")]);
+}
+
+#[test]
+#[should_panic(expected = "the item is lost")]
+fn known_issue_pop_takes_no_item_for_a_remote_client_that_closes_at_once() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    // On a slow machine, the pop may not start within the period for a half-close.
+    for index in 0..20 {
+        let mut closed = proxy.connect();
+        closed.assert_replies(&[(&format!("RPUSH jobs{index} a"), "1")]);
+        closed.stream.write_all(format!("BLPOP jobs{index} 0\r\n").as_bytes()).unwrap();
+        // The proxy receives the same segments from a remote socket that is closed.
+        closed.stream.shutdown(std::net::Shutdown::Both).unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        assert!(proxy.connect().execute_command(&format!("RPUSH jobs{index} b")) != "1", "the item is lost");
+    }
+}
+
+const WOKEN_CLIENT_COUNT: usize = 20;
+
+/// Blocks clients with `commands`, sends 30 MB behind each, and wakes all at once. `check_replies` reads the replies to `commands`.
+fn wake_full_pipelines(commands: &str, check_replies: impl Fn(&Proxy, &mut PlainClient) + Sync) {
+    let (text, echo_count) = ("x".repeat(50_000), 600);
+    let pipeline = &format!("ECHO {text}\r\n").repeat(echo_count);
     let cluster = start_cluster();
     let proxy = Proxy::start(&cluster, &["--threads", "1", "--thread-memory", "192MiB"]);
-    let pipeline = "PING\r\n".repeat(5 << 20);
-    // The second command keeps the input in the proxy, as a slow execution would.
-    let mut clients: Vec<_> = (1..=20)
-        .map(|count| block_client(&cluster, &proxy, "BLPOP jobs 0\r\nBLPOP other 0", count))
-        .collect();
+    let mut clients: Vec<_> =
+        (1..=WOKEN_CLIENT_COUNT).map(|count| block_client(&cluster, &proxy, commands, count)).collect();
     std::thread::scope(|scope| {
         for client in &mut clients {
-            client.stream.set_write_timeout(Some(Duration::from_secs(5))).unwrap();
-            scope.spawn(|| client.stream.write_all(pipeline.as_bytes()));
+            let mut stream = client.stream.try_clone().unwrap();
+            stream.set_write_timeout(Some(TIMEOUT)).unwrap();
+            scope
+                .spawn(move || stream.write_all(pipeline.as_bytes()).expect("a woken connection was closed"));
+            scope.spawn(|| {
+                check_replies(&proxy, client);
+                (0..echo_count).for_each(|_| assert_eq!(client.read_reply().unwrap().len(), text.len()));
+            });
         }
-        proxy.connect().execute_command(&format!("RPUSH jobs{}", " a".repeat(20)));
+        std::thread::sleep(Duration::from_millis(500));
+        proxy.connect().execute_command(&format!("RPUSH jobs{}", " a".repeat(WOKEN_CLIENT_COUNT)));
     });
-    for mut client in clients {
-        client.stream.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-        let result = std::io::copy(&mut client.stream, &mut std::io::sink());
-        assert!(
-            result.is_err_and(|error| error.kind() == ErrorKind::WouldBlock),
-            "a woken connection was closed"
-        );
-    }
+    proxy.assert_peak_memory_below(400 << 20);
+}
+
+#[test]
+fn full_pipelines_that_wake_together_get_their_items() {
+    wake_full_pipelines("BLPOP jobs 0", |_, client| assert_eq!(client.read_reply().unwrap(), "[jobs a]"));
+}
+
+#[test]
+fn full_pipelines_that_wake_together_and_block_again_stay_open() {
+    let [reply_count, refusal_count] = [0, 0].map(AtomicUsize::new);
+    // The second command keeps the input in the proxy, so its memory suffices only for some of the first ones.
+    wake_full_pipelines("BLPOP jobs 0\r\nRKV.AWAIT other 0", |proxy, client| {
+        let reply = client.read_reply().expect("a woken connection was closed");
+        assert!(reply == "[jobs a]" || reply.starts_with("-TRYAGAIN --thread-memory"), "{reply}");
+        refusal_count.fetch_add(usize::from(reply != "[jobs a]"), Ordering::SeqCst);
+        if reply_count.fetch_add(1, Ordering::SeqCst) + 1 == WOKEN_CLIENT_COUNT {
+            let expected_length = refusal_count.load(Ordering::SeqCst).to_string();
+            proxy.connect().assert_replies(&[("LLEN jobs", &expected_length), ("RPUSH other a", "1")]);
+        }
+        assert_eq!(client.read_reply().unwrap(), "other");
+    });
 }

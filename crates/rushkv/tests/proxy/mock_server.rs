@@ -43,6 +43,7 @@ fn serve_calls(
             match native::parse_client_frame(&input)? {
                 None => continue,
                 Some((ClientFrame::Ping, _)) => native::write_pong(&mut output, 1),
+                Some((ClientFrame::Call(call), _)) if native::parse_abandonment(&call).is_some() => {}
                 Some((ClientFrame::Call(call), _)) => {
                     sender.send((call.commands.to_vec(), call.envelope))?;
                     if let Some(reply) = build_reply(&call) {

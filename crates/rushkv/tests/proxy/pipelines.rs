@@ -2,8 +2,10 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::time::Duration;
 
-use crate::common::{TIMEOUT, TestCluster};
+use crate::common::{PlainClient, TIMEOUT, TestCluster, wait_until};
+use crate::mock_server::start_mock_cluster;
 use crate::support::Proxy;
 
 #[test]
@@ -124,4 +126,59 @@ fn watch_ignores_a_deletion_earlier_in_its_pipeline() {
         "EXEC",
     ];
     assert_eq!(proxy.connect().execute_pipeline(&commands), ["OK", "OK", "1", "OK", "OK", "QUEUED", "[1]"]);
+}
+
+/// Waits until `line_count` lines have arrived, and leaves them unread.
+fn wait_for_unread_lines(client: &PlainClient, line_count: usize) {
+    wait_until(TIMEOUT, || {
+        let mut buffer = [0; 1 << 16];
+        let size = client.stream.peek(&mut buffer)?;
+        let actual_count = buffer[..size].iter().filter(|&&byte| byte == b'\n').count();
+        anyhow::ensure!(
+            actual_count == line_count,
+            "{actual_count} lines have arrived, expected {line_count}"
+        );
+        Ok(())
+    })
+    .unwrap();
+}
+
+/// Returns a client whose first write has failed after the call timeout, with the error unread. Later writes would succeed.
+fn start_failed_pipeline() -> (Proxy, PlainClient) {
+    let (proxy, calls) = start_mock_cluster(|call| {
+        (!call.commands.ends_with(b"first\r\n")).then(|| b"*1\r\n+OK\r\n".to_vec())
+    });
+    std::thread::spawn(move || calls.into_iter().for_each(drop));
+    let mut client = proxy.connect();
+    client.stream.write_all(b"SET a first\r\n").unwrap();
+    wait_for_unread_lines(&client, 1);
+    (proxy, client)
+}
+
+#[test]
+fn bursts_behind_a_failed_write_fail_until_the_client_has_read_the_errors() {
+    let ((_proxy, mut client), burst_count, burst_length) = (start_failed_pipeline(), 4, 20);
+    for index in 1..=burst_count {
+        // The gap exceeds the delay of an acknowledgement.
+        std::thread::sleep(Duration::from_millis(250));
+        client.stream.write_all("SET a later\r\n".repeat(burst_length).as_bytes()).unwrap();
+        wait_for_unread_lines(&client, 1 + index * burst_length);
+    }
+    assert!(client.read_reply().unwrap().starts_with("-UNCERTAIN"));
+    for index in 0..burst_count * burst_length {
+        let reply = client.read_reply().unwrap();
+        assert!(reply.starts_with("-TRYAGAIN an earlier command"), "write {index} got {reply}");
+    }
+    client.assert_replies(&[("SET a new", "OK")]);
+}
+
+#[test]
+#[should_panic(expected = "the write behind the failed one was applied")]
+fn known_issue_last_burst_fails_if_the_client_reads_the_errors_before_the_proxy_reads_the_burst() {
+    let (proxy, mut client) = start_failed_pipeline();
+    proxy.run_while_frozen(|| {
+        client.stream.write_all(b"SET a later\r\n").unwrap();
+        assert!(client.read_reply().unwrap().starts_with("-UNCERTAIN"));
+    });
+    assert!(client.read_reply().unwrap() != "OK", "the write behind the failed one was applied");
 }

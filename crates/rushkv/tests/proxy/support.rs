@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use socket2::{Domain, Socket, Type};
 
-use crate::common::{BINARY, Cluster, PlainClient};
+use crate::common::{BINARY, Cluster, PlainClient, TIMEOUT, wait_until};
 
 /// A running proxy. Dropping it ends the process.
 pub struct Proxy {
@@ -47,9 +47,30 @@ impl Proxy {
         );
     }
 
+    pub fn run_while_frozen(&self, action: impl FnOnce()) {
+        // SAFETY: the process belongs to this test.
+        let send_signal = |signal| assert_eq!(unsafe { libc::kill(self.get_pid() as i32, signal) }, 0);
+        send_signal(libc::SIGSTOP);
+        wait_until_stopped(self.get_pid());
+        action();
+        send_signal(libc::SIGCONT);
+    }
+
     pub fn connect(&self) -> PlainClient {
         PlainClient::connect(&self.address)
     }
+}
+
+/// Waits until `SIGSTOP` has stopped all threads of the process `pid`.
+pub fn wait_until_stopped(pid: u32) {
+    wait_until(TIMEOUT, || {
+        for entry in std::fs::read_dir(format!("/proc/{pid}/task"))? {
+            let status = std::fs::read_to_string(entry?.path().join("status"))?;
+            anyhow::ensure!(status.contains("State:\tT"), "a thread of process {pid} is not stopped");
+        }
+        Ok(())
+    })
+    .unwrap();
 }
 
 /// Returns the most resident bytes that the process `pid` has had.
