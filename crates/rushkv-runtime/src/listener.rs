@@ -142,6 +142,10 @@ impl Listener {
         if self.ready_at == Instant::NEVER || self.ready_at > read_clock() {
             return None;
         }
+        // Another thread may have opened a file during a refusal. Once that is closed, no connection may take its descriptor.
+        if self.reserve.0.is_none() {
+            self.reserve = DescriptorReserve::new(&self.socket);
+        }
         let error = match self.socket.accept() {
             Ok(connection) => {
                 self.is_failing = false;
