@@ -126,7 +126,14 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
     let config = &*config;
     let discover_shards =
         || Shard::discover_all(address, config).with_context(|| format!("source {address}"));
-    let shards = discover_shards()?;
+    let discover_stable_shards = || {
+        let shards = discover_shards()?;
+        for shard in &shards {
+            shard.require_stable_slots(config).with_context(|| format!("source {}", shard.address))?;
+        }
+        anyhow::Ok(shards)
+    };
+    let shards = discover_stable_shards()?;
     let receive_snapshot = move |shard: Shard| {
         let open_shard = || {
             let source = Source::connect(&shard.address, config, import.get_database())?;
@@ -165,7 +172,7 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
         }
         checked_at = Instant::now();
         if is_final {
-            return check_topology(retry_connection(discover_shards)?);
+            return check_topology(retry_connection(discover_stable_shards)?);
         }
         // The followers decide whether an unreachable source is fatal.
         discover_shards().map_or(Ok(()), check_topology)

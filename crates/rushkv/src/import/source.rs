@@ -68,6 +68,30 @@ impl Shard {
         Ok(ranges.into_iter().map(create_shard).collect())
     }
 
+    /// Fails if this primary's own view shows that a slot is moving or has moved. `MIGRATE` appears in the stream as a
+    /// deletion, and `CLUSTER SLOTS` omits a recipient that has no slots yet.
+    pub fn require_stable_slots(&self, config: &ClientConfig) -> anyhow::Result<()> {
+        let mut connection = Connection::open(&self.address, config)?;
+        if !connection.is_cluster_enabled()? {
+            return Ok(());
+        }
+        let reply = connection.execute_command(&["CLUSTER", "NODES"])?;
+        let nodes =
+            String::from_utf8_lossy(reply.as_bytes().context("the reply of CLUSTER NODES is malformed")?);
+        if let Some(field) =
+            nodes.split_whitespace().find(|field| field.starts_with('[') && field.ends_with(']'))
+        {
+            bail!("the source is being resharded: {} has the open slot {field}", self.address);
+        }
+        let shards = Self::discover_all(&self.address, config)?;
+        ensure!(
+            shards.iter().any(|shard| shard.slot_ranges == self.slot_ranges),
+            "the source is being resharded: the slots of {} have changed",
+            self.address
+        );
+        Ok(())
+    }
+
     pub fn owns_key(&self, key: &[u8]) -> bool {
         let slot = compute_slot(key);
         let index = self.slot_ranges.partition_point(|slots| *slots.end() < slot);

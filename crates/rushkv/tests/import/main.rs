@@ -249,19 +249,48 @@ fn cut_over_fails_on_differences_and_on_unsupported_data() {
     importer.assert_exit(1, &["cannot follow the command \"SWAPDB\""]);
 }
 
-#[test]
-fn imports_a_redis_cluster_unless_it_is_resharded() {
-    const SLOTS_PER_SHARD: usize = 8192;
+/// Starts a Redis Cluster of two primaries. The first has the slots below `boundary_slot`, and the second has the rest.
+fn start_source_cluster(boundary_slot: usize) -> [Valkey; 2] {
     let bus_ports = [find_free_port(), find_free_port()];
     let sources =
         bus_ports.map(|port| Valkey::start(&format!("--cluster-enabled yes --cluster-port {port}")));
-    sources[0].run_script("CLUSTER ADDSLOTSRANGE 0 8191");
-    sources[1].run_script("CLUSTER ADDSLOTSRANGE 8192 16383");
+    sources[0].run_script(&format!("CLUSTER ADDSLOTSRANGE 0 {}", boundary_slot - 1));
+    if boundary_slot < 16384 {
+        sources[1].run_script(&format!("CLUSTER ADDSLOTSRANGE {boundary_slot} 16383"));
+    }
     sources[0].run_script(&format!("CLUSTER MEET 127.0.0.1 {} {}", sources[1].port, bus_ports[1]));
-    let cluster = TestCluster::start(3);
     for source in &sources {
         wait_for_condition(|| source.connect().execute_command("CLUSTER INFO").contains("state:ok"));
     }
+    sources
+}
+
+/// A primary without slots is absent from `CLUSTER SLOTS`, and `MIGRATE` appears in the stream as a deletion.
+#[test]
+fn import_fails_while_keys_move_to_a_primary_without_slots() {
+    let (cluster, [owner, recipient]) = (TestCluster::start(3), start_source_cluster(16384));
+    owner.run_script("SET moving 1");
+    let importer = Importer::start(&cluster, &["--source", &owner.get_address()]);
+    importer.wait_for_output(READY);
+    let slot = compute_slot(b"moving");
+    let [owner_id, recipient_id] =
+        [&owner, &recipient].map(|source| source.connect().execute_command("CLUSTER MYID"));
+    wait_for_condition(|| {
+        owner.connect().execute_command("CLUSTER NODES").contains(recipient_id.trim_matches('"'))
+    });
+    recipient.run_script(&format!("CLUSTER SETSLOT {slot} IMPORTING {owner_id}"));
+    owner.run_script(&format!("CLUSTER SETSLOT {slot} MIGRATING {recipient_id}"));
+    owner.run_script(&format!("MIGRATE 127.0.0.1 {} moving 0 60000", recipient.port));
+    importer.send_signal(SIGINT);
+    importer.assert_exit(1, &["the source is being resharded"]);
+    Importer::start(&cluster, &["--check", "--source", &recipient.get_address()])
+        .assert_exit(1, &["the source is being resharded"]);
+}
+
+#[test]
+fn imports_a_redis_cluster_unless_it_is_resharded() {
+    const SLOTS_PER_SHARD: usize = 8192;
+    let (cluster, sources) = (TestCluster::start(3), start_source_cluster(SLOTS_PER_SHARD));
     let get_source = |key: &str| &sources[usize::from(compute_slot(key.as_bytes())) / SLOTS_PER_SHARD];
     let write_keys = |key_count| {
         for key in (0..key_count).map(|index| format!("key:{index}")) {
