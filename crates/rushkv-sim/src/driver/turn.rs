@@ -92,6 +92,8 @@ impl World {
         let is_cached =
             self.hardware.calibration.is_none() && index % 2 == 1 && self.now >= machine.disk_stalled_until;
         turn.cached_engine = is_cached.then(|| machine.device.copy_readable_engine()).flatten();
+        // The final reads enlarge the buffers.
+        turn.hardware.socket_buffer_bytes = self.hardware.socket_buffer_bytes;
         turn.bulk_scale = machine.device.padding.map_or(1, |padding| padding.scale);
         turn
     }
