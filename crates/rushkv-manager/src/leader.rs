@@ -148,6 +148,9 @@ impl Leader {
             self.send_reply(host, state, &reply_address, reply);
         }
         if let ManagerRequest::Release { request_id } = request {
+            if state.map.stores.contains_key(&sender.store) {
+                self.liveness.record_quarantine(sender.store, now);
+            }
             let members = state.map.stores.values().map(|record| record.member);
             let working_members = members.filter(|member| self.liveness.is_working(*member, now)).collect();
             let release = Release { store: sender.store, working_members, reply_address, request_id };

@@ -37,6 +37,8 @@ struct StoreActivity {
     incarnation: u64,
     /// The latest heartbeat of any incarnation, or of a process that has not registered yet.
     process_heard_at: Option<Instant>,
+    /// The latest request for the release of the damaged store.
+    quarantine_heard_at: Option<Instant>,
     /// The first and the latest message of an unregistered process that advertises the store's address.
     unregistered_period: Option<(Instant, Instant)>,
     /// The sender's clock at the latest heartbeat, and at the latest report.
@@ -86,6 +88,8 @@ pub struct StoreView {
     pub unsynced_partitions: Arc<[PartitionId]>,
     /// The store reports a disk problem or a shutdown, or receives nothing.
     pub is_unfit: bool,
+    /// The store has a damaged table, and its process waits for the release.
+    pub is_quarantined: bool,
     pub report: Arc<StoreReport>,
     /// See [`Heartbeat::backup_read_rate`]. It is 0 unless the store is up.
     pub backup_read_rate: u32,
@@ -175,6 +179,11 @@ impl Liveness {
     /// Records that a process runs on `store`, registered or not.
     pub fn record_process(&mut self, store: StoreId, now: Instant) {
         self.get_activity(store).process_heard_at = Some(now);
+    }
+
+    /// Records that the process of `store` asks for its release. It sends no heartbeats.
+    pub fn record_quarantine(&mut self, store: StoreId, now: Instant) {
+        self.get_activity(store).quarantine_heard_at = Some(now);
     }
 
     /// Records a heartbeat of the latest incarnation of a store. Returns whether it may call for a recovery or a repair.
@@ -429,9 +438,8 @@ impl Liveness {
             let activity = self.get_activity(store);
             let is_latest = activity.incarnation == record.member.incarnation;
             let is_up = is_latest && activity.heard_at.is_some_and(|time| now - time < absence_timeout);
-            let is_running = activity
-                .process_heard_at
-                .is_some_and(|time| now - time < absence_timeout.max(MIN_STOPPED_SILENCE));
+            let is_recent = |time| now - time < absence_timeout.max(MIN_STOPPED_SILENCE);
+            let is_running = activity.process_heard_at.is_some_and(is_recent);
             let absence = now - activity.working_at;
             let availability = if can_replace && absence >= replacement_timeout.max(absence_timeout) {
                 Availability::Lost
@@ -461,6 +469,7 @@ impl Liveness {
                         Arc::default()
                     },
                     is_unfit: activity.is_unfit,
+                    is_quarantined: activity.quarantine_heard_at.is_some_and(is_recent),
                     backup_read_rate: if is_up { activity.backup_read_rate } else { 0 },
                     report,
                     positions,

@@ -185,9 +185,31 @@ fn get_recoverable_entry(position: &ReplicaPosition, full_copy: Option<StoreId>)
     if full_copy.is_some() { position.last_entry } else { position.get_last_usable_entry() }
 }
 
+/// Fails if `recovery` may need the data of a running server that reports its log only after an operator's restart.
+pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
+    let (map, partition) = (&view.state.map, recovery.partition);
+    let configuration = &map.partitions[partition];
+    let may_be_complete = configuration.iter_members().any(|member| member.store == recovery.primary.store)
+        && recovery.last_entry >= view.state.get_commit_floor(partition);
+    for record in map.stores.values().filter(|record| map.is_current(record.member)) {
+        let store = &view.stores[&record.member.store];
+        let is_member = || configuration.iter_full_members().any(|member| member == record.member);
+        let advice = if store.is_up && store.is_unfit && is_member() {
+            "is a member but is unfit; repair and restart it"
+        } else if store.is_quarantined && !may_be_complete {
+            "has a damaged table, but may hold later writes; delete its file log/damaged and restart it"
+        } else {
+            continue;
+        };
+        return Err(format!("server {} {advice}, or stop it to ignore its data", record.info.client_address));
+    }
+    Ok(())
+}
+
 /// Fails if a running server has, or may have, a later log than the one that `recovery` uses.
 pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
     let (map, partition) = (&view.state.map, recovery.partition);
+    check_faulty_stores(view, recovery)?;
     for record in map.stores.values().filter(|record| map.is_current(record.member)) {
         let (store, address) = (&view.stores[&record.member.store], &record.info.client_address);
         let is_outdated = |revision| revision < view.state.get_partition_revision(partition);

@@ -56,12 +56,28 @@ impl Simulation {
     /// Returns the partitions that `admin recover` lists, except those that must recover without an operator.
     fn list_stuck_partitions(&mut self) -> Result<Vec<PartitionId>, Violation> {
         let request = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
-        let Ok(AdminReply::Recovery { partitions, .. }) = self.execute_admin_request(&request)? else {
+        let mut result = self.execute_admin_request(&request)?;
+        if matches!(&result, Ok(AdminReply::Error { message }) | Err(message) if message.contains("damaged table"))
+        {
+            self.pause_quarantined_servers()?;
+            result = self.execute_admin_request(&request)?;
+        }
+        let Ok(AdminReply::Recovery { partitions, .. }) = result else {
             return Ok(Vec::new());
         };
         let (injector, scope) = self.get_injector();
         let partitions = partitions.iter().map(|recovery| recovery.partition);
         Ok(partitions.filter(|&partition| !injector.is_recoverable(&scope, partition)).collect())
+    }
+
+    /// Stops the servers with a damaged table for the duration of a recovery, as the refusal of `admin recover` advises.
+    fn pause_quarantined_servers(&mut self) -> Result<(), Violation> {
+        for machine in self.cluster.get_servers() {
+            if self.world.machines[machine].is_running() && self.cluster.get_replicator(machine).is_none() {
+                self.world.freeze_process(machine, self.world.now + 2 * DETECTION_DELAY);
+            }
+        }
+        self.run_until(self.world.now + DETECTION_DELAY)
     }
 
     fn recover_with_data_loss(

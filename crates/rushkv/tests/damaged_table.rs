@@ -231,3 +231,23 @@ fn backup_names_an_inconsistent_collection_and_stops_no_server() {
     run_backup("second-backup").unwrap();
     assert!(cluster.list_crashed_nodes().is_empty());
 }
+
+#[test]
+fn data_loss_is_refused_while_the_last_copy_is_in_quarantine() {
+    let mut cluster = TestCluster::start(3);
+    damage_table_and_wait_for_exit(&mut cluster);
+    let other_servers = ["server-1", "server-2"];
+    cluster.kill_nodes(&other_servers).unwrap();
+    other_servers.iter().for_each(|name| cluster.wipe_node(name).unwrap());
+    // The manager counts a server as working for 1 s after its last heartbeat.
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.restart_nodes(&[DAMAGED_SERVER, other_servers[0], other_servers[1]]).unwrap();
+    let require_refusal = || {
+        let result = cluster.run_admin(&["recover"]).map_err(|error| format!("{error:#}"));
+        ensure!(matches!(&result, Err(message) if message.contains("damaged table")), "{result:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_refusal).unwrap();
+    cluster.kill_nodes(&[DAMAGED_SERVER]).unwrap();
+    wait_until(TIMEOUT, || cluster.run_admin(&["recover", "--accept-data-loss"])).unwrap();
+}

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::liveness::StoreView;
-use crate::recovery::{Assessment, Evidence, assess_partition, plan_data_loss};
+use crate::recovery::{Assessment, Evidence, assess_partition, check_faulty_stores, plan_data_loss};
 use crate::state::ForcedRecovery;
 use crate::view::ClusterView;
 
@@ -315,7 +315,11 @@ fn diagnose_partition(
 /// Says what the recovery of `partition` lacks, which command overrides that, and what the command risks. The text names
 /// no version, so that partitions with the same servers share it.
 fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, evidence: &Evidence) -> String {
-    let (cause, risk) = describe_forced_recovery(view, partition, evidence);
+    let plan = plan_data_loss(view, &[partition]).pop();
+    if let Some(Err(advice)) = plan.map(|plan| check_faulty_stores(view, &plan.recovery)) {
+        return format!("down: {advice}");
+    }
+    let (cause, risk) = describe_forced_recovery(view, partition, plan, evidence);
     let describe_logs = |stores: &[StoreId], state: &str| match stores.len() {
         0 => String::new(),
         1 => format!(", and the log of {} is {state}", join_addresses(view, stores)),
@@ -337,9 +341,9 @@ fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, eviden
 fn describe_forced_recovery(
     view: &ClusterView,
     partition: PartitionId,
+    plan: Option<ForcedRecovery>,
     evidence: &Evidence,
 ) -> (String, String) {
-    let plan = plan_data_loss(view, &[partition]).pop();
     let last_entry = plan.map_or_else(EntryId::default, |plan| plan.recovery.last_entry);
     let discarded_logs = view
         .iter_positions(partition, StoreView::find_position)

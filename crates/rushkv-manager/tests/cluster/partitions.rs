@@ -216,6 +216,27 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
 }
 
 #[test]
+fn data_loss_is_refused_while_an_unfit_member_runs() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(7);
+    let recover = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true };
+    cluster.servers[second].is_unfit = true;
+    cluster.wipe_server(primary);
+    cluster.wipe_server(first);
+    cluster.run_for(15_000);
+    let reply = cluster.run_admin(&recover);
+    let expected = format!("server client-{second} is a member but is unfit");
+    assert!(matches!(&reply, AdminReply::Error { message } if message.starts_with(&expected)), "{reply:?}");
+    let problem = cluster.fetch_status().partitions[0].problem.clone().unwrap();
+    assert!(problem.contains(&expected) && !problem.contains("--accept-data-loss"), "{problem}");
+
+    cluster.servers[second].is_unfit = false;
+    restart_at_version(&mut cluster, second, 7, false);
+    cluster.run_for(1_000);
+    assert!(matches!(cluster.run_admin(&recover), AdminReply::Recovery { is_applied: true, .. }));
+    assert_eq!(cluster.get_configuration(PartitionId(0)).primary, cluster.servers[second].member);
+}
+
+#[test]
 fn absent_store_is_replaced_after_the_timeout_and_at_once_if_urgent() {
     let (mut cluster, [primary, first, second, spare]) = create_cluster(8);
     let spare_store = cluster.servers[spare].member.store;
