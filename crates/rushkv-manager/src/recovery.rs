@@ -47,7 +47,7 @@ pub struct Evidence {
     pub gone_stores: Vec<StoreId>,
     /// Members whose logs are damaged.
     pub damaged_stores: Vec<StoreId>,
-    /// The undamaged witnesses, if all have dropped their last batch and another member has not answered.
+    /// The undamaged witnesses that reach the commit floor, if all have dropped their last batch and another member has not answered.
     pub truncated_stores: Vec<StoreId>,
 }
 
@@ -104,12 +104,15 @@ fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: F
         }
     }
     let intact_count = witnesses.len() - evidence.damaged_stores.len();
-    let intact_stores =
-        witnesses.iter().filter(|(_, position)| !position.is_damaged).map(|(member, _)| member.store);
+    let commit_floor = view.state.get_commit_floor(partition);
+    // A log below the floor is from an old disk, so it says nothing about the last batch of another.
+    let recent_stores = (witnesses.iter())
+        .filter(|(_, position)| !position.is_damaged && position.last_entry >= commit_floor)
+        .map(|(member, _)| member.store);
     if (has_working_member || !evidence.silent_stores.is_empty())
-        && intact_stores.clone().all(|store| view.stores[&store].log_details.has_dropped_tail)
+        && recent_stores.clone().all(|store| view.stores[&store].log_details.has_dropped_tail)
     {
-        evidence.truncated_stores = intact_stores.collect();
+        evidence.truncated_stores = recent_stores.collect();
     }
     // A damaged log is still a prefix of what its store held, so it may be chosen once all have answered.
     let candidates =
@@ -119,10 +122,7 @@ fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: F
     let Some(&(primary, &ReplicaPosition { last_entry, .. })) = best else {
         return Assessment::Blocked(evidence);
     };
-    if intact_count < 2
-        || !evidence.truncated_stores.is_empty()
-        || last_entry < view.state.get_commit_floor(partition)
-    {
+    if intact_count < 2 || !evidence.truncated_stores.is_empty() || last_entry < commit_floor {
         return Assessment::Blocked(Evidence { latest_log: Some((primary.store, last_entry)), ..evidence });
     }
     let get_delay = |store: &StoreId| match view.stores[store].is_up && !view.stores[store].is_unfit {

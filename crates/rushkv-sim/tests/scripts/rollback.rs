@@ -152,6 +152,28 @@ fn two_logs_with_a_damaged_last_batch_wait_for_the_third() {
 }
 
 #[test]
+fn old_disk_does_not_confirm_a_log_with_a_damaged_last_batch() {
+    run_script(|script| {
+        let [old, damaged, intact] = script.get_members();
+        let image = script.simulation.world.machines[old].device.create_durable_image();
+        script.execute_command("SET {s}:k earlier");
+        script.run_for(3_000);
+        script.execute_command("SET {s}:k acknowledged");
+        script.inject_fault(&[old], POWER_LOSS, 10);
+        script.inject_fault(&[damaged], CRASH, 10);
+        script.inject_fault(&[intact], CRASH, 9_000);
+        damage_value(script, damaged, "acknowledged");
+        script.simulation.world.machines[old].device = image;
+        script.simulation.cluster.lineages[old].first_intact_incarnation = u64::MAX;
+        script.run_for(500);
+        let problem = expect_refusal(script);
+        let expected = format!("the log of {} is truncated", get_address(script, damaged));
+        assert!(problem.contains(&expected), "{problem}");
+        assert_eq!(script.execute_command("GET {s}:k"), "acknowledged");
+    });
+}
+
+#[test]
 #[should_panic(expected = "is committed, but the synced bytes")]
 fn known_issue_two_old_disks_lose_the_last_write() {
     let mut script = Script::start_cluster(1, |_| {});
