@@ -12,5 +12,5 @@ A model that did not write the relaxations read their code, and found no hidden 
 | Disk delay | A milder fault, with unchanged checks |
 | Overdue key | Wrong test. The key stays only if the call changes nothing and has the same reply without it |
 | Divergent log | An open coverage gap: slots written after the fork are removed from the history |
-| First frame | Weaker: 300 ms without a lease, and 320 ms with one, which is marginal |
+| First frame | Weaker: 300 ms without a lease, and 320 ms with one, which is marginal. Since restored to 320 ms for both settings |
 | Read pause of 10 ms | Not reviewed |

@@ -8,3 +8,11 @@ A tester (a model) checked whether the tests that select a 40 ms lease hide a de
 | `new_primary_has_time_for_its_first_frame` | In the traced failure, the backup's timeout was 109 ms instead of the 120 ms that the test assumes, and the first frame came 4 ms too late. A silence of 320 ms fails 4 of 60 seeds without a lease, and none of 300 with one. After later changes it failed 6 and 2 of 100, so the limit is marginal with either setting. 300 ms fails none of 100 without a lease | The default runs with 240 and 300 ms |
 | `overload_without_leases...` | It never overloaded anything. The search for the peak stopped at a p99 of 5 ms, which a confirmed read exceeds at a sixth of the load, and no request failed | The search uses 20 ms without a lease, and the test requires failed requests |
 | `clients_keep_their_share_of_long_turns` | It measures the length of a turn by the latency of a read, which takes several turns without a lease | None |
+
+## Restored checks
+
+A reviewer (a model) found two of these replacements weaker than the tests of 5d6e683.
+
+- The first frame is tested with 320 ms again, also without a lease.
+- The overload test without a lease had lost its checks of the peak and of the longest pause of reads. It has both again. The pause was 62.5 ms, so the limit of 42 ms
+  for one turn cannot hold for a read that also waits for a turn of a backup. It gets two turns, and the test with a lease keeps the 42 ms.

@@ -1,6 +1,6 @@
 # An import missed keys that moved to a new primary
 
-- **Found by** a model, from reading the code.
+- **Found by** a model from reading the code, and by a tester (a model) as N3-t-tools-1.
 - **Symptom:** while the first slot of a new Redis Cluster node was migrating, the import omitted the moved keys, printed `imported and verified`, and exited 0.
 - **Cause:** `CLUSTER SLOTS` omits a primary without slots, so nothing followed it. `MIGRATE` appears in the owner's stream as a deletion.
 - **Fix:** at the start and after the final verification, each primary's own `CLUSTER NODES` must show no open slot, and its own `CLUSTER SLOTS` the same ranges.

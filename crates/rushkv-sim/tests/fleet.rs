@@ -62,7 +62,6 @@ define_scenario_tests! {
     zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 25.0;
     backlog_of_a_power_loss_is_served: PowerLoss, "write_outage_ms" > 2_000.0;
     overlapping_restarts_fail_no_request: OverlappingRestarts, "eviction_count" > 0.0;
-    overload_without_leases_causes_no_reconfiguration: Overload, "failed_request_count" > 0.0;
     larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 25.0;
 }
 
@@ -85,6 +84,15 @@ fn overload_causes_no_reconfiguration_and_no_long_turn() {
     assert!(get_figure(&report, "peak_ops_per_s") > 10_000.0, "{report}");
     // A saturated server replies once per turn. A budget that grows with the time for writing replies gives 58 ms.
     assert!(report.measurement.compute_summary().reads.longest_outage.duration_ms < 42.0, "{report}");
+}
+
+#[test]
+fn overload_without_leases_causes_no_reconfiguration() {
+    let report = run_passing_scenario(Scenario::Overload);
+    assert!(get_figure(&report, "peak_ops_per_s") > 10_000.0, "{report}");
+    assert!(get_figure(&report, "failed_request_count") > 0.0, "{report}");
+    // A read also waits for a turn of a backup.
+    assert!(report.measurement.compute_summary().reads.longest_outage.duration_ms < 2.0 * 42.0, "{report}");
 }
 
 #[test]

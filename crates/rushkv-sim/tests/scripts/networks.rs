@@ -135,8 +135,7 @@ fn handover_on_a_network_that_became_slow_causes_no_failover() {
 #[test]
 fn new_primary_has_time_for_its_first_frame() {
     // A first contact has 240 ms beyond the timeout, which a round trip of 60 ms raises from 24 to 120 ms.
-    // At 320 ms, the phase of the probes decides if that timeout is only 109 ms, which is more frequent without a lease.
-    for (lease_period_ms, delay_step_ms, silence_ms) in [(40, 0, 240), (40, 3, 320), (0, 0, 240), (0, 3, 300)]
+    for (lease_period_ms, delay_step_ms, silence_ms) in [(40, 0, 240), (40, 3, 320), (0, 0, 240), (0, 3, 320)]
     {
         let set_lease = |plan: &mut Plan| plan.tuning.lease_period_ms = lease_period_ms;
         run_adjusted_script(set_lease, |script| {
