@@ -9,3 +9,5 @@
 - **Tests:** `restore_accepts_the_dump_of_the_longest_list_that_one_request_can_write`; `scripts_match_valkey` already catches nesting
   errors.
 - **Cost:** one `RESTORE` can hold 128 MiB of decoded data, instead of 48 MiB.
+
+A nesting that Valkey accepts [now refuses the script](bug-N2-t-clients-1-limit-keeps-earlier-writes.md).

@@ -51,6 +51,8 @@ pub(crate) struct Context<'a> {
     pub(crate) reply_offset: usize,
     pub(crate) mutations: &'a mut MutationBuffer,
     pub(crate) is_write: bool,
+    /// The command is a part of a transaction or script.
+    pub(crate) is_nested: bool,
 }
 
 impl<'a> Context<'a> {

@@ -174,8 +174,28 @@ pub fn execute_keyless_command(command: Command<'_>, now: WallTime, reply: &mut 
         .expect("the empty view never misses");
 }
 
+/// Like [`execute_keyless_command`], for a command of a transaction that does not read the time. An error must refuse
+/// the whole transaction.
+pub fn execute_queued_command(
+    command: Command<'_>,
+    protocol: Protocol,
+) -> std::result::Result<Vec<u8>, CommandError> {
+    let (options, mut reply, mut mutations) =
+        (RequestOptions::default(), Vec::new(), MutationBuffer::default());
+    let writer = ReplyWriter::new(&mut reply, protocol);
+    let mut execution = Execution::new(&EmptyView, Environment::default(), &options, writer, &mut mutations);
+    match contain_panic(|| execution.run_command(command, true)).ok_or(PANIC_ERROR)? {
+        Ok(()) => Ok(reply),
+        Err(Abort::Refused(error)) => Err(error),
+        Err(Abort::Oversized(error)) => Err(error.into()),
+        Err(_) => unreachable!("command {} has no keys to wait for", command.spec.name),
+    }
+}
+
 /// A failure that ends the whole request.
 pub(crate) enum Abort {
+    /// A transaction or script has met a [refusal](CommandError::into_refusal). The earlier steps of a batch remain.
+    Refused(CommandError),
     Miss,
     Oversized(LimitError),
     Blocked,
@@ -229,7 +249,7 @@ impl<'a> Execution<'a> {
     ) -> std::result::Result<(), Abort> {
         self.overlay.absorb_mutations(self.mutations)?;
         self.environment.seed = seed;
-        self.run_command(command)
+        self.run_command(command, true)
     }
 
     #[inline]
@@ -277,7 +297,7 @@ impl<'a> Execution<'a> {
     #[inline]
     fn run_body(&mut self, body: RequestBody<'_>) -> std::result::Result<(), Miss> {
         let result = contain_panic(|| match body {
-            RequestBody::Command(command) => self.run_command(command),
+            RequestBody::Command(command) => self.run_command(command, false),
             RequestBody::Transaction { commands, watches } => self.run_transaction(commands, watches),
             RequestBody::Batch(commands, batch) => self.run_batch(commands, batch),
         });
@@ -285,6 +305,7 @@ impl<'a> Execution<'a> {
             None => self.refuse_request(PANIC_ERROR),
             Some(Ok(())) => {}
             Some(Err(Abort::Oversized(error))) => self.refuse_request(error),
+            Some(Err(Abort::Refused(error))) => self.refuse_request(error),
             Some(Err(Abort::Blocked)) => self.discard_output(),
             Some(Err(Abort::Miss)) => {
                 self.refuse_request(self.overlay.get_base().check_load_limit().err().ok_or(Miss)?)
@@ -319,7 +340,7 @@ impl<'a> Execution<'a> {
                 // The overlay may lack mutations of the earlier commands.
                 Err(Abort::Miss) if self.overlay.get_remaining_work() == 0 => return Err(Abort::Miss),
                 Err(Abort::Miss) => is_missing = true,
-                Err(Abort::Oversized(_)) if is_missing => break,
+                Err(Abort::Oversized(_) | Abort::Refused(_)) if is_missing => break,
                 result => result?,
             }
         }
@@ -343,16 +364,17 @@ impl<'a> Execution<'a> {
     }
 
     #[inline]
-    fn run_command(&mut self, command: Command<'_>) -> std::result::Result<(), Abort> {
+    fn run_command(&mut self, command: Command<'_>, is_nested: bool) -> std::result::Result<(), Abort> {
         if command.arguments.len() > MAX_UNCHARGED_ARGUMENTS {
             self.overlay.charge_work(WORK_UNITS_PER_ARGUMENT * command.arguments.len() as u64)?;
         }
         loop {
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
-            let Err(failure) = self.run_handler(command) else { return Ok(()) };
+            let Err(failure) = self.run_handler(command, is_nested) else { return Ok(()) };
             self.reply.buffer.truncate(reply_length);
             self.mutations.truncate(mutation_offset);
             match failure {
+                Failure::Error(error) if error.is_refusal && is_nested => return Err(Abort::Refused(error)),
                 Failure::Error(error) => {
                     self.reply.write_error(error);
                     return Ok(());
@@ -369,7 +391,7 @@ impl<'a> Execution<'a> {
     }
 
     #[inline]
-    fn run_handler(&mut self, command: Command<'_>) -> Result {
+    fn run_handler(&mut self, command: Command<'_>, is_nested: bool) -> Result {
         let mut context = Context {
             view: self.overlay.get_view(),
             environment: self.environment,
@@ -378,6 +400,7 @@ impl<'a> Execution<'a> {
             reply_offset: self.reply_offset,
             mutations: self.mutations,
             is_write: command.is_write(),
+            is_nested,
         };
         context.run_handler(command)?;
         context.check_output_size()

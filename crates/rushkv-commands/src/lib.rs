@@ -33,6 +33,7 @@ mod scan;
 mod scripting;
 mod spec;
 mod table;
+mod unsupported;
 mod view;
 
 pub use command::{Command, resolve_command};
@@ -41,7 +42,7 @@ pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
 pub use error::{CommandError, PANIC_ERROR, SYNTAX_ERROR};
 pub use execute::{
     ClearAdmission, Outcome, Request, RequestBody, RequestOptions, Watch, admit_clear,
-    execute_keyless_command, execute_request, is_transaction_delimiter,
+    execute_keyless_command, execute_queued_command, execute_request, is_transaction_delimiter,
 };
 pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
 pub use glob::{match_glob, match_glob_until};

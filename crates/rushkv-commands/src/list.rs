@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::collection::{Collection, MEMBERS_START};
 use crate::context::Context;
-use crate::error::{CORRUPT_DATA, Result};
+use crate::error::{CORRUPT_DATA, CommandError, Result};
 use crate::mutation::Change;
 use crate::view::{ElementScan, Header, Key, ObjectType};
 
@@ -19,7 +19,8 @@ const POSITION_STRIDE: u64 = 1 << 16;
 /// The number of items from which a renumbering no longer widens the gaps that it requires.
 const MAX_REQUIRED_GAP: u64 = 256;
 /// It takes 2^47 pushes at one end of a list that is never empty.
-const POSITIONS_EXHAUSTED: &str = "ERR the list has no position left at this end; empty it once";
+const POSITIONS_EXHAUSTED: CommandError =
+    CommandError::new_refusal("ERR the list has no position left at this end; empty it once");
 
 /// One end of a list.
 #[derive(Clone, Copy, PartialEq)]

@@ -268,6 +268,7 @@ fn capture_reply(context: &mut Context<'_>, command: Command<'_>, protocol: Prot
         ..*context
     };
     match inner_context.run_handler(command) {
+        Err(Failure::Error(error)) if error.is_refusal && inner_context.is_nested => return Err(error.into()),
         // A client answers this error by loading the script and repeating the request.
         Err(Failure::Error(error)) if error.as_bytes() != NO_SCRIPT_ERROR.as_bytes() => {
             inner_context.mutations.truncate(mutation_offset);

@@ -51,10 +51,16 @@ impl Execution<'_> {
             self.environment.seed = random.draw_u64();
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
             let result = self.run_step(step);
+            let is_refused = matches!(result, Err(Abort::Refused(_)));
             match result {
                 // The remaining steps still run, so that the view learns their misses too.
                 Err(Abort::Miss) => is_missing = true,
                 Err(Abort::Oversized(_)) if is_missing => break,
+                Err(Abort::Refused(error)) => {
+                    self.reply.buffer.truncate(reply_length);
+                    self.mutations.truncate(mutation_offset);
+                    self.reply.write_error(error);
+                }
                 result => result?,
             }
             if self.reply.buffer.len() - header_end > batch.max_reply_bytes as usize {
@@ -64,6 +70,10 @@ impl Execution<'_> {
                 break;
             }
             executed_count += 1;
+            // The overlay still holds the mutations of a refused transaction, so no later step may run.
+            if is_refused {
+                break;
+            }
             if executed_count < step_count {
                 mutation_count += self.mutations.iter_from(mutation_offset).count() as u64;
                 // All writes of a request share its version, so a later one would not change a version that has
@@ -95,7 +105,7 @@ impl Execution<'_> {
         match (self.find_full_disk_error(step)?, step) {
             (Some(error), _) => self.reply.write_error(error),
             (None, [_, commands @ .., _]) => self.run_transaction(commands, &[])?,
-            (None, _) => self.run_command(step[0])?,
+            (None, _) => self.run_command(step[0], false)?,
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 use crate::arguments::{Keyword, parse_count, parse_double, parse_i64};
 use crate::collection::{Collection, ScoredMember, encode_score};
 use crate::context::Context;
-use crate::error::{Failure, Result, SYNTAX_ERROR, fail_with};
+use crate::error::{Failure, Result, SYNTAX_ERROR, fail_with, refuse_with};
 use crate::view::ObjectType::{Set, SortedSet};
 use crate::view::View;
 
@@ -227,6 +227,7 @@ fn combine_sorted_sets(
                     b"sum" => add_scores,
                     b"min" => |total, score| if score < total { score } else { total },
                     b"max" => |total, score| if score > total { score } else { total },
+                    b"count" => return refuse_with(SYNTAX_ERROR),
                     _ => return fail_with(SYNTAX_ERROR),
                 };
             }

@@ -8,7 +8,7 @@ use super::expiry::{TimeFormat, describe_invalid_time};
 use crate::arguments::{Keyword, parse_i64};
 use crate::collection::{encode_score, hash_member};
 use crate::context::{Context, MAX_REPLY_BYTES};
-use crate::error::{CORRUPT_DATA, Failure, Result, SYNTAX_ERROR, fail_with};
+use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, SYNTAX_ERROR, fail_with, refuse_with};
 use crate::list::{End, List};
 use crate::view::{Header, Key, ObjectType};
 
@@ -78,7 +78,9 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
     context.view.charge_work((payload.len() / PAYLOAD_BYTES_PER_WORK_UNIT) as u64)?;
     let mut value = decode_payload(payload, MAX_DECODED_BYTES).map_err(|error| match error {
         PayloadError::WrongChecksum => "ERR DUMP payload version or checksum are wrong".into(),
-        PayloadError::TooLarge(_) => Failure::from(format!("ERR {error}")),
+        PayloadError::TooLarge(_) => Failure::from(CommandError::from(format!("ERR {error}")).into_refusal()),
+        // The checksum is right, so a later version of Redis has made the payload.
+        PayloadError::UnknownType(_) => CommandError::new_refusal(BAD_FORMAT).into(),
         _ => BAD_FORMAT.into(),
     })?;
     let (object_type, member_count) = prepare_value(&mut value)?;
@@ -163,7 +165,7 @@ fn prepare_value(value: &mut Value<'_>) -> Result<(ObjectType, usize)> {
         Value::Set(members) => (ObjectType::Set, sort_members(members, |member| member)),
         Value::Hash(fields) => (ObjectType::Hash, sort_members(fields, |field| &field.0)),
         Value::SortedSet(members) => (ObjectType::SortedSet, sort_members(members, |member| &member.0)),
-        Value::Unsupported(name) => return fail_with(format!("ERR the type '{name}' is not supported")),
+        Value::Unsupported(name) => return refuse_with(format!("ERR the type '{name}' is not supported")),
     };
     Ok((object_type, member_count.filter(|&count| count > 0).ok_or(BAD_FORMAT)?))
 }

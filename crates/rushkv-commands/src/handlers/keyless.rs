@@ -69,12 +69,19 @@ pub(crate) fn execute_command(context: &mut Context<'_>, arguments: &[&[u8]]) ->
             reply.write_array_header(COMMAND_COUNT);
             get_commands().iter().for_each(|spec| reply.write_bulk(spec.name));
         }
-        (b"list", _) => return fail_with(SYNTAX_ERROR),
+        (b"list", [option, ..]) => {
+            return fail_with(CommandError::from(SYNTAX_ERROR).classify_name(option, "filterby"));
+        }
         (b"docs", _) => reply.write_map_header(0),
         (b"getkeys", described @ [name, ..]) => {
-            find_command(name).ok_or("ERR Invalid command specified")?;
-            let command = resolve_command(described)
-                .map_err(|_| "ERR Invalid number of arguments specified for command")?;
+            find_command(name).ok_or_else(|| {
+                let error = CommandError::from("ERR Invalid command specified").classify_command(name);
+                error.classify_name(name, "fcall fcall_ro")
+            })?;
+            let command = resolve_command(described).map_err(|error| match error.is_refusal {
+                true => error,
+                false => "ERR Invalid number of arguments specified for command".into(),
+            })?;
             let keys = command.get_keys();
             if keys.is_empty() {
                 return fail_with("ERR The command has no key arguments");
@@ -84,7 +91,10 @@ pub(crate) fn execute_command(context: &mut Context<'_>, arguments: &[&[u8]]) ->
         }
         (b"count", _) => return fail_with(CommandError::from_arity("command|count")),
         (b"getkeys", _) => return fail_with(CommandError::from_arity("command|getkeys")),
-        _ => return fail_with(describe_unknown_subcommand(arguments[1], "COMMAND")),
+        _ => {
+            let error = CommandError::from(describe_unknown_subcommand(arguments[1], "COMMAND"));
+            return fail_with(error.classify_name(arguments[1], "getkeysandflags help"));
+        }
     }
     Ok(())
 }

@@ -120,7 +120,8 @@ fn copy_key(
 /// `MEMORY USAGE` estimates the uncompressed size of one copy of a key from a sample of its members.
 pub(crate) fn execute_memory(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     if !arguments[1].eq_ignore_ascii_case(b"usage") {
-        return fail_with(describe_unknown_subcommand(arguments[1], "MEMORY"));
+        let error = CommandError::from(describe_unknown_subcommand(arguments[1], "MEMORY"));
+        return fail_with(error.classify_name(arguments[1], "doctor help malloc-stats purge stats"));
     }
     let key = *arguments.get(2).ok_or_else(|| CommandError::from_arity("memory|usage"))?;
     let mut sample_count = 5;

@@ -7,8 +7,13 @@ use super::expiry::{TimeFormat, describe_invalid_time, set_deadline};
 use crate::arguments::{ArgumentMap, Keyword, parse_i64};
 use crate::context::{Context, Environment};
 use crate::decimal::Decimal;
-use crate::error::{CommandError, INTEGER_OVERFLOW, NOT_A_FLOAT, Result, SYNTAX_ERROR, fail_with};
+use crate::error::{
+    CommandError, INTEGER_OVERFLOW, NOT_A_FLOAT, Result, SYNTAX_ERROR, fail_with, refuse_with,
+};
+use crate::unsupported::MAX_REDIS_VALUE_BYTES;
 use crate::view::{Header, Key, ObjectType};
+
+const COPIED_BYTES_PER_WORK_UNIT: usize = 256;
 
 /// What `SET` or `GETEX` does with the expiry.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -71,6 +76,10 @@ fn parse_options<'a>(mut arguments: &[&'a [u8]], is_set: bool) -> Result<SetOpti
                 options.condition = Condition::IfPresent
             }
             (b"ifeq", true, Condition::Always) => options.condition = Condition::IfEqual(read_operand()?),
+            (b"ifne" | b"ifdeq" | b"ifdne", true, Condition::Always) => {
+                read_operand()?;
+                return refuse_with(SYNTAX_ERROR);
+            }
             (b"get", true, _) => options.returns_old_value = true,
             (b"keepttl", true, _) => options.expiry.replace_with(ExpiryOption::Keep)?,
             (b"persist", false, _) => options.expiry.replace_with(ExpiryOption::Persist)?,
@@ -332,9 +341,16 @@ fn overwrite_range(
     bytes: &[u8],
 ) -> Result {
     let end = offset + bytes.len();
-    check_limit("value", end, MAX_VALUE_BYTES)?;
+    check_limit("value", end, MAX_VALUE_BYTES).map_err(|error| {
+        let mut error = CommandError::from(error);
+        error.is_refusal = end <= MAX_REDIS_VALUE_BYTES;
+        error
+    })?;
+    // The view counts neither the padding nor a value that an earlier command of the request has written.
+    let length = header.map_or(0, |header| header.value.len()).max(end);
+    context.view.charge_work((length / COPIED_BYTES_PER_WORK_UNIT) as u64)?;
     let mut value = header.map_or(Vec::new(), |header| header.value.to_vec());
-    value.resize(value.len().max(end), 0);
+    value.resize(length, 0);
     value[offset..end].copy_from_slice(bytes);
     update_value(context, key, header, &value);
     context.reply.write_unsigned(value.len() as u64);

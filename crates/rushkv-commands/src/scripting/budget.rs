@@ -35,11 +35,13 @@ const OBSERVED_STEP_BYTES: usize = 256 << 10;
 const MAX_PUSHED_BYTES: usize = 128 << 10;
 
 /// Why a run has been stopped. A script cannot catch that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Stop {
     Instructions,
     Memory,
     Cancellation,
+    /// The script needs something that Redis has and this interpreter lacks. It holds the message, without a code.
+    Unsupported(String),
     /// The session knows the reason.
     Session,
 }
@@ -169,6 +171,11 @@ impl Budget {
         let usage = self.lock_usage();
         let peak_bytes = usage.peak_bytes.max(lua.used_memory());
         peak_bytes + peak_bytes.max(MAX_PUSHED_BYTES) > usage.limit_bytes
+    }
+
+    /// Stops the run with [`Stop::Unsupported`].
+    pub(super) fn refuse_script(&self, message: impl Into<String>) -> mlua::Error {
+        self.lock_usage().stop_run(Stop::Unsupported(message.into()))
     }
 
     pub(super) fn charge_instructions(&self, count: u64) -> mlua::Result<()> {

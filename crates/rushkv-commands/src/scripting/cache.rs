@@ -52,10 +52,9 @@ fn check_jump_keyword_count(source: &[u8]) -> Result<(), CommandError> {
     let words = source.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
     match words.filter(|word| JUMP_KEYWORDS.contains(word)).count() {
         ..=MAX_JUMP_KEYWORD_COUNT => Ok(()),
-        keyword_count => Err(format!(
+        keyword_count => Err(CommandError::from(format!(
             "ERR script has {keyword_count} of the words 'and', 'or', 'elseif' and 'break', which exceeds the limit of {MAX_JUMP_KEYWORD_COUNT}"
-        )
-        .into()),
+        )).into_refusal()),
     }
 }
 

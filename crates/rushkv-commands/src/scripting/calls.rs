@@ -17,7 +17,7 @@ use super::conversion::{ResultWriter, append_argument, convert_reply, convert_st
 use super::interpreter::Interpreter;
 use crate::command::{Command, resolve_command};
 use crate::context::Context;
-use crate::error::{CommandError, Failure, Result};
+use crate::error::{CommandError, Failure, Result, refuse_with};
 use crate::execute::{Abort, Execution, RequestOptions};
 use crate::mutation::MutationBuffer;
 use crate::spec::KeyPositions;
@@ -50,7 +50,7 @@ impl CallPermissions<'_> {
     fn resolve_call<'c>(&self, arguments: &'c [&'c [u8]]) -> std::result::Result<Command<'c>, CommandError> {
         let name = arguments.first().ok_or("ERR Please specify at least one argument for this call")?;
         let command = resolve_command(arguments).map_err(|error| match find_command(name) {
-            None => "ERR Unknown command called from script".into(),
+            None => CommandError::from("ERR Unknown command called from script").classify_command(name),
             Some(spec) if error == CommandError::from_arity(spec.name) => {
                 "ERR Wrong number of args calling command from script".into()
             }
@@ -60,7 +60,8 @@ impl CallPermissions<'_> {
             || command.spec.is_script
             || command.spec.keys == KeyPositions::Wrapper
         {
-            return Err(format!("ERR '{}' is not allowed from script", command.spec.name).into());
+            let message = format!("ERR '{}' is not allowed from script", command.spec.name);
+            return Err(CommandError::from(message).classify_command(name));
         }
         if command.is_write() && !self.may_write {
             return Err("ERR Write commands are not allowed from read-only scripts.".into());
@@ -70,9 +71,9 @@ impl CallPermissions<'_> {
                 return Err("NOPERM No permissions to access a key".into());
             }
             if self.slot != Some(compute_slot(key)) {
-                return Err(
-                    "ERR Script attempted to access a key outside the hash slot of its declared keys".into(),
-                );
+                return Err(CommandError::new_refusal(
+                    "ERR Script attempted to access a key outside the hash slot of its declared keys",
+                ));
             }
         }
         Ok(command)
@@ -135,9 +136,13 @@ impl Session<'_> {
     fn finish_run(self, result: mlua::Result<()>) -> Result {
         let usage = self.budget.lock_usage();
         // Outside the script's own protected call, only an allocation can fail.
-        match (self.abort, usage.stop.or(result.err().map(|_| Stop::Memory))) {
+        match (self.abort, usage.stop.clone().or(result.err().map(|_| Stop::Memory))) {
             (Some(Abort::Oversized(error)), _) => Err(Failure::Oversized(error)),
+            (Some(Abort::Refused(error)), _) => refuse_with(format!("{error}; the script had no effect")),
             (Some(_), _) => Err(Failure::Miss),
+            (None, Some(Stop::Unsupported(message))) => {
+                refuse_with(format!("ERR {message}; the script had no effect"))
+            }
             (None, None) => {
                 let instruction_count = usage.instruction_count - self.view_instruction_count;
                 Ok(self.view.charge_work(instruction_count / INSTRUCTIONS_PER_WORK_UNIT)?)
@@ -145,15 +150,13 @@ impl Session<'_> {
             (None, Some(_)) if usage.is_inline => {
                 Err(self.view.charge_work(u64::MAX).expect_err("the view limits the work").into())
             }
-            (None, Some(Stop::Cancellation)) => Err("ERR script was cancelled, and had no effect".into()),
-            (None, Some(Stop::Memory)) => Err(format!(
+            (None, Some(Stop::Cancellation)) => refuse_with("ERR script was cancelled, and had no effect"),
+            (None, Some(Stop::Memory)) => refuse_with(format!(
                 "ERR script exceeds the memory limit of {MAX_SCRIPT_MEMORY_BYTES} bytes, and had no effect"
-            )
-            .into()),
-            (None, Some(_)) => Err(format!(
+            )),
+            (None, Some(_)) => refuse_with(format!(
                 "ERR script exceeds the limit of {MAX_SCRIPT_INSTRUCTIONS} instructions, and had no effect"
-            )
-            .into()),
+            )),
         }
     }
 
@@ -174,7 +177,10 @@ impl Session<'_> {
         let mut start = 0;
         let arguments: Arguments<'_> =
             ends.iter().map(|&end| &bytes[std::mem::replace(&mut start, end)..end]).collect();
-        let command = self.permissions.resolve_call(&arguments).map_err(mlua::Error::external)?;
+        let command = self.permissions.resolve_call(&arguments).map_err(|error| match error.is_refusal {
+            true => self.abort_run(Abort::Refused(error)),
+            false => mlua::Error::external(error),
+        })?;
         let result = self.execute_call(lua, command, bytes.len());
         drop(arguments);
         self.argument_bytes = bytes;
@@ -206,7 +212,7 @@ impl Session<'_> {
         self.view_instruction_count += view_count;
         let value = match result {
             Ok(()) => None,
-            Err(abort @ Abort::Oversized(_)) => return Err(self.abort_run(abort)),
+            Err(abort @ (Abort::Oversized(_) | Abort::Refused(_))) => return Err(self.abort_run(abort)),
             Err(abort) if self.view.get_remaining_work() == 0 => return Err(self.abort_run(abort)),
             Err(abort) => {
                 if self.abort.replace(abort).is_none() {
@@ -246,7 +252,7 @@ fn run_function(
     })?;
     match error {
         Some(message) => reply.write_error(&*message.as_bytes()),
-        None => ResultWriter { reply, budget, has_booleans: is_resp3 }.write_value(&result, 0)?,
+        None => ResultWriter { lua, reply, budget, has_booleans: is_resp3 }.write_value(&result, 0)?,
     }
     Ok(())
 }

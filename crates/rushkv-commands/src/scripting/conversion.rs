@@ -6,6 +6,7 @@ use mlua::{BorrowedBytes, IntoLua, Lua, LuaString, Table, Value};
 use rushkv_resp::{Protocol, Reply, ReplyWriter, format_double, parse_integer, parse_reply};
 
 use super::budget::Budget;
+use super::libraries::MAX_REDIS_NESTING_DEPTH;
 use crate::error::CommandError;
 
 /// The deepest nesting of a script's reply. Inside a transaction, it is what the native client can decode.
@@ -31,15 +32,46 @@ pub(super) fn get_type_name(value: &Value) -> &'static str {
     }
 }
 
-/// Returns an error for a key whose position in a table depends on its address.
-pub(super) fn check_table_key(key: &Value) -> mlua::Result<()> {
+/// Stops the script for a key whose position in a table depends on its address.
+pub(super) fn check_table_key(key: &Value, budget: &Budget) -> mlua::Result<()> {
     match key {
         Value::Boolean(_) | Value::Integer(_) | Value::Number(_) | Value::String(_) => Ok(()),
-        _ => Err(mlua::Error::runtime(format!(
-            "cannot encode a table with a key of type {}",
-            get_type_name(key)
-        ))),
+        _ => {
+            Err(budget
+                .refuse_script(format!("cannot encode a table with a key of type {}", get_type_name(key))))
+        }
     }
+}
+
+/// Is called for a `table` whose `depth` is the limit of an encoder. Stops the script, unless the nesting is too deep for
+/// Redis too, as that of a cycle is.
+pub(super) fn check_excess_nesting(
+    lua: &Lua,
+    table: &Table,
+    depth: usize,
+    budget: &Budget,
+) -> mlua::Result<()> {
+    // The keys of this table are the distinct tables at one depth.
+    let mut level = lua.create_table_from([(table, true)])?;
+    for _ in depth..MAX_REDIS_NESTING_DEPTH {
+        let next_level = lua.create_table()?;
+        level.for_each(|parent: Table, _: bool| {
+            parent.for_each(|_: Value, child: Value| {
+                budget.charge_encoding(0, 0)?;
+                if child.is_table() { next_level.raw_set(child, true) } else { Ok(()) }
+            })
+        })?;
+        if next_level.is_empty() {
+            return Err(refuse_nesting(depth, budget));
+        }
+        level = next_level;
+        budget.handle_tick(lua, 0)?;
+    }
+    Ok(())
+}
+
+pub(super) fn refuse_nesting(max_depth: usize, budget: &Budget) -> mlua::Error {
+    budget.refuse_script(format!("the nesting of tables exceeds the limit of {max_depth} levels"))
 }
 
 pub(super) fn append_argument(output: &mut Vec<u8>, value: &Value) -> Result<(), CommandError> {
@@ -135,6 +167,7 @@ pub(crate) fn convert_result_to_resp2(mut resp3_reply: &[u8]) -> Vec<u8> {
 
 /// Writes the result of a script as its reply.
 pub(super) struct ResultWriter<'a, 'b> {
+    pub(super) lua: &'a Lua,
     pub(super) reply: &'a mut ReplyWriter<'b>,
     pub(super) budget: &'a Budget,
     /// The script has selected RESP3, in which `false` is not null.
@@ -152,7 +185,8 @@ impl ResultWriter<'_, '_> {
             Value::Integer(number) => self.reply.write_integer(*number),
             Value::Number(number) => self.reply.write_integer(*number as i64),
             Value::String(text) => self.reply.write_bulk(&*text.as_bytes()),
-            Value::Table(_) if depth == MAX_REPLY_DEPTH => {
+            Value::Table(table) if depth == MAX_REPLY_DEPTH => {
+                check_excess_nesting(self.lua, table, depth, self.budget)?;
                 self.reply.write_error("ERR reached lua stack limit")
             }
             Value::Table(table) => self.write_table(table, depth + 1)?,
@@ -213,15 +247,9 @@ impl ResultWriter<'_, '_> {
     }
 
     fn write_pairs(&mut self, table: &Table, has_values: bool, depth: usize) -> mlua::Result<()> {
-        let (mut pair_count, mut has_valid_keys) = (0, true);
-        table.for_each(|key: Value, _: Value| {
-            (pair_count, has_valid_keys) = (pair_count + 1, has_valid_keys && check_table_key(&key).is_ok());
-            Ok(())
-        })?;
-        if !has_valid_keys {
-            self.reply.write_error("ERR the keys of a map or set must be strings, numbers or booleans");
-            return self.budget.charge_instructions(pair_count as u64);
-        }
+        let mut pair_count = 0;
+        table
+            .for_each(|key: Value, _: Value| check_table_key(&key, self.budget).map(|()| pair_count += 1))?;
         if has_values {
             self.reply.write_map_header(pair_count)
         } else {

@@ -1,5 +1,6 @@
 //! `cjson`, with the default settings of Lua CJSON.
 
+use std::cell::Cell;
 use std::fmt;
 use std::io::Write;
 
@@ -7,7 +8,8 @@ use mlua::{Error, Lua, LuaString, Table, Value};
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 
 use super::budget::Budget;
-use super::conversion::{get_number, get_type_name};
+use super::conversion::{check_excess_nesting, get_number, get_type_name, refuse_nesting};
+use super::lenient_json::{extract_structure, read_scalar};
 use super::libraries::MAX_NESTING_DEPTH;
 
 /// An array may have holes if its length is at most this, or at most twice its number of items.
@@ -21,19 +23,35 @@ pub(super) fn create_library(lua: &Lua, budget: &Budget) -> mlua::Result<Table> 
         lua.create_string(encoder.output)
     };
     let decode_text = move |lua: &Lua, text: LuaString| {
-        let (bytes, mut lua_error) = (text.as_bytes(), None);
-        decoding_budget.charge_instructions(bytes.len() as u64 / 2)?;
-        let mut deserializer = serde_json::Deserializer::from_slice(&bytes);
-        let value = Decoder { lua, budget: &decoding_budget, lua_error: &mut lua_error }
-            .deserialize(&mut deserializer);
-        let value = value.and_then(|value| deserializer.end().map(|()| value));
-        value.map_err(|error| lua_error.unwrap_or_else(|| Error::runtime(format!("invalid JSON: {error}"))))
+        let (bytes, budget) = (text.as_bytes(), &decoding_budget);
+        budget.charge_instructions(bytes.len() as u64 / 2)?;
+        parse_json(lua, budget, &bytes, None)?.or_else(|error| {
+            budget.charge_instructions(bytes.len() as u64)?;
+            let structure =
+                extract_structure(&bytes).ok_or_else(|| Error::runtime(format!("invalid JSON: {error}")))?;
+            parse_json(lua, budget, &structure, Some(&bytes))?
+                .map_err(|_| refuse_nesting(MAX_NESTING_DEPTH - 1, budget))
+        })
     };
     let library = lua.create_table()?;
     library.set("encode", lua.create_function(encode_value)?)?;
     library.set("decode", lua.create_function(decode_text)?)?;
     library.set("null", Value::NULL)?;
     Ok(library)
+}
+
+/// Decodes `json`, which may be the structure of `lenient_text`. The outer error is a failure of Lua.
+fn parse_json(
+    lua: &Lua,
+    budget: &Budget,
+    json: &[u8],
+    lenient_text: Option<&[u8]>,
+) -> mlua::Result<serde_json::Result<Value>> {
+    let (mut deserializer, mut lua_error) = (serde_json::Deserializer::from_slice(json), None);
+    let lenient_text = lenient_text.map(Cell::new);
+    let value = Decoder { lua, budget, lua_error: &mut lua_error, lenient_text: lenient_text.as_ref() }
+        .deserialize(&mut deserializer);
+    lua_error.map_or_else(|| Ok(value.and_then(|value| deserializer.end().map(|()| value))), Err)
 }
 
 fn refuse_value(value: &Value, reason: &str) -> Error {
@@ -64,7 +82,8 @@ impl Encoder<'_> {
                 self.output.extend_from_slice(&text.as_bytes());
             }
             Value::String(text) => self.write_string(&text.as_bytes())?,
-            Value::Table(_) if depth == MAX_NESTING_DEPTH => {
+            Value::Table(table) if depth == MAX_NESTING_DEPTH => {
+                check_excess_nesting(self.lua, table, depth, self.budget)?;
                 return Err(Error::runtime(format!("Cannot serialise, excessive nesting ({})", depth + 1)));
             }
             Value::Table(table) => self.write_table(table, depth + 1)?,
@@ -134,14 +153,16 @@ pub(super) fn measure_array(table: &Table) -> mlua::Result<Option<(u64, u64)>> {
     Ok(measures)
 }
 
-struct Decoder<'a> {
+struct Decoder<'a, 't> {
     lua: &'a Lua,
     budget: &'a Budget,
     /// The failure of Lua that ended the decoding. The error type of the parser cannot carry it.
     lua_error: &'a mut Option<Error>,
+    /// The unread part of the text whose structure is being decoded.
+    lenient_text: Option<&'a Cell<&'t [u8]>>,
 }
 
-impl Decoder<'_> {
+impl<'t> Decoder<'_, 't> {
     fn check_result<T, E: de::Error>(&mut self, result: mlua::Result<T>) -> Result<T, E> {
         result.and_then(|value| self.budget.charge_encoding(0, 0).and(Ok(value))).map_err(|error| {
             *self.lua_error = Some(error);
@@ -149,12 +170,20 @@ impl Decoder<'_> {
         })
     }
 
-    fn borrow_decoder(&mut self) -> Decoder<'_> {
+    /// Returns the value that the current placeholder stands for, if a structure is being decoded.
+    fn resolve_placeholder<E: de::Error>(&mut self) -> Option<Result<Value, E>> {
+        let mut rest = self.lenient_text?.get();
+        let value = read_scalar(self.lua, &mut rest);
+        self.lenient_text?.set(rest);
+        Some(self.check_result(value))
+    }
+
+    fn borrow_decoder(&mut self) -> Decoder<'_, 't> {
         Decoder { lua_error: self.lua_error, ..*self }
     }
 }
 
-impl<'de> DeserializeSeed<'de> for Decoder<'_> {
+impl<'de> DeserializeSeed<'de> for Decoder<'_, '_> {
     type Value = Value;
 
     fn deserialize<D: de::Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
@@ -162,7 +191,7 @@ impl<'de> DeserializeSeed<'de> for Decoder<'_> {
     }
 }
 
-impl<'de> Visitor<'de> for Decoder<'_> {
+impl<'de> Visitor<'de> for Decoder<'_, '_> {
     type Value = Value;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -181,8 +210,8 @@ impl<'de> Visitor<'de> for Decoder<'_> {
         Ok(Value::Number(number as f64))
     }
 
-    fn visit_u64<E>(self, number: u64) -> Result<Value, E> {
-        Ok(Value::Number(number as f64))
+    fn visit_u64<E: de::Error>(mut self, number: u64) -> Result<Value, E> {
+        self.resolve_placeholder().unwrap_or(Ok(Value::Number(number as f64)))
     }
 
     fn visit_f64<E>(self, number: f64) -> Result<Value, E> {
@@ -190,7 +219,8 @@ impl<'de> Visitor<'de> for Decoder<'_> {
     }
 
     fn visit_str<E: de::Error>(mut self, text: &str) -> Result<Value, E> {
-        self.check_result(self.lua.create_string(text)).map(Value::String)
+        self.resolve_placeholder()
+            .unwrap_or_else(|| self.check_result(self.lua.create_string(text)).map(Value::String))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Value, A::Error> {

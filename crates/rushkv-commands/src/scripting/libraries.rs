@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use mlua::{Lua, LuaString, Table, Variadic};
+use mlua::{Lua, Table, Value, Variadic};
 use rushkv_types::Random;
 
 use super::budget::Budget;
@@ -12,6 +12,8 @@ use super::{json, msgpack, patterns};
 
 /// The deepest nesting that `cjson` and `cmsgpack` encode or decode.
 pub(super) const MAX_NESTING_DEPTH: usize = 128;
+/// The deepest nesting that the `cjson` of Redis encodes or decodes.
+pub(super) const MAX_REDIS_NESTING_DEPTH: usize = 1000;
 
 /// The generator of `math.random`. Each run seeds it from its request.
 #[derive(Clone)]
@@ -53,12 +55,16 @@ pub(super) fn create_native_functions(
     random: &RandomState,
 ) -> mlua::Result<Table> {
     let native = lua.create_table()?;
-    let [plain_budget, digest_budget] = [budget.clone(), budget.clone()];
+    let [plain_budget, digest_budget, refusal_budget] = [budget.clone(), budget.clone(), budget.clone()];
+    let refuse_script = move |_: &Lua, message: String| Err::<(), _>(refusal_budget.refuse_script(message));
+    native.set("refuse_script", lua.create_function(refuse_script)?)?;
     native.set(
         "charge",
         lua.create_function(move |_, count: f64| plain_budget.charge_instructions(count as u64))?,
     )?;
-    let hash_text = move |lua: &Lua, text: LuaString| {
+    let hash_text = move |lua: &Lua, value: Value| {
+        // Redis hashes a value of any other type, such as the `false` of an absent key, like an empty string.
+        let text = lua.coerce_string(value)?.map_or_else(|| lua.create_string(""), Ok)?;
         digest_budget.charge_instructions(text.as_bytes().len() as u64 / 2)?;
         lua.create_string(compute_digest(&text.as_bytes()))
     };
@@ -89,10 +95,12 @@ fn create_bit_library(lua: &Lua) -> mlua::Result<Table> {
     type Operator = fn(i32, i32) -> i32;
     let unary_operators: [(_, UnaryOperator); 3] =
         [("tobit", |bits| bits), ("bnot", |bits| !bits), ("bswap", i32::swap_bytes)];
-    let binary_operators: [(_, Operator); 8] = [
+    let binary_operators: [(_, Operator); 3] = [
         ("band", |left, right| left & right),
         ("bor", |left, right| left | right),
         ("bxor", |left, right| left ^ right),
+    ];
+    let shift_operators: [(_, Operator); 5] = [
         ("lshift", |bits, count| bits.wrapping_shl(count as u32)),
         ("rshift", |bits, count| (bits as u32).wrapping_shr(count as u32) as i32),
         ("arshift", |bits, count| bits.wrapping_shr(count as u32)),
@@ -108,6 +116,11 @@ fn create_bit_library(lua: &Lua) -> mlua::Result<Table> {
             Ok(others.into_iter().map(convert_to_bits).fold(convert_to_bits(first), operator))
         };
         library.set(name, lua.create_function(apply_operator)?)?;
+    }
+    for (name, operator) in shift_operators {
+        let shift_bits =
+            move |_: &Lua, (number, count)| Ok(operator(convert_to_bits(number), convert_to_bits(count)));
+        library.set(name, lua.create_function(shift_bits)?)?;
     }
     let format_hex = |_: &Lua, (number, digit_count): (f64, Option<f64>)| {
         let (bits, digit_count) = (convert_to_bits(number), digit_count.map_or(8, convert_to_bits));

@@ -10,6 +10,7 @@ mod calls;
 mod conversion;
 mod interpreter;
 mod json;
+mod lenient_json;
 mod libraries;
 mod msgpack;
 mod patterns;
@@ -170,8 +171,10 @@ fn run_script(
     has_digest: bool,
     is_read_only: bool,
 ) -> Result {
-    let ScriptAccess { engine, key_prefixes } =
-        context.options.scripts.ok_or("ERR a script needs at least one key here")?;
+    let ScriptAccess { engine, key_prefixes } = context
+        .options
+        .scripts
+        .ok_or(CommandError::new_refusal("ERR a script needs at least one key here"))?;
     let key_count =
         usize::try_from(parse_i64(arguments[2])?).map_err(|_| "ERR Number of keys can't be negative")?;
     let Some((keys, values)) = arguments[3..].split_at_checked(key_count) else {

@@ -4,7 +4,7 @@ use mlua::{Error, Lua, LuaString, MultiValue, Table, Value, Variadic};
 use rmp::{Marker, decode, encode};
 
 use super::budget::Budget;
-use super::conversion::{check_table_key, get_number};
+use super::conversion::{check_table_key, get_number, refuse_nesting};
 use super::json::measure_array;
 use super::libraries::MAX_NESTING_DEPTH;
 
@@ -61,7 +61,7 @@ fn pack_table(output: &mut Vec<u8>, table: &Table, depth: usize, budget: &Budget
         return table.sequence_values().try_for_each(|item| pack_value(output, &item?, depth, budget));
     }
     let mut pair_count = 0;
-    table.for_each(|key: Value, _: Value| check_table_key(&key).map(|()| pair_count += 1))?;
+    table.for_each(|key: Value, _: Value| check_table_key(&key, budget).map(|()| pair_count += 1))?;
     encode::write_map_len(output, pair_count).map_err(Error::external)?;
     table.for_each(|key: Value, value: Value| {
         [key, value].iter().try_for_each(|part| pack_value(output, part, depth, budget))
@@ -92,7 +92,10 @@ fn unpack_value(lua: &Lua, input: &mut &[u8], depth: usize, budget: &Budget) -> 
             let bytes = input.split_off(..length.map_err(report_missing_bytes)? as usize);
             Value::String(lua.create_string(bytes.ok_or_else(|| report_missing_bytes(()))?)?)
         }
-        FixArray(_) | Array16 | Array32 | FixMap(_) | Map16 | Map32 if depth < MAX_NESTING_DEPTH => {
+        FixArray(_) | Array16 | Array32 | FixMap(_) | Map16 | Map32 => {
+            if depth == MAX_NESTING_DEPTH {
+                return Err(refuse_nesting(depth, budget));
+            }
             let (table, is_map) = (lua.create_table()?, matches!(marker, FixMap(_) | Map16 | Map32));
             let length = if is_map { decode::read_map_len(input) } else { decode::read_array_len(input) };
             for index in 1..=length.map_err(report_missing_bytes)? {

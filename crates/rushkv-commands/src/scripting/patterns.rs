@@ -100,7 +100,7 @@ impl Search<'_> {
         depth: usize,
     ) -> mlua::Result<Option<usize>> {
         if depth > MAX_DEPTH {
-            return Err(mlua::Error::runtime("pattern too complex"));
+            return Err(self.budget.refuse_script("pattern too complex"));
         }
         loop {
             self.count_steps(1)?;

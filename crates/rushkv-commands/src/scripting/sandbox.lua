@@ -6,26 +6,60 @@
 local native = ...
 local error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, tonumber, tostring, type, xpcall =
   error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, tonumber, tostring, type, xpcall
-local charge, charge_pattern, describe_error = native.charge, native.charge_pattern, native.describe_error
+local charge, charge_pattern, refuse_script = native.charge, native.charge_pattern, native.refuse_script
+local find, gmatch, gsub, match, rep = string.find, string.gmatch, string.gsub, string.match, string.rep
 
 local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
 
--- The state of the current run.
-local object_ids, object_count, is_resp3, error_line
+-- What Redis 8.8 or Valkey 9.1 has, and this environment lacks. A script that needs it has no effect.
+local MISSING_MEMBERS = {
+  _G = "collectgarbage coroutine gcinfo load loadstring os struct",
+  string = "dump gfind",
+  table = "foreach",
+  redis = "SERVER_NAME VALKEY_VERSION VALKEY_VERSION_NUM acl_check_cmd breakpoint debug",
+  cjson = [[_NAME _VERSION decode_array_with_array_mt decode_invalid_numbers decode_max_depth encode_invalid_numbers
+    encode_keep_buffer encode_max_depth encode_number_precision encode_sparse_array new]],
+  cmsgpack = "_COPYRIGHT _DESCRIPTION _NAME _VERSION unpack_limit unpack_one",
+}
+
+-- The state of the current run. `missing_member` is the last one that the script has read.
+local object_ids, object_count, is_resp3, error_line, missing_member
+
+local function collect_missing_names(library_name)
+  local names = {}
+  for name in gmatch(MISSING_MEMBERS[library_name], "%S+") do names[name] = true end
+  return names
+end
 
 local function refuse_write()
   error("Attempt to modify a readonly table", 2)
 end
+
+local protected_tables = {}
 
 -- The result is a userdata, because `rawset` and `table.insert` would bypass the metatable of a table.
 local function protect_table(members)
   local proxy = newproxy(true)
   local metatable = getmetatable(proxy)
   metatable.__index, metatable.__newindex, metatable.__metatable = members, refuse_write, false
+  protected_tables[proxy] = true
   return proxy
 end
 
+local function check_unprotected(value)
+  if protected_tables[value] then refuse_script("the libraries and _G support only indexing") end
+end
+
 -- Errors ---------------------------------------------------------------------------------------------------------
+
+-- A missing member is nil, so that a script can test for it. A later error about a nil value counts as its use.
+local function describe_error(value)
+  local message, has_code = native.describe_error(value)
+  if missing_member and type(message) == "string" and find(message, " nil", 1, true) then
+    refuse_script("'" .. missing_member .. "' is not supported")
+  end
+  return message, has_code
+end
 
 local function finish_protected_call(is_successful, ...)
   if is_successful then return true, ... end
@@ -66,13 +100,19 @@ end
 
 local function check_key(key, ...)
   if REFERENCE_TYPES[type(key)] then
-    error("cannot iterate over a table with a key of type " .. type(key) .. ": its order depends on addresses", 0)
+    refuse_script("cannot iterate over a table with a key of type " .. type(key) .. ": its order depends on addresses")
   end
   return key, ...
 end
 
 local function iterate_checked(values, key)
+  check_unprotected(values)
   return check_key(next(values, key))
+end
+
+local function get_raw_field(...)
+  check_unprotected((...))
+  return rawget(...)
 end
 
 local function convert_to_string(...)
@@ -89,17 +129,19 @@ local function convert_to_string(...)
 end
 
 local raw_unpack = unpack
-local function unpack_range(values, first, last)
+local function unpack_range(...)
+  local _, first, last = ...
   -- The length of such a range overflows in Lua 5.1.
   if (first or last) and not (math.abs(first or 1) < 2 ^ 30 and math.abs(last or 1) < 2 ^ 30) then
-    error("too many results to unpack", 2)
+    if (last or 0) - (first or 1) >= 8000 then error("too many results to unpack", 2) end
+    refuse_script("an index of unpack exceeds the limit of 2 ^ 30")
   end
-  return raw_unpack(values, first, last)
+  -- Each further argument would lower the limit of the results by one.
+  return raw_unpack(...)
 end
 
 -- Standard libraries ---------------------------------------------------------------------------------------------
 
-local find, gmatch, gsub, match, rep = string.find, string.gmatch, string.gsub, string.match, string.rep
 local concat, insert, remove, sort = table.concat, table.insert, table.remove, table.sort
 
 -- C wraps a number around that does not fit its `int`. So a charge and its call both get the result of this function.
@@ -205,8 +247,12 @@ local redis = {
   REDIS_VERSION = "7.2.4", REDIS_VERSION_NUM = 0x070204,
   LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3, log = do_nothing,
   REPL_NONE = 0, REPL_AOF = 1, REPL_REPLICA = 2, REPL_SLAVE = 2, REPL_ALL = 3,
-  sha1hex = native.sha1hex,
 }
+
+function redis.sha1hex(...)
+  if select("#", ...) == 0 then error({ err = "ERR wrong number of arguments" }) end
+  return native.sha1hex(...)
+end
 
 function redis.pcall(...)
   local is_successful, result = pcall(redis.call, ...)
@@ -224,6 +270,7 @@ function redis.status_reply(message)
 end
 
 function redis.setresp(version)
+  version = tonumber(version or false)
   if version ~= 2 and version ~= 3 then error({ err = "ERR RESP version must be 2 or 3." }) end
   is_resp3 = version == 3
   redis.call(native.protocol_marker, is_resp3)
@@ -234,20 +281,25 @@ function redis.replicate_commands()
 end
 
 function redis.set_repl(targets)
-  if targets ~= redis.REPL_ALL then error({ err = "ERR all effects of a script are replicated" }) end
+  targets = tonumber(targets or false) or redis.REPL_NONE
+  if targets < 0 or targets > redis.REPL_ALL then error({ err = "ERR Invalid replication flags." }) end
+  if targets ~= redis.REPL_ALL then refuse_script("all effects of a script are replicated") end
 end
 
 -- The environment ------------------------------------------------------------------------------------------------
 
 local globals = {
   _VERSION = _VERSION, assert = assert, error = error, getmetatable = getmetatable, ipairs = ipairs,
-  rawequal = rawequal, rawget = rawget, rawset = rawset, select = select, setmetatable = setmetatable,
+  rawequal = rawequal, rawget = get_raw_field, rawset = rawset, select = select, setmetatable = setmetatable,
   tonumber = tonumber, type = type, next = iterate_checked, tostring = convert_to_string, unpack = unpack_range,
   KEYS = false, ARGV = false,
 }
 
 function globals.pairs(values)
-  if type(values) ~= "table" then check_argument(values, "table", 1, "pairs") end
+  if type(values) ~= "table" then
+    check_unprotected(values)
+    check_argument(values, "table", 1, "pairs")
+  end
   for key in next, values do
     if REFERENCE_TYPES[type(key)] then check_key(key) end
   end
@@ -268,14 +320,21 @@ local libraries = {
 }
 for name, members in next, libraries do globals[name] = protect_table(members) end
 
-setmetatable(globals, {
-  __index = function(_, name)
-    error("Script attempted to access nonexistent global variable '" .. convert_to_string(name) .. "'", 2)
-  end,
-})
+for library_name in next, MISSING_MEMBERS do
+  local missing_names = collect_missing_names(library_name)
+  local function read_absent_member(_, name)
+    if missing_names[name] then missing_member = library_name .. "." .. name end
+  end
+  local function read_absent_global(_, name)
+    local message = "Script attempted to access nonexistent global variable '" .. convert_to_string(name) .. "'"
+    if missing_names[name] then refuse_script(message) end
+    error(message, 2)
+  end
+  setmetatable(libraries[library_name], { __index = library_name == "_G" and read_absent_global or read_absent_member })
+end
 
 local function run_script(script, call, keys, arguments)
-  object_ids, object_count, is_resp3, error_line = nil, 0, false, nil
+  object_ids, object_count, is_resp3, error_line, missing_member = nil, 0, false, nil, nil
   redis.call, globals.KEYS, globals.ARGV = call, keys, arguments
   local is_successful, result = xpcall(script, record_error_line)
   -- Otherwise the next run would count them as a part of the interpreter.

@@ -74,3 +74,15 @@ fn full_disk_refuses_only_the_steps_that_add_data() {
         assert_eq!(run_batch(&mut partition, 3, batch, text), "*5 -OOM :1 -OOM $1 1 :1");
     }
 }
+
+#[test]
+fn refused_transaction_ends_its_batch_and_keeps_the_earlier_steps() {
+    let error = "-ERR value size of 8388609 bytes exceeds the limit of 8388608 bytes";
+    for is_cold in [false, true] {
+        let mut partition = Partition::default();
+        partition.is_cold = is_cold;
+        let text = "SETRANGE k 8388608 v; INCR n; MULTI; INCR n; SETRANGE k 8388608 v; EXEC; GET n";
+        assert_eq!(run_batch(&mut partition, 1, limit_replies(1000), text), format!("*3 {error} :1 {error}"));
+        partition.check_script(&[("GET n", "$1 1")]);
+    }
+}

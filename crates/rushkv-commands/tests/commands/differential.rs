@@ -17,6 +17,7 @@ use rushkv_types::Random;
 use crate::generator::generate_command;
 use crate::partition::{Partition, format_reply, split_words};
 use crate::random_key::collect_choices;
+use crate::refusals::{INVALID_STATEMENTS, UNSUPPORTED_STATEMENTS, build_source};
 use crate::scripts::run_script_command;
 
 const REQUESTS_PER_SEED: usize = 2000;
@@ -280,6 +281,21 @@ fn check_reply(arguments: &[&[u8]], actual: &[u8], expected: &[u8]) -> Result<()
 }
 
 /// Runs each line of `scripts.lua` in both protocol versions, twice, so that it also meets its own writes.
+#[test]
+fn valkey_executes_exactly_the_statements_that_refuse_a_script() {
+    let Some(mut valkey) = Valkey::start_server() else {
+        return eprintln!("skipped: valkey-server is not in PATH, and VALKEY_SERVER is not set");
+    };
+    for (statements, is_error_expected) in [(UNSUPPORTED_STATEMENTS, false), (INVALID_STATEMENTS, true)] {
+        for statement in statements {
+            valkey.run_command(&[b"FLUSHALL"]);
+            let reply =
+                valkey.run_command(&["EVAL", &build_source(statement), "1", "{t}key"].map(str::as_bytes));
+            assert_eq!(reply[0] == b'-', is_error_expected, "{statement}: {}", format_reply(&reply));
+        }
+    }
+}
+
 #[test]
 fn scripts_match_valkey() {
     let Some(mut valkey) = Valkey::start_server() else {

@@ -91,3 +91,11 @@ fn envelope_does_not_lower_the_limit_of_a_reply() {
         );
     }
 }
+
+#[test]
+fn long_padding_moves_a_request_to_a_job() {
+    let mut partition = Partition::default();
+    partition.work_limit = Some(16_384);
+    assert!(partition.run_lines(&["SETRANGE k 1000000 v"; 7], &[]).ends_with(":1000001"));
+    assert_eq!(partition.round_count, 1);
+}

@@ -11,6 +11,7 @@ mod limits;
 mod lists;
 mod partition;
 mod random_key;
+mod refusals;
 mod script_functions;
 mod script_limits;
 mod scripts;

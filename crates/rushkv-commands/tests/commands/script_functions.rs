@@ -68,7 +68,8 @@ fn no_argument_makes_a_function_panic_or_depend_on_the_inline_limits() {
             let (initial_version, expected) = (job.version, run_script(&mut job, &source));
             assert!(run_script(&mut event_loop, &source) == expected, "{call} depends on the inline limits");
             assert!(!expected.contains("Error compiling script"), "{call}: {expected}");
-            let is_refused = expected.starts_with("-ERR") && expected.contains("exceeds the ");
+            let is_refused = expected.starts_with("-ERR")
+                && (expected.contains("exceeds the ") || expected.ends_with("had no effect"));
             assert_eq!(job.version == initial_version, is_refused, "{call}: {expected}");
         }
     }

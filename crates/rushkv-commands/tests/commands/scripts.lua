@@ -70,3 +70,7 @@ local sum = 0 return {table.foreachi({5, 6, 7}, function(index, value) sum = sum
 local items = {'b', 'c', 'a'} table.sort(items, function(left, right) return left > right end) return {items, pcall(table.sort, {1, 'a'}) == false, pcall(table.sort, {1, 2}, 1) == false, pcall(table.insert, {}) == false, pcall(string.rep, 'a') == false}
 return {('a'):rep(-1), ('a'):rep('2'), ('a'):rep(2.9), ('aaa'):gsub('a', 'longer', 2), ('abc'):find('', 9), ('abc'):find('b', -2), ('abc'):match('.', 2.9), ('abc'):find('a', 0)}
 return {redis.pcall(true), redis.pcall(cjson.null, true)}
+redis.setresp('3') return {redis.sha1hex(false), redis.sha1hex(1.5), (pcall(redis.sha1hex)), bit.lshift(1, 2, 3), bit.ror(4, 1, 'a')}
+return {cjson.encode(cjson.decode('{"\255": ["a\n\\"\\u00e9", true, null, 2, ""]}')), cjson.decode('[1]\0text'), cjson.decode('+15551234')}
+local items = cjson.decode('[NaN, -Infinity, +1, 01, 1., 0x1f, 1e999, "7"]') for i = 1, #items do items[i] = tostring(items[i]) end return items
+local results = {} for i, text in ipairs({'', 'text', 'info', '.5', '1 2', '[1,]', '{1: 2}', '0x', '0x1-', '"\255', '"\\\255"', '1\0'}) do results[i] = pcall(cjson.decode, text) end return results

@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 
 use rushkv_client::{CallError, Client, Request};
-use rushkv_commands::{Command, CommandError, MAX_REPLY_BYTES};
+use rushkv_commands::{Command, CommandError, MAX_REPLY_BYTES, execute_queued_command};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Protocol, ReplyFramer, ReplyWriter, encode_request, parse_integer};
 use rushkv_types::{Slot, Version, compute_slot};
 
-use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, write_constant_reply};
+use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error};
 
 /// The memory that is charged for the bookkeeping of one command.
 const PLAN_BYTES: usize = 16;
@@ -111,8 +111,7 @@ impl SplitRequest {
                 Plan::Time
             }
             Ok(None) => {
-                let mut reply = Vec::new();
-                write_constant_reply(command, &mut ReplyWriter::new(&mut reply, protocol));
+                let reply = execute_queued_command(command, protocol)?;
                 self.charge_bytes(reply.len() + PLAN_BYTES)?;
                 Plan::Constant(reply)
             }
