@@ -10,6 +10,7 @@ use crate::command::Command;
 use crate::error::{Failure, Result, WRONG_TYPE, fail_with};
 use crate::execute::RequestOptions;
 use crate::mutation::{Change, MutationBuffer};
+use crate::scripting::KeyScope;
 use crate::view::{Header, Key, ObjectType, View};
 
 /// The maximum size of the reply to one request.
@@ -53,6 +54,8 @@ pub(crate) struct Context<'a> {
     pub(crate) is_write: bool,
     /// The command is a part of a transaction or script.
     pub(crate) is_nested: bool,
+    /// Receives the keys that a script uses.
+    pub(crate) key_scope: Option<&'a KeyScope>,
 }
 
 impl<'a> Context<'a> {

@@ -401,6 +401,7 @@ impl<'a> Execution<'a> {
             mutations: self.mutations,
             is_write: command.is_write(),
             is_nested,
+            key_scope: None,
         };
         context.run_handler(command)?;
         context.check_output_size()

@@ -6,11 +6,15 @@
 //! | Record | Name | Value |
 //! |---|---|---|
 //! | session slot of a native client | `s`, client id, session slot | sequence, reply |
-//! | `RKV.ONCE` | `r`, key, request id | 0, command digest, RESP2 reply, RESP3 reply (empty if equal) |
+//! | `RKV.ONCE` | `r`, key, request id | 0, short digest, RESP2 reply, RESP3 reply (empty if equal) |
+//! | its guard | `g`, key, request id | long digest, the prefixes of a [`KeyScope`] |
 //!
-//! An `RKV.ONCE` record of version 0.1 lacks the first two fields. It starts with the length of the RESP2 reply,
-//! which is never 0. A command digest has 8 bytes, or 28 if it starts with [`LONG_DIGEST_MARKER`]. Earlier releases stored the
-//! short one for every command.
+//! Every release reads that `RKV.ONCE` record, so a retry succeeds at any primary during an upgrade. But a caller can choose
+//! a command with any short digest. So a command whose reply may hold data of another key than that of its record also
+//! stores a *guard*, which then decides instead.
+//!
+//! A record of version 0.1 lacks the first two fields. It starts with the length of the RESP2 reply, which is never 0.
+//! Builds between 0.2 and 0.3 stored no guard, and a long digest in place of the short one.
 
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
 use rushkv_resp::native::{Envelope, MAX_ENVELOPE_LIFETIME_MS, Predecessor};
@@ -23,12 +27,17 @@ use crate::command::{Command, resolve_command};
 use crate::context::Context;
 use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, quote_argument};
 use crate::mutation::{Change, MutationBuffer, read_bytes, write_bytes};
-use crate::scripting::{NO_SCRIPT_ERROR, convert_result_to_resp2, get_script_digest};
+use crate::scripting::{
+    KeyScope, NO_SCRIPT_ERROR, convert_result_to_resp2, get_script_digest, is_key_permitted,
+};
 use crate::view::{Header, Key, Miss, ObjectType, View};
 
 /// How long `RKV.ONCE` remembers a request id, in milliseconds.
 pub const ONCE_RETENTION_MS: u64 = 10 * 60 * 1000;
 
+const RECORD_TAG: u8 = b'r';
+const GUARD_TAG: u8 = b'g';
+const SHORT_DIGEST_BYTES: usize = 8;
 /// The first byte of an `RKV.ONCE` record that has a command digest.
 const DIGEST_MARKER: u8 = 0;
 /// The start of a long digest, which also versions it. A SHA-1 follows.
@@ -139,41 +148,75 @@ impl SessionSlot {
 /// A retry may arrive on a connection with the other protocol version, so the record has the reply in both.
 pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     check_limit("request id", arguments[2].len(), MAX_KEY_BYTES)?;
-    let name = build_once_name(arguments);
-    let key = Key::from_hidden(&name);
+    let [record_name, guard_name] = [RECORD_TAG, GUARD_TAG].map(|tag| build_once_name(tag, arguments));
+    let (record_key, guard_key) = (Key::from_hidden(&record_name), Key::from_hidden(&guard_name));
     let command = resolve_command(&arguments[3..])?;
-    let key_prefixes = context.options.scripts.map_or(&[][..], |access| access.key_prefixes);
-    let digest = compute_digest(command, arguments[1], key_prefixes);
-    if let Some(record) = find_once_record(context.view, key, context.environment.now)? {
-        let replies = match record {
-            [DIGEST_MARKER, rest @ ..] if rest.starts_with(&LONG_DIGEST_MARKER) => {
-                rest.strip_prefix(&*digest)
-            }
-            [DIGEST_MARKER, rest @ ..] => rest.strip_prefix(&hash_arguments(command)),
-            replies => Some(replies),
-        };
-        let replies = replies.ok_or_else(|| {
-            let request_id = quote_argument(arguments[2]);
-            CommandError::from(format!("ERR request id '{request_id}' was used for a different command"))
-        })?;
+    let needs_guard =
+        command.get_script_command().is_some() || command.get_keys().iter().any(|&key| key != arguments[1]);
+    let (view, now) = (context.view, context.environment.now);
+    let record = find_once_record(view, record_key, now);
+    // A guard has the deadline of its record. Both lookups precede the first failure, so that they share a round of loads.
+    let guard = match needs_guard || matches!(record, Ok(Some(_))) {
+        true => find_once_record(view, guard_key, now)?,
+        false => None,
+    };
+    if let Some(record) = record? {
+        let key_prefixes = context.options.scripts.map_or(&[][..], |access| access.key_prefixes);
+        let replies = check_retry(command, key_prefixes, record, guard)
+            .map_err(|reason| format!("ERR request id '{}' {reason}", quote_argument(arguments[2])))?;
         return write_stored_reply(context, replies);
     }
 
-    let (resp2_reply, resp3_reply) = capture_replies(context, command)?;
-    let mut value = [&[DIGEST_MARKER][..], &digest].concat();
+    let key_scope = KeyScope::default();
+    let (resp2_reply, resp3_reply) = capture_replies(context, command, &key_scope)?;
+    let mut value = [&[DIGEST_MARKER][..], &hash_arguments(command)].concat();
     let replies_offset = value.len();
     write_bytes(&mut value, &resp2_reply);
     if resp3_reply != resp2_reply {
         value.extend_from_slice(&resp3_reply);
     }
     let deadline = context.environment.get_ttl_origin().saturating_add(ONCE_RETENTION_MS);
-    context.put_string(key, &value, Some(deadline));
+    if needs_guard {
+        let mut guard = compute_digest(command, &[]).into_vec();
+        key_scope.into_prefixes().for_each(|prefix| write_bytes(&mut guard, &prefix));
+        context.put_string(guard_key, &guard, Some(deadline));
+    }
+    context.put_string(record_key, &value, Some(deadline));
     write_stored_reply(context, &value[replies_offset..])
 }
 
+/// Returns the replies in `record` if `command` is its retry, and a caller with `key_prefixes` may see them. The server
+/// has already checked the keys that `command` names. The error completes "request id 'a' ...".
+fn check_retry<'a>(
+    command: Command<'_>,
+    key_prefixes: &[String],
+    record: &'a [u8],
+    guard: Option<&[u8]>,
+) -> std::result::Result<&'a [u8], &'static str> {
+    const MISMATCH: &str = "was used for a different command";
+
+    let [DIGEST_MARKER, rest @ ..] = record else { return Ok(record) };
+    let replies = if let Some(guard) = guard {
+        let mut key_scope = guard.strip_prefix(&*compute_digest(command, &[])).ok_or(MISMATCH)?;
+        if !std::iter::from_fn(|| read_bytes(&mut key_scope))
+            .all(|prefix| is_key_permitted(key_prefixes, prefix))
+        {
+            return Err(
+                "has been executed, but its script may have used keys outside the user's key prefixes",
+            );
+        }
+        rest.get(SHORT_DIGEST_BYTES..)
+    } else if rest.starts_with(&LONG_DIGEST_MARKER) {
+        rest.strip_prefix(&*compute_digest(command, key_prefixes))
+    } else {
+        rest.strip_prefix(&hash_arguments(command))
+    };
+    replies.ok_or(MISMATCH)
+}
+
 /// Returns the name of the hidden key for the `arguments` of `RKV.ONCE`.
-fn build_once_name(arguments: &[&[u8]]) -> Vec<u8> {
-    let mut name = vec![b'r'];
+fn build_once_name(tag: u8, arguments: &[&[u8]]) -> Vec<u8> {
+    let mut name = vec![tag];
     write_bytes(&mut name, arguments[1]);
     name.extend_from_slice(arguments[2]);
     name
@@ -193,28 +236,25 @@ impl Command<'_> {
         self.spec.name == "rkv.once"
     }
 
+    /// Returns the name of the hidden key that stores the reply, if the command is a valid `RKV.ONCE`.
+    pub fn build_record_name(&self) -> Option<Vec<u8>> {
+        (self.is_once() && self.arguments[2].len() <= MAX_KEY_BYTES)
+            .then(|| build_once_name(RECORD_TAG, self.arguments))
+    }
+
     /// Returns whether a record answers the command, so that it does not run.
     pub(crate) fn has_once_record(&self, view: &dyn View, now: WallTime) -> std::result::Result<bool, Miss> {
-        if !self.is_once() || self.arguments[2].len() > MAX_KEY_BYTES {
-            return Ok(false);
-        }
-        Ok(find_once_record(view, Key::from_hidden(&build_once_name(self.arguments)), now)?.is_some())
+        let Some(name) = self.build_record_name() else { return Ok(false) };
+        Ok(find_once_record(view, Key::from_hidden(&name), now)?.is_some())
     }
 }
 
-/// Returns what identifies `command` in a record.
+/// Returns the long digest of `command`. Only the digest of a script in a record without a guard has `key_prefixes`.
 ///
-/// A script counts as its SHA-1, because clients and proxies exchange `EVAL` and `EVALSHA` between attempts. Its reply
-/// may hold any data that its caller's `key_prefixes` permit. So they count too, in a hash that no caller can forge.
-///
-/// The reply of another command holds only data of its keys, which are checked at every attempt. It needs that hash if it
-/// has a key other than `record_key`. Otherwise it keeps the short digest, which servers of 0.2 accept during an upgrade.
-fn compute_digest(command: Command<'_>, record_key: &[u8], key_prefixes: &[String]) -> SmallVec<[u8; 32]> {
+/// A script counts as its SHA-1, because clients and proxies exchange `EVAL` and `EVALSHA` between attempts.
+fn compute_digest(command: Command<'_>, key_prefixes: &[String]) -> SmallVec<[u8; 32]> {
     let Some(script) = command.get_script_command() else {
-        return match command.get_keys().iter().all(|&key| key == record_key) {
-            true => hash_arguments(command)[..].into(),
-            false => compute_long_digest(&[&[command.spec.name.as_bytes()], &command.arguments[1..]]),
-        };
+        return compute_long_digest(&[&[command.spec.name.as_bytes()], &command.arguments[1..]]);
     };
     let mut key_prefixes: Vec<_> = key_prefixes.iter().map(String::as_bytes).collect();
     key_prefixes.sort_unstable();
@@ -238,7 +278,7 @@ fn compute_long_digest(lists: &[&[&[u8]]]) -> SmallVec<[u8; 32]> {
 }
 
 /// Hashes the arguments of `command`, and its name without regard to case.
-fn hash_arguments(command: Command<'_>) -> [u8; 8] {
+fn hash_arguments(command: Command<'_>) -> [u8; SHORT_DIGEST_BYTES] {
     let parts = [command.spec.name.as_bytes()].into_iter().chain(command.arguments[1..].iter().copied());
     parts.fold(0, |digest, part| xxh3_64_with_seed(part, digest)).to_le_bytes()
 }
@@ -247,24 +287,34 @@ fn hash_arguments(command: Command<'_>) -> [u8; 8] {
 ///
 /// Whether a script reaches a limit depends on the state of the interpreter, so it must run only once. Any other
 /// command is a function of the view, and runs once per protocol, because one reply does not determine the other.
-fn capture_replies(context: &mut Context<'_>, command: Command<'_>) -> Result<(Vec<u8>, Vec<u8>)> {
+fn capture_replies(
+    context: &mut Context<'_>,
+    command: Command<'_>,
+    key_scope: &KeyScope,
+) -> Result<(Vec<u8>, Vec<u8>)> {
     let mutation_offset = context.mutations.mark_offset();
-    let resp3_reply = capture_reply(context, command, Protocol::Resp3)?;
+    let resp3_reply = capture_reply(context, command, key_scope, Protocol::Resp3)?;
     if command.get_script_command().is_some() {
         return Ok((convert_result_to_resp2(&resp3_reply), resp3_reply));
     }
     context.mutations.truncate(mutation_offset);
-    Ok((capture_reply(context, command, Protocol::Resp2)?, resp3_reply))
+    Ok((capture_reply(context, command, key_scope, Protocol::Resp2)?, resp3_reply))
 }
 
 /// Runs `command`, and returns its reply, which may be an error.
-fn capture_reply(context: &mut Context<'_>, command: Command<'_>, protocol: Protocol) -> Result<Vec<u8>> {
+fn capture_reply(
+    context: &mut Context<'_>,
+    command: Command<'_>,
+    key_scope: &KeyScope,
+    protocol: Protocol,
+) -> Result<Vec<u8>> {
     let mut reply = Vec::new();
     let mutation_offset = context.mutations.mark_offset();
     let mut inner_context = Context {
         reply: ReplyWriter::new(&mut reply, protocol),
         reply_offset: 0,
         mutations: context.mutations,
+        key_scope: Some(key_scope),
         ..*context
     };
     match inner_context.run_handler(command) {
@@ -285,20 +335,4 @@ fn write_stored_reply(context: &mut Context<'_>, mut value: &[u8]) -> Result {
     let reply = if context.reply.is_resp3() && !value.is_empty() { value } else { resp2_reply };
     context.reply.write_raw(reply);
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn command_with_another_key_than_that_of_its_record_has_a_long_digest() {
-        for (line, expected_bytes) in
-            [("INCR a", 8), ("GETDEL b", 28), ("LMOVE b a LEFT LEFT", 28), ("RKV.IFVERSION a 1 GETDEL b", 28)]
-        {
-            let arguments: Vec<_> = line.split(' ').map(str::as_bytes).collect();
-            let digest = compute_digest(resolve_command(&arguments).unwrap(), b"a", &[]);
-            assert_eq!(digest.len(), expected_bytes, "{line}");
-        }
-    }
 }

@@ -5,14 +5,15 @@
 //!
 //! A write to a key makes the oldest request that waits for it *ready*. The ready requests of a slot run one at a time,
 //! oldest first, against the pending state. The running one has *precedence*: other writes of the slot wait for it.
-//! Unless it blocks again, it then makes the next request of each of its keys ready.
+//! Unless it blocks again, it then makes the next request of each of its keys ready. `RKV.ONCE` also waits for the hidden
+//! key of its record, which another attempt may write.
 //!
 //! Once per [`RECHECK_INTERVAL`], a blocked request asks for a confirmation without losing its position. So no client stays
 //! blocked on a server that has been replaced without learning it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_commands::{BlockingMode, RequestBody};
+use rushkv_commands::{BlockingMode, Command, Key, Keyspace, RequestBody};
 use rushkv_replication::{Arrival, Route};
 use rushkv_store::iter_written_keys;
 use rushkv_types::driver::Host;
@@ -41,15 +42,20 @@ struct BlockedRequest {
 /// The blocked requests of one slot.
 #[derive(Default)]
 struct BlockedSlot {
-    by_key: BTreeMap<Vec<u8>, BTreeSet<BlockingOrder>>,
+    /// The requests that wait for each key, by its keyspace and its name.
+    by_key: [BTreeMap<Vec<u8>, BTreeSet<BlockingOrder>>; 2],
     ready: BTreeSet<BlockingOrder>,
     /// Whether a parked request has [`RequestHeader::has_precedence`].
     has_running_request: bool,
 }
 
 impl BlockedSlot {
-    fn mark_key_ready(&mut self, key: &[u8]) {
-        self.ready.extend(self.by_key.get(key).and_then(BTreeSet::first));
+    fn mark_key_ready(&mut self, key: Key<'_>) {
+        self.ready.extend(self.by_key[key.keyspace as usize].get(key.name).and_then(BTreeSet::first));
+    }
+
+    fn has_blocked_request(&self) -> bool {
+        self.by_key.iter().any(|by_name| !by_name.is_empty())
     }
 }
 
@@ -70,10 +76,13 @@ fn compute_deadline(header: &RequestHeader, timeout: Option<Duration>) -> Instan
 }
 
 /// Calls `visit` with each key that `request` waits for, and returns its deadline.
-fn visit_awaited_keys(request: &ParkedRequest, visit: impl FnMut(&[u8])) -> Instant {
+fn visit_awaited_keys(request: &ParkedRequest, mut visit: impl FnMut(Key<'_>)) -> Instant {
     request.visit_request(|request| {
         let condition = request.commands[0].get_blocking_condition().expect("the command has blocked");
-        condition.keys.into_iter().for_each(visit);
+        condition.keys.into_iter().map(Key::from_user).for_each(&mut visit);
+        if let Some(name) = request.commands[0].build_record_name() {
+            visit(Key::from_hidden(&name));
+        }
         compute_deadline(&request.header, condition.timeout)
     })
 }
@@ -83,7 +92,10 @@ impl Request<'_> {
     #[inline]
     pub(crate) fn compute_index_bytes(&self) -> Option<usize> {
         let (Operation::Command, [command]) = (self.header.operation, self.commands) else { return None };
-        Some(command.get_blocking_condition()?.keys.iter().map(|key| INDEX_ENTRY_BYTES + key.len()).sum())
+        let (keys, record_name) = (command.get_blocking_condition()?.keys, command.build_record_name());
+        Some(
+            keys.iter().copied().chain(record_name.as_deref()).map(|key| INDEX_ENTRY_BYTES + key.len()).sum(),
+        )
     }
 }
 
@@ -93,8 +105,9 @@ impl BlockedRequests {
         self.insertion_count += 1;
         let order = *request.blocking_order.get_or_insert((request.header.received_at, self.insertion_count));
         let by_key = &mut self.slots.entry(request.header.slot).or_default().by_key;
-        let deadline =
-            visit_awaited_keys(&request, |key| _ = by_key.entry(key.to_vec()).or_default().insert(order));
+        let deadline = visit_awaited_keys(&request, |key| {
+            by_key[key.keyspace as usize].entry(key.name.to_vec()).or_default().insert(order);
+        });
         let (checked_at, due_at) =
             (request.header.ready_at, deadline.min(request.held_since + RECHECK_INTERVAL));
         self.by_due_time.insert((due_at, order));
@@ -121,13 +134,14 @@ impl BlockedRequests {
         let slot = self.slots.get_mut(&request.header.slot).expect("a blocked request has keys");
         let is_ready = slot.ready.remove(&order);
         visit_awaited_keys(&request, |key| {
-            if slot.by_key.get_mut(key).is_some_and(|orders| orders.remove(&order) && orders.is_empty()) {
-                slot.by_key.remove(key);
+            let by_name = &mut slot.by_key[key.keyspace as usize];
+            if by_name.get_mut(key.name).is_some_and(|orders| orders.remove(&order) && orders.is_empty()) {
+                by_name.remove(key.name);
             } else if is_ready {
                 slot.mark_key_ready(key);
             }
         });
-        if slot.by_key.is_empty() && !slot.has_running_request {
+        if !slot.has_blocked_request() && !slot.has_running_request {
             self.slots.remove(&request.header.slot);
         }
         request
@@ -149,11 +163,18 @@ impl WaitingRequests {
         // A script may change any key of its slot. The writes of the slot wait for every request that is woken in vain.
         if writes().any(|command| command.get_script_command().is_some()) {
             match iter_written_keys(entry) {
-                Some(keys) => keys.for_each(|key| blocked_slot.mark_key_ready(key)),
-                None => blocked_slot.ready.extend(blocked_slot.by_key.values().filter_map(BTreeSet::first)),
+                Some(keys) => keys.for_each(|key| blocked_slot.mark_key_ready(Key::from_user(key))),
+                None => blocked_slot.ready.extend(
+                    blocked_slot.by_key[Keyspace::User as usize].values().filter_map(BTreeSet::first),
+                ),
             }
         } else {
-            writes().flat_map(|command| command.get_keys()).for_each(|key| blocked_slot.mark_key_ready(key));
+            writes()
+                .flat_map(|command| command.get_keys())
+                .for_each(|key| blocked_slot.mark_key_ready(Key::from_user(key)));
+        }
+        for name in writes().filter_map(Command::build_record_name) {
+            blocked_slot.mark_key_ready(Key::from_hidden(&name));
         }
         if !blocked_slot.has_running_request {
             self.start_ready_request(slot, now);
@@ -167,7 +188,7 @@ impl WaitingRequests {
         let order = blocked_slot.ready.pop_first();
         blocked_slot.has_running_request = order.is_some();
         let Some(order) = order else {
-            if blocked_slot.by_key.is_empty() {
+            if !blocked_slot.has_blocked_request() {
                 self.blocked.slots.remove(&slot);
             }
             return self.wake_queue(Wait::Precedence(slot));

@@ -15,6 +15,7 @@ use super::budget::{
 use super::cache::Script;
 use super::conversion::{ResultWriter, append_argument, convert_reply, convert_strings};
 use super::interpreter::Interpreter;
+use super::key_scope::KeyScope;
 use crate::command::{Command, resolve_command};
 use crate::context::Context;
 use crate::error::{CommandError, Failure, Result, refuse_with};
@@ -43,6 +44,7 @@ pub(super) struct CallPermissions<'a> {
     /// The slot of the declared keys.
     pub(super) slot: Option<Slot>,
     pub(super) key_prefixes: &'a [String],
+    pub(super) key_scope: Option<&'a KeyScope>,
     pub(super) may_write: bool,
 }
 
@@ -74,6 +76,9 @@ impl CallPermissions<'_> {
                 return Err(CommandError::new_refusal(
                     "ERR Script attempted to access a key outside the hash slot of its declared keys",
                 ));
+            }
+            if let Some(key_scope) = self.key_scope {
+                key_scope.add_key(self.key_prefixes, key);
             }
         }
         Ok(command)

@@ -10,6 +10,7 @@ mod calls;
 mod conversion;
 mod interpreter;
 mod json;
+mod key_scope;
 mod lenient_json;
 mod libraries;
 mod msgpack;
@@ -27,6 +28,7 @@ pub use self::calls::is_key_permitted;
 use self::calls::{CallPermissions, Session};
 pub(crate) use self::conversion::convert_result_to_resp2;
 use self::interpreter::Interpreter;
+pub(crate) use self::key_scope::KeyScope;
 use crate::arguments::{Keyword, parse_i64};
 use crate::command::Command;
 use crate::context::Context;
@@ -191,8 +193,12 @@ fn run_script(
         engine.load_script(arguments[1], false)?
     };
     let slot = keys.first().map(|key| compute_slot(key));
-    let permissions =
-        CallPermissions { slot, key_prefixes, may_write: !is_read_only && !script.has_no_writes_flag };
+    let permissions = CallPermissions {
+        slot,
+        key_prefixes,
+        key_scope: context.key_scope,
+        may_write: !is_read_only && !script.has_no_writes_flag,
+    };
     engine.use_interpreter(|interpreter| {
         Session::run_script(context, interpreter, &script, permissions, [keys, values])
     })

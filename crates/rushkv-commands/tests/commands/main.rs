@@ -9,6 +9,7 @@ mod guarantees;
 mod hot_paths;
 mod limits;
 mod lists;
+mod once_records;
 mod partition;
 mod random_key;
 mod refusals;

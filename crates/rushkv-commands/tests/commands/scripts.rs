@@ -267,7 +267,7 @@ fn once_repeats_the_reply_of_a_script_only_to_a_caller_with_the_same_key_prefixe
             partition.key_prefixes.reverse();
             partition.check_script(&[(&line, "$1 7")]);
             partition.key_prefixes = vec!["{t}key".into()];
-            assert!(partition.run_line(&line).ends_with("was used for a different command"));
+            assert!(partition.run_line(&line).ends_with("outside the user's key prefixes"));
         }
     }
 }

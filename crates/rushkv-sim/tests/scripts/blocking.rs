@@ -222,3 +222,19 @@ fn write_behind_woken_clients_is_refused_after_the_hold_timeout() {
         },
     );
 }
+
+#[test]
+fn pop_of_a_first_attempt_wakes_its_retries_behind_other_consumers() {
+    run_script(|script| {
+        let (once, plain) = ("RKV.ONCE {q}:ids id BLPOP {q} 0", "BLPOP {q} 0");
+        let [first_attempt, first_consumer, retry, second_consumer, second_retry] =
+            [once, plain, once, plain, once].map(|command| block_session(script, command));
+        block_session(script, "RPUSH {q} a");
+        for session in [first_attempt, retry, second_retry] {
+            assert_popped(script, session, "a");
+        }
+        block_session(script, "RPUSH {q} b c");
+        assert_popped(script, first_consumer, "b");
+        assert_popped(script, second_consumer, "c");
+    });
+}

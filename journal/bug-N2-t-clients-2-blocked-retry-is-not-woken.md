@@ -1,0 +1,9 @@
+# N2-t-clients-2: a blocked retry of `RKV.ONCE` was not woken
+
+- **Found by** a tester (a model).
+- **Symptom:** the first attempt of `RKV.ONCE ... BLPOP`, another consumer and the retry were blocked in this order. The first attempt popped an item for a
+  connection that nobody read, and the retry stayed blocked.
+- **Cause:** a write wakes only the oldest request of a key, and one that blocks again wakes no successor. But the retry depends on its record too.
+- **Fix:** a blocked `RKV.ONCE` also waits for the hidden key of its record, and each write of that record wakes it.
+- **Test:** `pop_of_a_first_attempt_wakes_its_retries_behind_other_consumers`.
+- **Cost:** one more index entry per blocked `RKV.ONCE`. If the first attempt times out, the retry gets that null at once, instead of at its own timeout.
