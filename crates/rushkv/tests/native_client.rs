@@ -3,6 +3,7 @@
 mod common;
 
 use std::io::Write;
+use std::time::Duration;
 
 use rushkv_client::{Client, ClientConfig, Error, Reply, Request, Transaction};
 use rushkv_types::{compute_slot, get_partition};
@@ -220,4 +221,27 @@ async fn server_holds_more_blocking_calls_of_a_client_than_fit_on_one_connection
         Ok(())
     })
     .unwrap();
+}
+
+#[tokio::test]
+async fn blocking_pop_outlasts_the_call_timeout_and_a_dropped_one_takes_no_item() {
+    let cluster = TestCluster::start(3);
+    let mut config = ClientConfig::new(cluster.list_addresses());
+    let producer = Client::new(config.clone());
+    config.settings.call_timeout = Duration::from_secs(3);
+    let consumer = Client::new(config);
+    let pop = ["BLPOP", "jobs", "0"];
+    tokio::time::timeout(Duration::from_millis(500), consumer.execute_command(&pop)).await.unwrap_err();
+    let push_item = async {
+        tokio::time::sleep(Duration::from_millis(3_500)).await;
+        producer.execute_command(&["RPUSH", "jobs", "a", "b"]).await.unwrap();
+    };
+    let (response, ()) = tokio::join!(consumer.execute_command(&pop), push_item);
+    let expected = [&b"jobs"[..], b"a"].map(|text| Reply::Bulk(text.into()));
+    assert_eq!(response.unwrap().reply, Reply::Array(expected.into()));
+    assert_eq!(producer.execute_command(&["RPUSH", "jobs", "c"]).await.unwrap().reply, Reply::Integer(2));
+    assert_eq!(producer.execute_command(&["BLPOP", "other", "0.1"]).await.unwrap().reply, Reply::Null);
+    assert!(matches!(producer.execute_command(&["BZPOPMIN", "jobs", "0"]).await, Err(Error::Server(_))));
+    let result = producer.execute_command(&["RKV.ONCE", "jobs", "id", "BLPOP", "jobs", "0"]).await;
+    assert!(matches!(result, Err(Error::InvalidRequest(_))));
 }

@@ -65,7 +65,7 @@ impl Client {
         Self { driver, turn_task, waiting_client: Arc::default(), abandoning_client: Arc::default() }
     }
 
-    /// Returns a client with its own connections, for blocking commands. On this one they would look like the late
+    /// Returns a client with its own connections, for `RKV.AWAIT`. On this one they would look like the late
     /// replies of an overloaded server, and use up the calls that a server holds during a failover. Call it for
     /// each command, because it returns another client once one is full.
     pub fn get_waiting_client(&self) -> &Client {
@@ -87,7 +87,8 @@ impl Client {
         if call_count < MAX_WAITING_CALL_COUNT { client } else { client.get_waiting_client() }
     }
 
-    /// Starts a call that is already encoded. Dropping the future does not cancel the call.
+    /// Starts a call that is already encoded. Dropping the future does not cancel the call, so a blocking write must be
+    /// in a transaction. [`Self::wait_for_keys`] replaces its wait.
     pub fn submit_request(&self, request: Request<'_>) -> PendingCall {
         let (sender, receiver) = oneshot::channel();
         self.submit_call(request, Responder::Future(sender));

@@ -1,6 +1,6 @@
 //! Commands and transactions with decoded replies.
 
-use rushkv_commands::{CommandError, NO_SCRIPT_ERROR, resolve_command};
+use rushkv_commands::{BlockingCondition, CommandError, NO_SCRIPT_ERROR, resolve_command};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Arguments, Reply, encode_request};
 use rushkv_types::{Slot, Version, compute_slot};
@@ -83,6 +83,43 @@ impl Transaction {
         self
     }
 
+    fn build_request(&self, is_transaction: bool) -> Result<Request<'_>, CommandError> {
+        self.error.clone().map_or(Ok(()), Err)?;
+        Ok(Request {
+            slot: self.slot.ok_or_else(|| CommandError::from("ERR the request names no key"))?,
+            is_write: self.is_write,
+            is_transaction,
+            watches: Watches::parse_watches(&self.watches).expect("append_watch encoded the watches"),
+            commands: &self.commands,
+            ..Request::default()
+        })
+    }
+
+    /// `is_wrapped` states that a single command was sent as a transaction.
+    fn decode_response(
+        &self,
+        mut response: RawResponse,
+        is_transaction: bool,
+        is_wrapped: bool,
+    ) -> Result<Response, Error> {
+        if is_wrapped {
+            response = RawResponse { version: response.version, bytes: response.into_command_reply() };
+        }
+        match response.decode_reply().ok_or_else(create_decode_error)? {
+            Reply::Error(message) => {
+                let message = String::from_utf8_lossy(&message).into_owned();
+                // A refusal has no version, and a transaction puts the errors of its commands in its array.
+                let has_run = response.version > 0 && !is_transaction && message != NO_SCRIPT_ERROR;
+                Err(if self.has_script && self.is_write && has_run {
+                    Error::Script(message)
+                } else {
+                    Error::Server(message)
+                })
+            }
+            reply => Ok(Response { reply, version: response.version }),
+        }
+    }
+
     fn require_slot(&mut self, slot: Slot) -> Result<(), CommandError> {
         if *self.slot.get_or_insert(slot) == slot { Ok(()) } else { Err(CommandError::CROSS_SLOT) }
     }
@@ -102,7 +139,35 @@ impl Client {
     /// # }
     /// ```
     pub async fn execute_command(&self, arguments: &[impl AsRef<[u8]>]) -> Result<Response, Error> {
-        self.execute_commands(&Transaction::new().add_command(arguments), false).await
+        let arguments: Arguments<'_> = arguments.iter().map(AsRef::as_ref).collect();
+        let (batch, command) = (Transaction::new().add_command(&arguments), resolve_command(&arguments)?);
+        match command.get_blocking_condition() {
+            None => self.execute_commands(&batch, false).await,
+            Some(_) if command.get_inner_command().is_some() => {
+                let name = command.spec.name;
+                let message =
+                    format!("ERR the client cannot block inside '{name}'; it pops exactly once by itself");
+                Err(CommandError::from(message).into())
+            }
+            Some(condition) => self.execute_blocking_command(&batch, condition).await,
+        }
+    }
+
+    /// Runs the only command of `batch` in transactions, where it does not block, and waits for its keys between them.
+    async fn execute_blocking_command(
+        &self,
+        batch: &Transaction,
+        BlockingCondition { keys, timeout }: BlockingCondition<'_>,
+    ) -> Result<Response, Error> {
+        let request = batch.build_request(true)?;
+        let deadline = timeout.and_then(|timeout| tokio::time::Instant::now().checked_add(timeout));
+        loop {
+            let response = self.execute_abandonable_request(request, std::future::pending()).await?;
+            let response = batch.decode_response(response, false, true)?;
+            if response.reply != Reply::Null || !self.wait_for_keys(request.slot, &keys, deadline).await? {
+                return Ok(response);
+            }
+        }
     }
 
     /// Executes a transaction. As in Redis, a command that fails puts an error in the array of replies, and
@@ -119,34 +184,10 @@ impl Client {
     }
 
     async fn execute_commands(&self, batch: &Transaction, is_transaction: bool) -> Result<Response, Error> {
-        batch.error.clone().map_or(Ok(()), Err)?;
         // Inside an array, the error of a script that logs nothing differs from a refusal.
         let is_wrapped = !is_transaction && batch.has_script && !batch.is_write;
-        let request = Request {
-            slot: batch.slot.ok_or_else(|| CommandError::from("ERR the request names no key"))?,
-            is_write: batch.is_write,
-            is_transaction: is_transaction || is_wrapped,
-            watches: Watches::parse_watches(&batch.watches).expect("append_watch encoded the watches"),
-            commands: &batch.commands,
-            ..Request::default()
-        };
-        let mut response = self.submit_request(request).await?;
-        if is_wrapped {
-            response = RawResponse { version: response.version, bytes: response.into_command_reply() };
-        }
-        match response.decode_reply().ok_or_else(create_decode_error)? {
-            Reply::Error(message) => {
-                let message = String::from_utf8_lossy(&message).into_owned();
-                // A refusal has no version, and a transaction puts the errors of its commands in its array.
-                let has_run = response.version > 0 && !is_transaction && message != NO_SCRIPT_ERROR;
-                Err(if batch.has_script && batch.is_write && has_run {
-                    Error::Script(message)
-                } else {
-                    Error::Server(message)
-                })
-            }
-            reply => Ok(Response { reply, version: response.version }),
-        }
+        let response = self.submit_request(batch.build_request(is_transaction || is_wrapped)?).await?;
+        batch.decode_response(response, is_transaction, is_wrapped)
     }
 }
 

@@ -7,6 +7,7 @@ mod connection;
 mod discovery;
 mod driver;
 mod race;
+mod waiting;
 
 pub use client::{BatchSender, Client, PendingCall, RawResponse};
 pub use commands::{Error, Response, Transaction};

@@ -6,13 +6,12 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::task::Poll;
-use std::time::Duration;
 
 use rushkv_client::{CallError, Cause, Client, Request};
 use rushkv_commands::{BlockingCondition, Command};
-use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request};
+use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::Slot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
 use super::{CommandResult, convert_call_error};
 
@@ -21,12 +20,6 @@ pub const INPUT_ENDED_ERROR: &str =
     "ERR the client ended its input while the command waited; it was not applied";
 const UNREADABLE_INPUT_ERROR: &str =
     "TRYAGAIN --thread-memory has no room for the requests behind this blocked command; it was not applied";
-/// The longest `RKV.AWAIT`. With a failover, it still ends within the call timeout.
-const MAX_WAIT_DURATION: Duration = Duration::from_secs(4);
-/// An `RKV.AWAIT` that is overdue by this much is given up. A failover restarts its timeout.
-const WAIT_MARGIN: Duration = Duration::from_millis(100);
-/// The pause after a wait that has failed, for example because a server has too many.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What the connection knows about its client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -90,7 +83,8 @@ impl BlockedCommand<'_> {
             }
             self.phase.set(BlockingPhase::Waiting);
             let wait = async {
-                let is_ready = self.wait_for_keys(slot, &keys, deadline).await?;
+                let is_ready =
+                    self.client.wait_for_keys(slot, &keys, deadline).await.map_err(convert_call_error)?;
                 if is_ready && command.is_write() {
                     self.phase.set(BlockingPhase::Woken);
                     self.wait_for_input_state(|state| {
@@ -149,42 +143,5 @@ impl BlockedCommand<'_> {
         );
         let reply = result.map_err(convert_call_error)?.into_command_reply();
         Ok(Some(reply).filter(|reply| !matches!(&reply[..], b"*-1\r\n" | b"$-1\r\n" | b"_\r\n")))
-    }
-
-    /// Returns true when the command should run again, and false if none of `keys` exists at `deadline`.
-    async fn wait_for_keys(
-        &self,
-        slot: Slot,
-        keys: &[&[u8]],
-        deadline: Option<Instant>,
-    ) -> CommandResult<bool> {
-        let has_timed_out = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
-        while !has_timed_out() {
-            let remaining = deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
-            // A timeout of 0 would mean none.
-            let seconds =
-                remaining.clamp(Duration::from_millis(1), MAX_WAIT_DURATION).as_secs_f64().to_string();
-            let mut commands = Vec::new();
-            encode_request(&mut commands, &[&[&b"RKV.AWAIT"[..]], keys, &[seconds.as_bytes()]].concat());
-            let request = Request { slot, commands: &commands, ..Request::default() };
-            let wait = self.client.get_waiting_client().submit_request(request);
-            if let Ok(result) = timeout(remaining.saturating_add(WAIT_MARGIN), wait).await {
-                match result.map(|response| response.decode_reply()) {
-                    Ok(Some(Reply::Null)) => continue,
-                    Ok(Some(Reply::Bulk(_))) => return Ok(true),
-                    _ => sleep(RETRY_DELAY).await,
-                }
-            }
-            // The wait has shown nothing. In a transaction, the same command tests the keys without blocking.
-            let result = self.client.submit_request(Request { is_transaction: true, ..request }).await;
-            match result.map(|response| response.into_command_reply()) {
-                Ok(reply) if reply == b"*-1\r\n" => {}
-                // The next attempt also reports a refusal that lasts.
-                Ok(_) | Err(CallError::NotApplied(Cause::Refused(_))) => return Ok(true),
-                Err(error) if has_timed_out() => return Err(convert_call_error(error)),
-                Err(_) => {}
-            }
-        }
-        Ok(false)
     }
 }

@@ -23,6 +23,8 @@ struct Group {
     commands: Vec<u8>,
     command_count: usize,
     is_write: bool,
+    /// The digest of the last source in `commands`, if it is known and its command always loads it.
+    script_digest: Option<Box<[u8]>>,
 }
 
 /// The slot of a command, and its index in that slot's group.
@@ -136,8 +138,25 @@ impl SplitRequest {
                 create_plan(arguments.chunks(stride).map(add_key).collect::<Result<_, _>>()?)
             }
         };
+        if let Plan::Whole((slot, _)) = plan
+            && command
+                .get_script_command()
+                .is_some_and(|script| matches!(script.spec.name, "eval" | "eval_ro"))
+        {
+            self.set_script_digest(slot, None);
+        }
         self.plans.push(plan);
         Ok(())
+    }
+
+    /// Returns whether a server has the script `digest` after the commands of `slot`. Any later source could evict it.
+    pub fn has_script(&self, slot: Slot, digest: &[u8]) -> bool {
+        self.groups.get(&slot).is_some_and(|group| group.script_digest.as_deref() == Some(digest))
+    }
+
+    /// Records the script that the last command of `slot` loads.
+    pub fn set_script_digest(&mut self, slot: Slot, digest: Option<&[u8]>) {
+        self.groups.entry(slot).and_modify(|group| group.script_digest = digest.map(Box::from));
     }
 
     fn append_command(

@@ -121,8 +121,21 @@ impl Session {
                 let can_block = command.get_blocking_condition().is_some();
                 return Dispatch::Exclusive { argument_count: arguments.len(), can_block };
             }
+            Ok(command)
+                if self
+                    .get_queued_script(command)
+                    .is_some_and(|(slot, digest)| self.transaction.has_script(slot, digest)) =>
+            {
+                self.start_command(command, frame)
+            }
             Ok(command) => match self.expand_script(command) {
-                Some(frame) => return self.dispatch_request(&frame),
+                Some(frame) => {
+                    let dispatch = self.dispatch_request(&frame);
+                    if let Some((slot, digest)) = self.get_queued_script(command) {
+                        self.transaction.set_script_digest(slot, Some(digest));
+                    }
+                    return dispatch;
+                }
                 None => self.start_command(command, frame),
             },
             Err(_) if is_http_line(&arguments) => {
@@ -167,6 +180,14 @@ impl Session {
 
     fn expand_script(&self, command: Command<'_>) -> Option<Vec<u8>> {
         self.is_authenticated().then(|| expand_script(command))?
+    }
+
+    /// Returns the slot and the digest of an `EVALSHA` in a transaction. Inside a wrapper, it might not run.
+    fn get_queued_script<'a>(&self, command: Command<'a>) -> Option<(Slot, &'a [u8])> {
+        if !self.is_queueing || !matches!(command.spec.name, "evalsha" | "evalsha_ro") {
+            return None;
+        }
+        Some((command.compute_slot().ok()??, command.arguments[1]))
     }
 
     fn is_exclusive(&self, command: Command<'_>) -> bool {

@@ -182,3 +182,16 @@ fn known_issue_last_burst_fails_if_the_client_reads_the_errors_before_the_proxy_
     });
     assert!(client.read_reply().unwrap() != "OK", "the write behind the failed one was applied");
 }
+
+#[test]
+fn transaction_counts_the_source_of_a_repeated_script_once() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = proxy.connect();
+    let [increment, decrement] = ["INCR", "DECR"].map(|name| {
+        let source = format!("return redis.call('{name}', KEYS[1]) -- {}", "x".repeat(20_000));
+        format!("EVALSHA {} 1 n", client.execute_command(&format!("SCRIPT LOAD \"{source}\"")))
+    });
+    let commands = [&["MULTI"][..], &[&*increment; 2000], &[&*decrement; 2], &[&increment, "EXEC", "GET n"]];
+    assert_eq!(client.execute_pipeline(&commands.concat()).last().unwrap(), "1999");
+}

@@ -1,0 +1,59 @@
+//! The wait of a blocking command.
+//!
+//! A pop that waited on a server would still take an item after its call had ended. `RKV.AWAIT` takes nothing, so it can be
+//! abandoned and repeated at any time.
+
+use std::time::Duration;
+
+use rushkv_resp::{Reply, encode_request};
+use rushkv_types::Slot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Client;
+use crate::{CallError, Cause, Request};
+
+/// The longest `RKV.AWAIT`. With a failover, it still ends within the call timeout.
+const MAX_WAIT_DURATION: Duration = Duration::from_secs(4);
+/// An `RKV.AWAIT` that is overdue by this much is given up. A failover restarts its timeout.
+const WAIT_MARGIN: Duration = Duration::from_millis(100);
+/// The pause after a wait that has failed, for example because a server has too many.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl Client {
+    /// Returns true when a blocking command should run again, and false if none of `keys` exists at `deadline`.
+    pub async fn wait_for_keys(
+        &self,
+        slot: Slot,
+        keys: &[&[u8]],
+        deadline: Option<Instant>,
+    ) -> Result<bool, CallError> {
+        let has_timed_out = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
+        while !has_timed_out() {
+            let remaining = deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
+            // A timeout of 0 would mean none.
+            let seconds =
+                remaining.clamp(Duration::from_millis(1), MAX_WAIT_DURATION).as_secs_f64().to_string();
+            let mut commands = Vec::new();
+            encode_request(&mut commands, &[&[&b"RKV.AWAIT"[..]], keys, &[seconds.as_bytes()]].concat());
+            let request = Request { slot, commands: &commands, ..Request::default() };
+            let wait = self.get_waiting_client().submit_request(request);
+            if let Ok(result) = timeout(remaining.saturating_add(WAIT_MARGIN), wait).await {
+                match result.map(|response| response.decode_reply()) {
+                    Ok(Some(Reply::Null)) => continue,
+                    Ok(Some(Reply::Bulk(_))) => return Ok(true),
+                    _ => sleep(RETRY_DELAY).await,
+                }
+            }
+            // The wait has shown nothing. In a transaction, the same command tests the keys without blocking.
+            let result = self.submit_request(Request { is_transaction: true, ..request }).await;
+            match result.map(|response| response.into_command_reply()) {
+                Ok(reply) if reply == b"*-1\r\n" => {}
+                // The next attempt also reports a refusal that lasts.
+                Ok(_) | Err(CallError::NotApplied(Cause::Refused(_))) => return Ok(true),
+                Err(error) if has_timed_out() => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(false)
+    }
+}
