@@ -80,6 +80,8 @@ pub(crate) struct PeerMonitor {
     pub late_entry: Option<LateEntry>,
     /// The connection was refused or reset after the latest frame.
     pub is_reset: bool,
+    /// When a local backup last probed the peer in order to compare it with its primary.
+    pub reference_probed_at: Option<RunTime>,
 
     /// The latest send time received, on the peer's clock, and the local time of its receipt.
     peer_sent_at: Instant,
@@ -225,6 +227,11 @@ impl PeerMonitor {
     /// Returns the local time at which the peer's latest frame arrived.
     pub fn get_receipt_time(&self) -> Instant {
         self.received_at
+    }
+
+    /// Returns the local time of the probe that started the latest failure timeout.
+    pub fn get_first_probe_time(&self) -> Instant {
+        self.first_probe_at
     }
 
     /// Returns whether the peer has answered a frame that was sent after `time`.

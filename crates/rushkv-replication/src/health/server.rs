@@ -30,6 +30,8 @@ pub(crate) struct ServerHealth {
     pub needed_manager_at: Option<RunTime>,
     /// Until this time, the latest failures were probably those of this server's own link.
     pub link_suspected_until: RunTime,
+    /// No random server is probed for a working link before this time.
+    pub next_random_probe_at: RunTime,
     /// Until then a peer that has sent nothing may still be waiting for the initial placement.
     pub placement_pending_until: RunTime,
     /// Some peer needs backpressure, so writes must check the members of their partition.

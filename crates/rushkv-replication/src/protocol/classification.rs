@@ -216,6 +216,7 @@ impl Context {
                 watched_count += 1;
                 late_count += usize::from(!peer.monitor.is_prompt(now));
             }
+            self.probe_reference_of_late_peer(index);
             // No permitted timeout would have outlasted a longer failure.
             if failure_duration.is_some_and(|duration| duration + timeout <= timeouts.max_failure_timeout) {
                 self.count_event("replication_peer_failed_briefly");

@@ -224,8 +224,20 @@ impl Follower {
             has_lasted(self.unreachable_since, delay)
                 || has_lasted(self.suspected_since, delay.max(timeouts.takeover_delay))
         };
-        if !delay.is_some_and(is_due) {
+        // A backup that reaches no server can commit nothing, and its primary may be the only member that can. It keeps all
+        // members, and does not repeat a recent failover, so that such a primary regains its role and admits a learner.
+        let lacks_working_link =
+            self.expects_failover(context) && peer.is_current && !context.has_working_link(self.primary);
+        let awaits_reference = self.unreachable_since.is_some_and(|since| now - since < peer.monitor.timeout);
+        let has_recent_failover = state.failover_backoff.count_failures(&FAILOVER_RULE, now) > 0;
+        if !delay.is_some_and(is_due) || (lacks_working_link && (awaits_reference || has_recent_failover)) {
             state.proposal = None;
+            if lacks_working_link {
+                context.probe_other_backups(state);
+            }
+            if lacks_working_link && !awaits_reference {
+                context.probe_random_servers(self.primary);
+            }
             if delay.is_some() {
                 context.manager.request_contact();
             }
@@ -235,7 +247,7 @@ impl Follower {
         // The second member is only ever replaced, so the partition then waits for a learner.
         let is_alone = backups.iter().all(|backup| configuration.log_replicas.contains(&backup.store))
             && (backups.is_empty() || state.is_log_replica());
-        if is_alone {
+        if is_alone || lacks_working_link {
             backups = configuration.iter_members().filter(is_other).collect();
         }
         let log_replicas = backups

@@ -5,7 +5,7 @@
 //! every entry that may have committed, and commits and leases need it from then on.
 
 use rushkv_types::control::{ChangeReason, Proposal};
-use rushkv_types::{Duration, Instant, StoreId, Version};
+use rushkv_types::{Duration, Epoch, Instant, StoreId, Version};
 use smallvec::SmallVec;
 
 use super::context::Context;
@@ -109,6 +109,7 @@ impl Primary {
             candidates: &candidates,
         });
         let has_change = change.is_some();
+        let change = change.filter(|change| !self.is_removal_premature(context, change));
         match change.filter(|change| self.prepare_change(state, context, change)) {
             Some(change) => self.propose_as_primary(state, context, change, &candidates),
             None => state.proposal = None,
@@ -120,6 +121,17 @@ impl Primary {
         let has_failed_member =
             self.iter_required().any(|follower| !follower.get_health(context).is_working());
         has_change || has_learner || has_failed_member || fitness != Fitness::Fit
+    }
+
+    /// Returns whether `change` removes a silent member before any follower has acknowledged this primary. The others
+    /// may then count as healthy only because their timeouts have started later.
+    fn is_removal_premature(&self, context: &Context, change: &Change) -> bool {
+        self.followers.iter().all(|follower| follower.acknowledged.epoch == Epoch::NONE)
+            && self.iter_required().map(|follower| &context.peers[follower.peer]).any(|peer| {
+                peer.is_current
+                    && peer.health == Health::Unreachable
+                    && !change.backups.contains(&peer.member)
+            })
     }
 
     fn propose_as_primary(

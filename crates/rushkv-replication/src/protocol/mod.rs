@@ -28,6 +28,7 @@ pub(crate) mod primary;
 pub(crate) mod progress;
 mod reads;
 mod reconciliation;
+mod reference_probes;
 pub(crate) mod replica;
 pub(crate) mod roles;
 pub(crate) mod state;

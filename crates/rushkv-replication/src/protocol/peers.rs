@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     pub renewed_at: Instant,
     pub grantor: LeaseGrantor,
     pub monitor: PeerMonitor,
+    /// The store that is probed for comparison when this primary of a local backup is late.
+    pub reference: Option<StoreId>,
     pub write_pacer: WritePacer,
     /// The uncommitted entries of the local primaries that this member has not synced.
     pub unacknowledged_bytes: u64,
@@ -180,6 +182,11 @@ impl Peers {
 
     pub fn iter_linked(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.linked.iter().map(|&index| &self.peers[index])
+    }
+
+    /// Iterates over the current peers, including those that are not linked.
+    pub fn iter_current(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.iter().filter(|peer| peer.is_current)
     }
 
     /// Returns the peer that sent a frame, or `None` if the map does not name that incarnation as current.

@@ -181,6 +181,9 @@ impl Follower {
             return;
         }
         context.watch_peer(self.primary);
+        if position.is_some() {
+            context.choose_reference(self.primary, configuration);
+        }
         // A failover would otherwise wait for the connection to the other backups, with its handshakes.
         for &backup in configuration.backups.iter().skip(1).filter(|_| position == Some(0)) {
             let peer = context.peers.ensure_peer(backup, &context.map);

@@ -278,16 +278,21 @@ fn target_that_only_the_managers_reach_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "the partition is down after 10 s")]
-fn known_issue_backups_that_reach_only_the_managers_remove_the_working_primary() {
-    run_adjusted_script(
-        |plan| plan.topology.server_count = 5,
-        |script| {
-            let [_, first, second] = script.get_members();
-            let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
-            script.cut_link(&[first, second], &servers, 12_000);
-            script.run_load(10_000);
-            assert!(script.is_serving(), "the partition is down after 10 s");
-        },
-    );
+fn backups_that_reach_only_the_managers_do_not_remove_the_working_primary() {
+    for server_count in [4, 5, 12] {
+        run_adjusted_script(
+            |plan| plan.topology.server_count = server_count,
+            |script| {
+                let [primary, first, second] = script.get_members();
+                let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+                script.cut_link(&[first, second], &servers, 12_000);
+                script.set_load_enabled(true);
+                let write = script.submit_command("SET {s}:a 1");
+                script.assert_throughout(9_000, |script| script.is_verified_member(primary));
+                script.run_load(1_000);
+                assert!(script.is_serving() && script.is_finished(write), "the partition is down after 10 s");
+                assert_eq!(script.wait_for_reply(write), "OK");
+            },
+        );
+    }
 }
