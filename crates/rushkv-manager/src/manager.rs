@@ -73,6 +73,8 @@ impl Manager {
         match split_frame(frame)? {
             (FrameKind::ToManager, mut body) => {
                 let message: ToManager = take_value(&mut body)?;
+                // Forwarded frames do not count: each follower would add its own reach to that of the leader.
+                self.reach.record_store(message.sender.store);
                 self.consensus.forward_to_leader(host, frame, message.sender.incarnation != 0);
                 self.handle_server_message(host, message);
                 Ok(())
@@ -92,7 +94,6 @@ impl Manager {
 
     fn handle_server_message(&mut self, host: &mut dyn Host, message: ToManager) {
         let now = host.read_clock();
-        self.reach.record_store(message.sender.store);
         self.leaderless.observe_message(&self.consensus, &message, now);
         self.update_leadership(host, now);
         if let Some(leader) = &mut self.leader {

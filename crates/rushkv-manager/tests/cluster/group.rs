@@ -131,6 +131,18 @@ fn leader_that_servers_cannot_reach_steps_down() {
 }
 
 #[test]
+fn forwarded_frames_do_not_count_toward_the_reach_of_the_leader() {
+    let mut cluster = Cluster::create(9, 3, 3, 8);
+    let leader = cluster.find_leader().unwrap();
+    cluster.managers[leader].is_cut_off_from_servers = true;
+    for _ in 0..100 {
+        (0..3).for_each(|server| cluster.send_registration_of_copy(server));
+        cluster.run_for(50);
+    }
+    assert!(cluster.find_leader().is_some_and(|successor| successor != leader));
+}
+
+#[test]
 fn old_disk_does_not_form_a_majority_with_a_lagging_manager() {
     let mut cluster = Cluster::create(4, 3, 3, 8);
     let leader = cluster.find_leader().unwrap();
