@@ -180,21 +180,12 @@ impl Follower {
     /// Proposes this backup as the primary if that is due. Returns whether it has a reason to.
     fn review_primary(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
         let (now, health, timeouts) = (context.get_run_time(), &context.health, context.settings.timeouts);
-        let (configuration, peer) = (state.get_configuration(context), &context.peers[self.primary]);
-        let is_other = |member: &Member| *member != context.member;
-        let other_backups = || {
-            configuration
-                .backups
-                .iter()
-                .copied()
-                .filter(is_other)
-                .filter(|&other| context.map.is_current(other))
-        };
+        let peer = &context.peers[self.primary];
         let is_eligible = health.failure.is_none() && !health.is_stopping;
         let describe_view = |succession_index| BackupView {
             primary_health: peer.health,
             is_primary_stuck: peer.monitor.report.is_unfit || peer.monitor.report.is_isolated,
-            has_other_backup: other_backups().next().is_some(),
+            has_other_backup: iter_other_backups(state, context).next().is_some(),
             succession_index,
             timeout: peer.monitor.timeout,
             is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2),
@@ -243,25 +234,37 @@ impl Follower {
             }
             return delay.is_some();
         }
-        let mut backups: Vec<_> = other_backups().collect();
-        // The second member is only ever replaced, so the partition then waits for a learner.
-        let is_alone = backups.iter().all(|backup| configuration.log_replicas.contains(&backup.store))
-            && (backups.is_empty() || state.is_log_replica());
-        if is_alone || lacks_working_link {
-            backups = configuration.iter_members().filter(is_other).collect();
-        }
-        let log_replicas = backups
-            .iter()
-            .map(|backup| backup.store)
-            .filter(|store| configuration.log_replicas.contains(store));
-        let log_replicas =
-            log_replicas.chain(state.is_log_replica().then_some(context.member.store)).collect();
-        let change = Change { primary: context.member, backups, reason: ChangeReason::Failover };
         self.has_proposed_failover = true;
-        if state.propose_change(context, change, log_replicas) && is_alone {
-            context.count_event("replication_failover_without_backup");
-        }
+        propose_failover(state, context, lacks_working_link);
         true
+    }
+}
+
+/// Iterates over the current backups of the partition of `state`, except this server.
+fn iter_other_backups<'a>(
+    state: &'a ReplicaState,
+    context: &'a Context,
+) -> impl Iterator<Item = Member> + 'a {
+    let backups = state.get_configuration(context).backups.iter().copied();
+    backups.filter(|&backup| backup != context.member && context.map.is_current(backup))
+}
+
+/// Proposes this backup as the primary. The former primary stays a member if `keeps_all_members` is true.
+fn propose_failover(state: &mut ReplicaState, context: &mut Context, keeps_all_members: bool) {
+    let configuration = state.get_configuration(context);
+    let mut backups: Vec<_> = iter_other_backups(state, context).collect();
+    // The second member is only ever replaced, so the partition then waits for a learner.
+    let is_alone = backups.iter().all(|backup| configuration.log_replicas.contains(&backup.store))
+        && (backups.is_empty() || state.is_log_replica());
+    if is_alone || keeps_all_members {
+        backups = configuration.iter_members().filter(|&member| member != context.member).collect();
+    }
+    let log_replicas =
+        backups.iter().map(|backup| backup.store).filter(|store| configuration.log_replicas.contains(store));
+    let log_replicas = log_replicas.chain(state.is_log_replica().then_some(context.member.store)).collect();
+    let change = Change { primary: context.member, backups, reason: ChangeReason::Failover };
+    if state.propose_change(context, change, log_replicas) && is_alone {
+        context.count_event("replication_failover_without_backup");
     }
 }
 
