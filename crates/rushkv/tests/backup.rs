@@ -319,4 +319,27 @@ fn backs_up_and_verifies_through_an_isolated_server() {
     .unwrap();
     assert!(source.run_admin("backup", directory.path()).unwrap().contains("\"key_count\":1,"));
     source.cluster.run_admin(&["verify"]).unwrap();
+    source.cluster.run_admin(&["balance", "pause"]).unwrap();
+}
+
+#[test]
+fn restore_outlasts_an_outage_beyond_the_default_call_timeout() {
+    let (source, directory) = (Database::start(3, 2), tempfile::tempdir().unwrap());
+    source.fill_collection("ZADD", INBOX, 10);
+    source.run_admin("backup", directory.path()).unwrap();
+    let expected = source.read_key(INBOX.as_bytes());
+    source.execute_command(&["DEL", INBOX]);
+    let set_faults = |faults: &[&str]| {
+        for name in ["server-0", "server-1", "server-2"] {
+            source.cluster.set_faults(name, faults).unwrap();
+        }
+    };
+    set_faults(&["stall-disk"]);
+    std::thread::scope(|scope| {
+        let restore = scope.spawn(|| source.run_admin("restore", directory.path()));
+        std::thread::sleep(ClientConfig::new(Vec::new()).settings.call_timeout * 4 / 3);
+        set_faults(&[]);
+        restore.join().unwrap().unwrap();
+    });
+    assert_eq!(source.read_key(INBOX.as_bytes()), expected);
 }

@@ -64,9 +64,13 @@ impl AdminClient {
         decode_reply(self.pool.execute_on_any(&arguments).await?)
     }
 
-    /// Like [`Self::send_request`], but a refusal is an error.
+    /// Like [`Self::send_request`], but through a server that can forward `request`. A refusal is an error.
     pub async fn execute_request(&self, request: &AdminRequest) -> anyhow::Result<AdminReply> {
-        match self.send_request(request).await? {
+        let client = match request {
+            AdminRequest::RecoverManagers(_) => self.select_newest_map().await,
+            _ => self.select_connected_server().await,
+        };
+        match client.send_request(request).await? {
             AdminReply::Error { message } => bail!(message),
             reply => Ok(reply),
         }
@@ -74,7 +78,7 @@ impl AdminClient {
 
     /// Returns a client that sends through the configured server with the newest map, if any server has one. New managers
     /// learn the other servers only from that map.
-    pub async fn select_newest_map(&self) -> Self {
+    async fn select_newest_map(&self) -> Self {
         let mut queries = JoinSet::new();
         for address in self.config.settings.addresses.clone() {
             let pool = self.pool.clone();
@@ -89,6 +93,30 @@ impl AdminClient {
         Self::new(config)
     }
 
+    /// Returns a client that prefers a server through which the managers answer, if there is one. A request that changes
+    /// the cluster is sent only once, so it cannot try several.
+    async fn select_connected_server(&self) -> Self {
+        let address_count = self.config.settings.addresses.len();
+        if address_count < 2 {
+            return self.clone();
+        }
+        let attempts =
+            (0..address_count).map(|index| {
+                let client = self.rotate_addresses(index);
+                async move {
+                    client.forward_status_request(STATUS_TIMEOUT).await.map(|_| Self::new(client.config))
+                }
+            });
+        let result = race_attempts(attempts, STATUS_TIMEOUT / 10, |_, _| false).await;
+        result.and_then(Result::ok).unwrap_or_else(|| self.clone())
+    }
+
+    fn rotate_addresses(&self, first_index: usize) -> Self {
+        let mut client = self.clone();
+        client.config.settings.addresses.rotate_left(first_index);
+        client
+    }
+
     /// Returns the state of the cluster.
     pub async fn fetch_status(&self) -> anyhow::Result<ClusterStatus> {
         self.fetch_status_within(STATUS_TIMEOUT).await
@@ -98,8 +126,7 @@ impl AdminClient {
     pub async fn fetch_status_within(&self, duration: Duration) -> anyhow::Result<ClusterStatus> {
         // The first server may be cut off from the managers, so the others are asked too if it is late.
         let attempts = (0..self.config.settings.addresses.len()).map(|index| {
-            let mut client = self.clone();
-            client.config.settings.addresses.rotate_left(index);
+            let client = self.rotate_addresses(index);
             async move { client.forward_status_request(duration).await }
         });
         let is_final = |index, error: &anyhow::Error| index == 0 && !is_connection_loss(error);

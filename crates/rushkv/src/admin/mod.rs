@@ -180,10 +180,6 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             AdminRequest::Recover { partitions, accept_data_loss }
         }
     };
-    let client = match request {
-        AdminRequest::RecoverManagers(_) => client.select_newest_map().await,
-        _ => client.clone(),
-    };
     operations::print_reply(&client.execute_request(&request).await?, is_json)
 }
 

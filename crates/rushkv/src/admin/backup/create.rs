@@ -18,7 +18,7 @@ use super::{BackupOptions, print_summary};
 use crate::admin::AdminClient;
 
 /// How long a partition may be unavailable.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A server closes an export after 60 s without a request, which a low `--max-rate` can exceed.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(5);

@@ -1,10 +1,13 @@
 //! `admin restore`: checks a backup, then replays its commands through the native client.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail, ensure};
 use rushkv_client::{Client, Request};
 use rushkv_resp::Reply;
 use rushkv_types::Slot;
 
+use super::create::RETRY_TIMEOUT;
 use super::format::{Manifest, visit_commands};
 use super::workers::Workers;
 use super::{BackupOptions, print_summary};
@@ -43,7 +46,9 @@ pub async fn restore_backup(
     let manifest = Manifest::read_from(&options.directory)?;
     let status = client.fetch_status().await?;
     ensure!(!status.partitions.is_empty(), "the cluster has no partitions yet; run `rushkv admin init`");
-    let client = &client.add_serving_servers(&status);
+    let mut config = client.add_serving_servers(&status).get_config().clone();
+    (config.settings.call_timeout, config.settings.max_queue_delay) = (RETRY_TIMEOUT, Duration::MAX);
+    let client = &AdminClient::new(config);
     // The first check fails early, and the second covers the time that reading the files takes.
     require_empty_cluster(client).await?;
     check_files(options, &manifest).context("nothing was restored")?;
