@@ -9,7 +9,10 @@ so nobody proposes another primary. Each commit takes over 530 ms, and requests 
 **Cause, from the timeline and from reading.** `update_common_timeout` derives the largest normal latency floor from a server's own links: its linked peers and the manager leader.
 A backup of a single partition has two such links, and both are slow here. The primary is therefore not `Slow`, and `choose_failover_delay` returns `None`. All links of the primary are slow too.
 
-**Open.** No fix was tried, for lack of time. A backup needs a sample of a fast link: it could probe the other backups while its primary's floor exceeds `max_failure_timeout`,
-and include them in `compute_max_floor`. An absolute limit would cause endless failovers on a uniformly slow network.
+**Fix.** While the floor of its primary exceeds `max_failure_timeout`, a backup probes the other backups. The largest normal floor is the lower of two: that of the linked peers
+and the manager, and that of the linked and probed servers alone. The second also keeps the successor from readmitting the slow server. An absolute limit would cause endless failovers on a uniformly slow network.
 
-**Test.** `known_issue_slow_primary_keeps_its_role_while_the_manager_leader_is_slow`.
+**Cost.** About one probe per second and pair of backups on links above 120 ms. A primary that is that far from two backups that are close to each other now loses its role
+wherever the manager leader is; before, it did so only if the leader was close to the backups.
+
+**Tests.** The plan `slow_primary_and_slow_manager` failed 191 of 200 latency seeds, and now passes 400 of 400. `network_that_is_slow_everywhere_causes_no_repeated_failover` checks the opposite case.

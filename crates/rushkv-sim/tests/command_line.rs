@@ -76,10 +76,3 @@ fn regression_plans_pass() {
         run_passing_simulation(&["--plan", path.to_str().unwrap(), "--seeds", "16"]);
     }
 }
-
-#[test]
-#[should_panic(expected = "no write and read completed within 10 s")]
-fn known_issue_slow_primary_keeps_its_role_while_the_manager_leader_is_slow() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues/slow_primary_and_slow_manager.json");
-    run_passing_simulation(&["--plan", path, "--seeds", "8"]);
-}

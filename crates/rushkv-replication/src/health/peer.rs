@@ -16,6 +16,8 @@ use crate::settings::{TICK_INTERVAL, Timeouts};
 use crate::storage::write_limit::WriteLimit;
 
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A peer that is not linked counts in the comparison of latencies for this long after a backup has probed it.
+const REFERENCE_LIFETIME: Duration = Duration::from_secs(2);
 
 /// The part of a frame's header that measures the link.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -146,6 +148,13 @@ impl PeerMonitor {
     /// Returns the latency that the peer has reached repeatedly.
     pub fn get_recurring_latency(&self, now: RunTime) -> Duration {
         self.window.get_tail(now).max(self.stalls.get_latency(now))
+    }
+
+    /// Returns the latest round trip if a local backup has recently probed the peer. The floor of so few samples is zero or outdated.
+    pub fn get_reference_latency(&self, now: RunTime) -> Option<Duration> {
+        self.reference_probed_at
+            .filter(|&time| now - time <= REFERENCE_LIFETIME)
+            .and(self.window.get_latest())
     }
 
     /// Returns the echo for a frame that is sent now.

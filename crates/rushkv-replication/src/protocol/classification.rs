@@ -106,7 +106,24 @@ impl Context {
         let floor = compute_median(floors.clone());
         self.health.common_timeout = compute_common_timeout(floor, tail, timeouts);
         self.log.pacer.update_pause(floor, self.health.disk.window.get_floor());
-        compute_max_floor(floors, timeouts.max_failure_timeout)
+        match compute_max_floor(floors, timeouts.max_failure_timeout) {
+            max_floor if max_floor > timeouts.max_failure_timeout => {
+                max_floor.min(self.compute_max_server_floor())
+            }
+            max_floor => max_floor,
+        }
+    }
+
+    /// Returns the largest normal floor among servers alone, so that a slow manager does not hide a slow peer.
+    fn compute_max_server_floor(&self) -> Duration {
+        let now = self.get_run_time();
+        let peers = self.peers.iter_current().filter(|peer| peer.monitor.window.is_current(now));
+        let floors = peers.filter_map(|peer| match peer.is_linked {
+            true => Some(peer.monitor.window.get_floor()),
+            false => peer.monitor.get_reference_latency(now),
+        });
+        let harmless_floor = self.settings.timeouts.max_failure_timeout;
+        floors.clone().next().map_or(Duration::MAX, |_| compute_max_floor(floors, harmless_floor))
     }
 
     fn update_manager_health(&mut self) {

@@ -169,6 +169,9 @@ impl Follower {
         if is_unmatched {
             context.watch_peer(self.primary);
         }
+        if self.succession_index.is_some() && context.has_slow_link(self.primary) {
+            context.probe_other_backups(state);
+        }
         if self.expects_failover(context) {
             self.prepare_failover(state, context);
         } else if std::mem::take(&mut self.has_held_request) {

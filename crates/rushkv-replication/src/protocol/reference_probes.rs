@@ -23,6 +23,13 @@ impl Context {
         })
     }
 
+    /// Returns whether the round trips to `peer` are long enough to make it slow if other links are much faster.
+    pub fn has_slow_link(&self, peer: PeerIndex) -> bool {
+        let window = &self.peers[peer].monitor.window;
+        window.is_current(self.get_run_time())
+            && window.get_floor() > self.settings.timeouts.max_failure_timeout
+    }
+
     /// Makes another backup of `configuration`, or else another target, the reference of `primary`.
     pub fn choose_reference(&mut self, primary: PeerIndex, configuration: &Configuration) {
         let backups = configuration.backups.iter().map(|backup| backup.store);

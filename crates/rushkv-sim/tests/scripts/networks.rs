@@ -296,3 +296,15 @@ fn backups_that_reach_only_the_managers_do_not_remove_the_working_primary() {
         );
     }
 }
+
+#[test]
+fn network_that_is_slow_everywhere_causes_no_repeated_failover() {
+    run_script(|script| {
+        let machines = list_machines(script);
+        script.impair_link(&machines, &machines, LinkEffect::DelayMs(250), 18_000);
+        script.run_load(9_000);
+        let primary_epoch = script.get_configuration().primary_epoch;
+        script.set_load_enabled(true);
+        script.assert_throughout(9_000, |script| script.get_configuration().primary_epoch == primary_epoch);
+    });
+}
