@@ -8,10 +8,15 @@
 //! A server that loses its last partition leaves the slot map, so a client with a current list never asks it. The partitions
 //! that it has lost are then *orphaned*, and every other server covers them for a while. A restarted server does not know
 //! which servers have left, so all partitions count as orphaned at its start.
+//!
+//! A client keeps its slot map while it replaces its connections. So the map of a connection that has not requested one
+//! can be older than that connection, by any time if the client is a library.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::{ClusterMap, Duration, Instant, Member, PartitionId, StoreId};
+
+use crate::connection::Connection;
 
 /// A scan covers the partitions that were lost this long before it started, even if its connection is newer.
 const SCAN_WINDOW: Duration = Duration::from_secs(600);
@@ -19,6 +24,8 @@ const SCAN_WINDOW: Duration = Duration::from_secs(600);
 const ORPHAN_WINDOW: Duration = Duration::from_secs(60);
 /// The longest time that a client is assumed to need for `DBSIZE` or `FLUSHALL` on all servers.
 pub(crate) const BROADCAST_WINDOW: Duration = Duration::from_secs(2);
+/// How long a warning is repeated, for commands that were in flight with the first one. redis-py retries after 250 ms.
+const WARNING_DURATION: Duration = Duration::from_millis(200);
 
 /// What the client of a connection is known to have seen, as revisions of the map.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,11 +35,41 @@ pub(crate) struct ClientRevisions {
     /// The revision at the connection's start, or at the end of its last scan.
     pub scan: u64,
     /// The revision at which the connection was last told that its slot map is outdated.
-    pub warning: u64,
+    warning: u64,
+    /// The time until which that warning is repeated.
+    warning_ends_at: Instant,
+    /// Whether the connection got a redirect that makes its library reload the slot map, and no warning since.
+    pub is_warning_pending: bool,
     /// Whether the connection has requested the slot map. Otherwise the client's map can be older than `topology`.
     pub has_requested_topology: bool,
     /// Whether the connection has requested `CLUSTER INFO`, as a client does that tracks this server's slots during a scan.
     pub has_requested_epoch: bool,
+}
+
+impl ClientRevisions {
+    /// Returns whether the next command may belong to a call that started before the client reloaded its slot map.
+    pub(crate) fn is_warning_due(&self, now: Instant) -> bool {
+        self.is_warning_pending || now < self.warning_ends_at
+    }
+
+    /// Records that the client has been told to reload its slot map, which is then at least at `revision`.
+    pub(crate) fn record_warning(&mut self, revision: u64, now: Instant) {
+        (self.warning, self.is_warning_pending) = (revision, false);
+        if now >= self.warning_ends_at {
+            self.warning_ends_at = now + WARNING_DURATION;
+        }
+    }
+}
+
+/// Returns whether the client of `connection` may have loaded its slot map before `change`.
+///
+/// A client without a library name is assumed to have done so within [`SCAN_WINDOW`] before it connected. Otherwise `valkey-cli`,
+/// which has no map and opens a connection per call, could never run `DBSIZE` again.
+fn may_predate_change(connection: &Connection, change: Change) -> bool {
+    let Connection { revisions, description, .. } = connection;
+    change.revision > revisions.topology
+        || !revisions.has_requested_topology
+            && (!description.library_name.is_empty() || description.connected_at < change.time + SCAN_WINDOW)
 }
 
 #[derive(Clone, Copy)]
@@ -49,10 +86,9 @@ pub(crate) struct ScanCoverage {
     inherited_partitions: Option<BTreeSet<PartitionId>>,
     /// The latest loss of each partition by this server.
     losses: BTreeMap<PartitionId, Change>,
-    /// For each store that leads a partition, the revision since which it has been in the slot map, or 0 if that is unknown.
-    join_revisions: BTreeMap<StoreId, u64>,
-    /// The first entry of each store into the slot map, or `None` if the first map of this process lists the store.
-    additions: BTreeMap<StoreId, Option<Change>>,
+    /// The latest entry into the slot map of each store that leads a partition. A restart of this server counts as an entry
+    /// of all. `None` stands for an entry before this store was created.
+    joins: BTreeMap<StoreId, Option<Change>>,
     /// The primary of each partition in the last map.
     primaries: Vec<StoreId>,
     /// The partitions that each other store has lost since it last entered the slot map.
@@ -100,6 +136,7 @@ impl ScanCoverage {
             }
             if !inherited_partitions.is_empty() {
                 self.orphans.extend(map.iter_partition_ids().map(|partition| (partition, change)));
+                self.joins.values_mut().for_each(|join| *join = Some(change));
             }
             self.gain_revision = map.revision;
             match map.is_current(own_member) {
@@ -121,9 +158,6 @@ impl ScanCoverage {
     /// Records the stores that enter and leave the slot map.
     fn record_primaries(&mut self, map: &ClusterMap, own_store: StoreId, change: Change) {
         let is_first_map = self.primaries.is_empty();
-        if is_first_map {
-            self.additions = map.stores.keys().map(|&store| (store, None)).collect();
-        }
         let primaries: Vec<_> =
             map.partitions.iter().map(|configuration| configuration.primary.store).collect();
         for (partition, (&former, &current)) in
@@ -133,19 +167,13 @@ impl ScanCoverage {
                 self.foreign_losses.entry(former).or_default().insert(partition);
             }
         }
-        let mut join_revisions = BTreeMap::new();
-        for &store in &primaries {
-            join_revisions.entry(store).or_insert_with(|| {
-                self.additions.entry(store).or_insert(Some(change));
-                *self.join_revisions.get(&store).unwrap_or(if is_first_map { &0 } else { &change.revision })
-            });
-        }
-        for (_, partitions) in
-            self.foreign_losses.extract_if(.., |store, _| !join_revisions.contains_key(store))
-        {
+        let find_join = |store| self.joins.get(&store).copied().unwrap_or((!is_first_map).then_some(change));
+        let joins: BTreeMap<_, _> =
+            BTreeSet::from_iter(&primaries).into_iter().map(|&store| (store, find_join(store))).collect();
+        for (_, partitions) in self.foreign_losses.extract_if(.., |store, _| !joins.contains_key(store)) {
             self.orphans.extend(partitions.into_iter().map(|partition| (partition, change)));
         }
-        (self.primaries, self.join_revisions) = (primaries, join_revisions);
+        (self.primaries, self.joins) = (primaries, joins);
     }
 
     /// Returns the revision at which this server last gained a partition, or started.
@@ -164,17 +192,22 @@ impl ScanCoverage {
         self.led_partitions.iter().chain(self.losses.keys()).copied()
     }
 
-    /// Yields the partitions that `client` may expect from this server in a scan that starts now.
+    /// Yields the partitions that a scan of `connection` covers if it starts now. `has_pages` is false for `KEYS`.
     pub(crate) fn iter_expected_partitions(
         &self,
-        map: &ClusterMap,
-        client: ClientRevisions,
+        connection: &Connection,
+        has_pages: bool,
+        ever_led_partitions: &BTreeSet<PartitionId>,
         now: Instant,
     ) -> impl Iterator<Item = PartitionId> {
-        let unseen_losses = self.losses.iter().filter(move |&(&partition, loss)| {
-            loss.revision > client.scan || self.is_lost_to_unknown_server(map, partition, client.topology)
+        let losses = self.losses.iter().filter(move |&(&partition, &loss)| {
+            // A store on a replaced disk inherits all partitions, and must not scan the whole cluster for ever.
+            let is_plausible = ever_led_partitions.contains(&partition)
+                || connection.description.connected_at < loss.time + SCAN_WINDOW;
+            self.is_always_covered(connection, partition, now)
+                || has_pages && is_plausible && self.is_lost_to_unknown_server(connection, partition, 0)
         });
-        self.iter_recent_partitions(now).chain(unseen_losses.map(|(&partition, _)| partition))
+        self.led_partitions.iter().chain(losses.map(|(partition, _)| partition)).copied()
     }
 
     /// Yields the partitions that were orphaned within [`ORPHAN_WINDOW`].
@@ -187,7 +220,14 @@ impl ScanCoverage {
     /// `scan_revision` is [`ClientRevisions::scan`].
     pub(crate) fn compute_oldest_scan_revision(&self, scan_revision: u64, now: Instant) -> u64 {
         let departures = self.orphans.values().filter(|departure| now - departure.time < SCAN_WINDOW);
-        departures.map(|departure| departure.revision - 1).fold(scan_revision, u64::min)
+        departures
+            .map(|departure| departure.revision - 1)
+            .fold(scan_revision.min(self.compute_departure_revision()), u64::min)
+    }
+
+    /// Returns the revision at which a partition was last orphaned, or 0.
+    pub(crate) fn compute_departure_revision(&self) -> u64 {
+        self.orphans.values().map(|departure| departure.revision).max().unwrap_or(0)
     }
 
     /// Yields the partitions that were orphaned after `revision`.
@@ -196,28 +236,17 @@ impl ScanCoverage {
         orphans.map(|(&partition, _)| partition)
     }
 
-    /// Returns whether this server has lost a partition to one that the slot map of `client` may lack, since its last warning.
+    /// Returns whether a command of `connection` would omit a partition that this server has lost to one which the client's
+    /// slot map may lack, since its last warning. `is_keys` is false for `DBSIZE` and the flushes, which omit every loss.
     pub(crate) fn has_loss_to_unknown_server(
         &self,
-        map: &ClusterMap,
-        client: ClientRevisions,
+        connection: &Connection,
+        is_keys: bool,
         now: Instant,
     ) -> bool {
-        // A client can keep its slot map while it replaces its connections.
-        let is_recent_addition = |addition: &Option<Change>| {
-            addition.is_some_and(|addition| {
-                now - addition.time < SCAN_WINDOW && addition.revision > client.warning
-            })
-        };
         self.losses.keys().any(|&partition| {
-            self.is_lost_to_unknown_server(map, partition, client.topology.max(client.warning))
-                || (!client.has_requested_topology
-                    && !self.led_partitions.contains(&partition)
-                    && self
-                        .primaries
-                        .get(partition.to_index())
-                        .and_then(|store| self.additions.get(store))
-                        .is_some_and(is_recent_addition))
+            !(is_keys && self.is_always_covered(connection, partition, now))
+                && self.is_lost_to_unknown_server(connection, partition, connection.revisions.warning)
         })
     }
 
@@ -226,11 +255,36 @@ impl ScanCoverage {
         self.changed_at.is_some_and(|time| now - time < BROADCAST_WINDOW)
     }
 
-    fn is_lost_to_unknown_server(&self, map: &ClusterMap, partition: PartitionId, revision: u64) -> bool {
-        self.losses.get(&partition).is_some_and(|loss| loss.revision > revision)
-            && !self.led_partitions.contains(&partition)
-            && map.find_configuration(partition).is_some_and(|configuration| {
-                self.join_revisions.get(&configuration.primary.store).is_none_or(|&joined| joined > revision)
-            })
+    /// Returns whether the client may have a map from `min_revision` on in which this server leads the lost `partition`, and
+    /// which lacks the current primary.
+    fn is_lost_to_unknown_server(
+        &self,
+        connection: &Connection,
+        partition: PartitionId,
+        min_revision: u64,
+    ) -> bool {
+        let is_unseen =
+            |change: Change| change.revision > min_revision && may_predate_change(connection, change);
+        self.find_loss_and_join(partition).is_some_and(|changes| changes.into_iter().all(is_unseen))
+    }
+
+    /// Returns whether `SCAN` and `KEYS` cover the lost `partition` even if the client's map is as new as `connection`.
+    fn is_always_covered(
+        &self,
+        Connection { revisions, .. }: &Connection,
+        partition: PartitionId,
+        now: Instant,
+    ) -> bool {
+        let (loss, is_unseen) =
+            (self.losses[&partition], |change: Change| change.revision > revisions.topology);
+        now - loss.time < SCAN_WINDOW
+            || loss.revision > revisions.scan
+            || self.find_loss_and_join(partition).is_some_and(|changes| changes.into_iter().all(is_unseen))
+    }
+
+    /// Returns the loss of `partition` and the entry of its primary into the slot map, unless this server leads it again.
+    fn find_loss_and_join(&self, partition: PartitionId) -> Option<[Change; 2]> {
+        let join = self.joins[self.primaries.get(partition.to_index())?]?;
+        (!self.led_partitions.contains(&partition)).then_some([self.losses[&partition], join])
     }
 }

@@ -1,12 +1,15 @@
 //! The cursors of `SCAN`, and the partitions that remain for each unfinished scan.
 //!
-//! A cursor is a position, and above it a tag that tells scans apart. It has 53 bits, because some clients keep it in a double.
+//! A cursor is a position, and above it a tag that identifies a plan. It has 53 bits, because some clients keep it in a double.
 //! A scan's *first pass* covers the partitions that were chosen at its start. Each *later pass* covers those that have been
 //! orphaned meanwhile, so no partition is visited twice. A scan that the server has forgotten fails if it may need such a pass.
+//!
+//! Scans often reach the same positions, so a forgotten cursor would continue with the plan of another scan that has its tag. Only
+//! equal plans therefore share a tag, tags are reassigned as late as possible, and consecutive processes use different ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_types::{Instant, PartitionId, Random};
+use rushkv_types::{Duration, Instant, PartitionId, Random};
 
 /// A position is a slot and a 32-bit hash.
 const POSITION_BITS: u32 = 46;
@@ -14,14 +17,17 @@ const POSITION_BITS: u32 = 46;
 const TAG_COUNT: u64 = 64;
 /// The tag of a scan that needs no saved plan. Tag 0 marks a plan for which no other tag was free.
 const STATELESS_TAG: u64 = TAG_COUNT - 1;
-const SAVED_TAG_COUNT: u64 = TAG_COUNT - 2;
+/// The number of tags for saved plans that a process uses. The parity of its incarnation selects them.
+const SAVED_TAG_COUNT: u64 = (TAG_COUNT - 2) / 2;
+/// How long after its last page an unfinished scan keeps its tag from being reassigned.
+const TAG_RETENTION: Duration = Duration::from_secs(600);
 pub(crate) const FORGOTTEN_SCAN_ERROR: &str = "UNCERTAIN a server may have left the slot map, and this one has forgotten the cursor; repeat the scan on all servers";
 const MAX_SAVED_SCAN_COUNT: usize = 1024;
 /// Limits the work of a scan during a rolling restart, in which all partitions are orphaned in turn.
 const MAX_LATER_PASS_COUNT: u32 = 8;
 
 /// The partitions of one scan.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(crate) struct ScanPlan {
     /// The partitions of the current pass, in ascending order.
     pub partitions: Vec<PartitionId>,
@@ -74,47 +80,80 @@ impl ScanPlan {
     }
 }
 
-/// The plans of unfinished scans, by the cursor that each client holds.
+struct SavedPlan {
+    plan: ScanPlan,
+    /// The number of cursors that clients hold for it, including the evicted ones.
+    cursor_count: usize,
+    used_at: Instant,
+}
+
+/// The plans of unfinished scans, and the cursors that their clients hold.
 pub(crate) struct ScanCursors {
-    plans: BTreeMap<u64, (ScanPlan, Instant)>,
+    /// The plans by their tags.
+    plans: BTreeMap<u64, SavedPlan>,
+    /// For each cursor, the number of scans that hold it, and when the latest one got it.
+    cursors: BTreeMap<u64, (usize, Instant)>,
     random: Random,
 }
 
 impl ScanCursors {
     pub(crate) fn new(random: Random) -> Self {
-        Self { plans: BTreeMap::new(), random }
+        Self { plans: BTreeMap::new(), cursors: BTreeMap::new(), random }
     }
 
     /// Returns the plan for `cursor`. It is unknown after a restart, for a repeated page, and among too many scans.
     pub(crate) fn find_plan(&self, cursor: u64) -> Option<ScanPlan> {
-        self.plans.get(&cursor).map(|(plan, _)| plan.clone())
+        self.cursors.contains_key(&cursor).then(|| self.plans[&(cursor >> POSITION_BITS)].plan.clone())
     }
 
-    /// Forgets `cursor`, whose page is complete.
+    /// Forgets `cursor` for one scan, whose page is complete.
     pub(crate) fn remove_cursor(&mut self, cursor: u64) {
-        self.plans.remove(&cursor);
+        let Some((scan_count, _)) = self.cursors.get_mut(&cursor) else { return };
+        *scan_count -= 1;
+        if *scan_count == 0 {
+            self.cursors.remove(&cursor);
+        }
+        self.plans.get_mut(&(cursor >> POSITION_BITS)).expect("a known cursor has a plan").cursor_count -= 1;
     }
 
-    /// Returns a cursor other than 0 that continues `plan` at `position`.
-    pub(crate) fn save_plan(&mut self, plan: ScanPlan, position: u64, now: Instant) -> u64 {
+    /// Returns a cursor other than 0 that continues `plan` at `position`. `incarnation` is 0 until this process has registered.
+    pub(crate) fn save_plan(&mut self, plan: ScanPlan, position: u64, incarnation: u64, now: Instant) -> u64 {
         let first_tag = if plan.later_pass_count == 0 { 0 } else { TAG_COUNT };
-        let build_cursor = |tag: u64| (first_tag + tag) << POSITION_BITS | position;
+        let build_cursor = |tag: u64| tag << POSITION_BITS | position;
         // Such a plan follows from its cursor. The client may send that to another server, where a tag would select a foreign plan.
         if plan.revision.is_none() {
-            return build_cursor(STATELESS_TAG);
+            return build_cursor(first_tag + STATELESS_TAG);
         }
-        if self.plans.len() >= MAX_SAVED_SCAN_COUNT {
-            let oldest = self.plans.iter().min_by_key(|(_, (_, saved_at))| *saved_at);
-            self.remove_cursor(*oldest.expect("the map is not empty").0);
+        let tag = self.choose_tag(&plan, first_tag + 1 + incarnation % 2 * SAVED_TAG_COUNT, now);
+        let Some(tag) = tag.filter(|_| incarnation != 0) else { return build_cursor(first_tag) };
+        if self.plans.get(&tag).is_some_and(|saved| saved.plan != plan) {
+            self.plans.remove(&tag);
+            self.cursors.retain(|cursor, _| cursor >> POSITION_BITS != tag);
         }
+        let saved = self.plans.entry(tag).or_insert(SavedPlan { plan, cursor_count: 0, used_at: now });
+        (saved.cursor_count, saved.used_at) = (saved.cursor_count + 1, now);
+        if self.cursors.len() >= MAX_SAVED_SCAN_COUNT {
+            let (&oldest, _) =
+                self.cursors.iter().min_by_key(|(_, (_, saved_at))| *saved_at).expect("the map is not empty");
+            self.cursors.remove(&oldest);
+        }
+        let (scan_count, saved_at) = self.cursors.entry(build_cursor(tag)).or_default();
+        (*scan_count, *saved_at) = (*scan_count + 1, now);
+        build_cursor(tag)
+    }
+
+    /// Returns the tag from `first_tag` on that has `plan`, or else the free one that was used longest ago.
+    fn choose_tag(&mut self, plan: &ScanPlan, first_tag: u64, now: Instant) -> Option<u64> {
         let offset = self.random.draw_below(SAVED_TAG_COUNT);
-        let mut cursors =
-            (0..SAVED_TAG_COUNT).map(|index| build_cursor(1 + (offset + index) % SAVED_TAG_COUNT));
-        let Some(cursor) = cursors.find(|cursor| !self.plans.contains_key(cursor)) else {
-            return build_cursor(0);
+        let tags = (0..SAVED_TAG_COUNT).map(|index| first_tag + (offset + index) % SAVED_TAG_COUNT);
+        let has_plan = |tag: &u64| self.plans.get(tag).is_some_and(|saved| saved.plan == *plan);
+        let is_free = |tag: &u64| {
+            self.plans
+                .get(tag)
+                .is_none_or(|saved| saved.cursor_count == 0 || now - saved.used_at >= TAG_RETENTION)
         };
-        self.plans.insert(cursor, (plan, now));
-        cursor
+        let get_last_use = |tag: &u64| self.plans.get(tag).map(|saved| saved.used_at);
+        tags.clone().find(has_plan).or_else(|| tags.filter(is_free).min_by_key(get_last_use))
     }
 }
 
@@ -144,12 +183,26 @@ mod tests {
             if index % 2 == 1 {
                 assert_eq!(plan.start_later_pass([PartitionId(1000 + index)].into_iter(), 2), Ok(true));
             }
-            let cursor = cursors.save_plan(plan.clone(), position, Instant::ZERO);
-            assert!(cursor < 1 << f64::MANTISSA_DIGITS);
+            let cursor = cursors.save_plan(plan.clone(), position, 1, Instant::ZERO);
+            assert!(cursor < 1 << f64::MANTISSA_DIGITS && !is_stateless(cursor));
             assert_eq!((get_position(cursor), is_later_pass(cursor)), (position, index % 2 == 1));
             let expected = (u64::from(index) < 2 * SAVED_TAG_COUNT).then_some(plan.partitions);
             assert_eq!(cursors.find_plan(cursor).map(|plan| plan.partitions), expected);
         }
+    }
+
+    #[test]
+    fn tags_of_finished_and_abandoned_scans_are_reassigned() {
+        let mut cursors = ScanCursors::new(Random::new(1));
+        for index in 0..4 * SAVED_TAG_COUNT {
+            let now = if index < 3 * SAVED_TAG_COUNT { Instant::ZERO } else { Instant::ZERO + TAG_RETENTION };
+            let cursor = cursors.save_plan(ScanPlan::new([], Some(index)), index, 1, now);
+            assert_eq!(cursors.find_plan(cursor).and_then(|plan| plan.revision), Some(index));
+            if index < 2 * SAVED_TAG_COUNT {
+                cursors.remove_cursor(cursor);
+            }
+        }
+        assert_eq!(cursors.cursors.len() as u64, SAVED_TAG_COUNT);
     }
 
     #[test]

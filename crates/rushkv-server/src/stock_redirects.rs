@@ -2,9 +2,10 @@
 
 use rushkv_resp::native::ReadMode;
 use rushkv_types::driver::Host;
-use rushkv_types::{Duration, Instant, Member, PartitionId, StoreId};
+use rushkv_types::{Duration, Instant, Member, PartitionId, StoreId, get_slot_range};
 
 use crate::Server;
+use crate::local::{CommandResult, Invocation};
 use crate::request::{Destination, Origin, RequestHeader, WatchRole};
 use crate::topology::split_address;
 
@@ -22,10 +23,44 @@ pub(crate) struct AnnouncedPrimaries {
 /// ioredis and its fork drop the promise of their `ASKING`, so a failure of the primary would end the Node.js process with an
 /// unhandled rejection. Their older versions send no library name.
 fn supports_ask(library_name: &str) -> bool {
-    !library_name.is_empty() && !["ioredis", "iovalkey"].iter().any(|name| library_name.starts_with(name))
+    !library_name.is_empty() && !matches_library(library_name, &["ioredis", "iovalkey"])
+}
+
+/// Returns whether `library_name` is one of `names`. A framework may append its own name.
+fn matches_library(library_name: &str, names: &[&str]) -> bool {
+    names.iter().any(|name| library_name.starts_with(name))
 }
 
 impl Server {
+    /// Refuses `DBSIZE`, a flush or, with `is_keys`, `KEYS` if the caller may not send it to the primary of a lost partition.
+    pub(crate) fn check_slot_map(&mut self, call: &Invocation<'_>, is_keys: bool) -> CommandResult {
+        let (map, led_partition) =
+            (self.replicator.get_map(), self.iter_led_partitions(PartitionId::FIRST).next());
+        let connection = self.clients.modify_connection(call.connection).expect("the caller is connected");
+        let library_name = &connection.description.library_name;
+        if !connection.revisions.is_warning_due(self.now) {
+            if !self.scan_coverage.has_loss_to_unknown_server(connection, is_keys, self.now) {
+                return Ok(());
+            }
+            // These libraries reload the slot map only after `MOVED`. They then repeat the command here, and get the warning.
+            if matches_library(library_name, &["node-redis", "redis-rs"]) {
+                connection.revisions.is_warning_pending = true;
+                let slots =
+                    get_slot_range(led_partition.unwrap_or(PartitionId::FIRST), map.get_partition_count());
+                let (own_host, port) = split_address(&self.settings.replication.info.client_address);
+                return Err(format!("MOVED {} {own_host}:{port}", slots.start).into());
+            }
+        }
+        connection.revisions.record_warning(map.revision, self.now);
+        // After `CLUSTERDOWN`, redis-py reloads the slot map and starts again on all servers. Others repeat it on this one alone.
+        let code = if matches_library(library_name, &["redis-py", "valkey-py"]) {
+            "CLUSTERDOWN"
+        } else {
+            "UNCERTAIN"
+        };
+        Err(format!("{code} the slot map of this client may lack a server; reload it, and repeat the command on all servers").into())
+    }
+
     /// Returns whether the managers and all backups of a partition that this server leads have stopped answering.
     /// The cluster has then probably moved that partition, and this server cannot learn it. The primary of a partition
     /// whose members all work is not isolated, because clients need its slot map to reach that partition.

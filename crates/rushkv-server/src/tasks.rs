@@ -110,12 +110,7 @@ fn broadcast_operation(
             "ERR a replica port stands for several primaries; send this command to each primary".into()
         );
     }
-    let (revisions, map_revision) = (server.get_caller(call).revisions, server.replicator.get_map().revision);
-    if server.scan_coverage.has_loss_to_unknown_server(server.replicator.get_map(), revisions, server.now) {
-        server.get_caller(call).revisions.warning = map_revision;
-        // After this code, redis-py reloads the slot map and starts again on all servers.
-        return Err("CLUSTERDOWN the slot map of this client may lack a server; reload it, and repeat the command on all servers".into());
-    }
+    server.check_slot_map(call, false)?;
     let partitions: Vec<_> = server.iter_led_partitions(PartitionId::FIRST).collect();
     // The extra reply below ends the task also when there is no partition.
     let kind = TaskKind::Broadcast { operation, remaining_count: partitions.len() + 1, sum: 0, error: None };
@@ -133,6 +128,9 @@ pub(crate) fn run_scan(server: &mut Server, call: &mut Invocation<'_>) -> Comman
 }
 
 pub(crate) fn run_keys(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    if !covers_whole_cluster(server, call) {
+        server.check_slot_map(call, true)?;
+    }
     begin_scan(server, call, &[b"SCAN", b"0", b"COUNT", b"1000", b"MATCH", call.arguments[1]], 0, None, None)
 }
 
@@ -178,6 +176,11 @@ fn begin_scan(
     Ok(())
 }
 
+/// Returns whether the scans of the caller cover all partitions, whichever this server leads.
+fn covers_whole_cluster(server: &mut Server, call: &mut Invocation<'_>) -> bool {
+    call.host.is_replica_port(call.connection) && !server.get_caller(call).revisions.has_requested_epoch
+}
+
 /// Returns the partitions for the scan at `cursor`. Only a client that requests pages can change its list of servers meanwhile.
 fn choose_scan_plan(
     server: &mut Server,
@@ -185,9 +188,10 @@ fn choose_scan_plan(
     cursor: u64,
     has_pages: bool,
 ) -> CommandResult<ScanPlan> {
-    let revisions = server.get_caller(call).revisions;
+    let is_whole_cluster = covers_whole_cluster(server, call);
+    let connection = server.clients.get_connection(call.connection).expect("the caller is connected");
     let (map, coverage) = (server.replicator.get_map(), &server.scan_coverage);
-    Ok(if call.host.is_replica_port(call.connection) && !revisions.has_requested_epoch {
+    Ok(if is_whole_cluster {
         // The client may take this port for a replica of any primary, and bring the cursor of that server.
         ScanPlan::resume_pass(cursor, map.iter_partition_ids(), None)
     } else if let Some(plan) = server.scan_cursors.find_plan(cursor) {
@@ -202,7 +206,7 @@ fn choose_scan_plan(
         // The scan finishes the partition that it has begun, and anything else that its plan may have had.
         let (slot, partition_count) = (get_position(cursor) >> CURSOR_SLOT_SHIFT, map.get_partition_count());
         let begun_partition = get_partition(slot as Slot, partition_count);
-        let revision = coverage.compute_oldest_scan_revision(revisions.scan, server.now);
+        let revision = coverage.compute_oldest_scan_revision(connection.revisions.scan, server.now);
         ScanPlan::resume_pass(
             cursor,
             coverage.iter_known_partitions().chain([begun_partition]),
@@ -210,8 +214,15 @@ fn choose_scan_plan(
         )
     } else {
         let orphans = coverage.iter_recent_orphans(server.now).filter(|_| has_pages);
-        let partitions = coverage.iter_expected_partitions(map, revisions, server.now).chain(orphans);
-        ScanPlan::new(partitions, has_pages.then_some(map.revision))
+        let partitions = coverage
+            .iter_expected_partitions(
+                connection,
+                has_pages,
+                &server.recent_primaries.ever_led_partitions,
+                server.now,
+            )
+            .chain(orphans);
+        ScanPlan::new(partitions, has_pages.then(|| coverage.compute_departure_revision()))
     })
 }
 
@@ -421,7 +432,12 @@ impl Server {
     fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: Scan, is_complete: bool) {
         self.scan_cursors.remove_cursor(scan.cursor);
         let position = self.mask_position(self.get_identity(origin.connection), scan.position);
-        let cursor = if is_complete { 0 } else { self.scan_cursors.save_plan(scan.plan, position, self.now) };
+        let incarnation = self.replicator.get_member().incarnation;
+        let cursor = if is_complete {
+            0
+        } else {
+            self.scan_cursors.save_plan(scan.plan, position, incarnation, self.now)
+        };
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         if scan.sufficient_key_count.is_some() {

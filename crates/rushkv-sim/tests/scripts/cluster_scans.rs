@@ -50,6 +50,12 @@ fn count_scanned_keys(script: &mut Script, session: ConnectionId) -> usize {
     scan_to_end(script, session, "0", Vec::new())
 }
 
+fn open_library_session(script: &mut Script, server: Endpoint, library_name: &str) -> ConnectionId {
+    let session = script.open_session(server);
+    assert_eq!(script.execute_in_session(session, &format!("CLIENT SETINFO LIB-NAME {library_name}")), "OK");
+    session
+}
+
 /// Replaces the primary through `fault`, and waits until it is a backup.
 fn replace_primary(script: &mut Script, fault: FaultKind) -> Endpoint {
     let primary = script.get_primary();
@@ -243,13 +249,14 @@ fn count_and_flush_fail_if_the_client_may_miss_a_partition() {
     // The oracles expect no flush, so only a server without partitions gets one.
     run_script(|script| {
         let primary = script.get_primary();
-        let session = script.open_session(primary);
+        let session = open_library_session(script, primary, "redis-py");
         assert_ne!(script.execute_in_session(session, "DBSIZE"), "0");
         replace_primary(script, FaultKind::Freeze);
         for (command, expected) in
             [("DBSIZE", "CLUSTERDOWN"), ("DBSIZE", "UNCERTAIN"), ("FLUSHALL", "UNCERTAIN")]
         {
             assert_eq!(script.execute_in_session(session, command), expected, "{command}");
+            script.run_for(250);
         }
         script.run_for(2_000);
         assert_eq!(script.execute_in_session(session, "DBSIZE"), "0");
@@ -270,12 +277,87 @@ fn one_confirmation_covers_all_partitions_of_a_scan() {
 }
 
 #[test]
-#[should_panic(expected = "the client misses the partition")]
-fn known_issue_count_with_an_outdated_slot_map_on_a_new_connection_misses_a_partition() {
+fn new_connection_of_a_library_gets_all_keys_or_an_error_however_old_its_slot_map_is() {
+    for (fault, delay_ms) in
+        [(FaultKind::Freeze, 3_000), (CRASH, 3_000), (FaultKind::Freeze, 601_000), (CRASH, 601_000)]
+    {
+        let mut script = Script::start_cluster(1, |_| {});
+        write_keys(&mut script);
+        // A client that loads the slot map now knows only this server.
+        let former_primary = replace_primary(&mut script, fault);
+        script.run_for(delay_ms);
+        for (library_name, expected_codes) in [
+            ("redis-py", ["CLUSTERDOWN"; 2]),
+            ("ioredis", ["UNCERTAIN"; 2]),
+            ("node-redis", ["MOVED", "UNCERTAIN"]),
+        ] {
+            for command in ["DBSIZE", "FLUSHALL"] {
+                let session = open_library_session(&mut script, former_primary, library_name);
+                assert_eq!(
+                    [(); 2].map(|()| script.execute_in_session(session, command)),
+                    expected_codes,
+                    "{library_name}"
+                );
+                script.run_for(250);
+                assert_eq!(script.execute_in_session(session, "DBSIZE"), "0");
+            }
+        }
+        let session = open_library_session(&mut script, former_primary, "ioredis");
+        assert_eq!(count_scanned_keys(&mut script, session), KEY_COUNT);
+        let reply = script.execute_in_session(session, "KEYS scanned:*");
+        assert!(
+            reply == "UNCERTAIN" || reply.matches("scanned:").count() == KEY_COUNT,
+            "KEYS returned {reply}"
+        );
+
+        let session = open_library_session(&mut script, former_primary, "ioredis");
+        script.execute_in_session(session, "CLUSTER SLOTS");
+        assert_eq!(script.execute_in_session(session, "DBSIZE"), "0");
+    }
+}
+
+/// Sends `DBSIZE` without a library name to a server that lost its partition `delay_ms` earlier.
+fn check_count_of_unnamed_client(delay_ms: u64) {
     let mut script = Script::start_cluster(1, |_| {});
     // A client that loads the slot map now knows only this server.
     let former_primary = replace_primary(&mut script, FaultKind::Freeze);
-    script.run_for(3_000);
+    script.run_for(delay_ms);
     let session = script.open_session(former_primary);
     assert_ne!(script.execute_in_session(session, "DBSIZE"), "0", "the client misses the partition");
+}
+
+#[test]
+fn count_with_an_outdated_slot_map_fails_on_a_new_connection() {
+    check_count_of_unnamed_client(3_000);
+}
+
+#[test]
+#[should_panic(expected = "the client misses the partition")]
+fn known_issue_count_of_an_unnamed_client_misses_a_partition_that_moved_ten_minutes_ago() {
+    check_count_of_unnamed_client(601_000);
+}
+
+#[test]
+fn forgotten_cursor_does_not_continue_with_the_plan_of_a_later_scan() {
+    for is_restart in [false, true] {
+        let mut script = Script::start_cluster(1, |plan| plan.topology.partition_count = 3);
+        let [server, departing_server, _] = script.get_members();
+        write_led_keys(&mut script, server);
+        let mut session = script.open_session(server);
+        let cursor = scan_page(&mut script, session, "0", &mut Vec::new());
+        if is_restart {
+            script.inject_fault(&[server], CRASH, 100);
+        } else {
+            // The server forgets a cursor with its first reply, which this client loses.
+            scan_page(&mut script, session, &cursor, &mut Vec::new());
+            script.inject_fault(&[departing_server], CRASH, 5_000);
+        }
+        script.run_for(3_000);
+        session = script.open_session(server);
+        for _ in 0..100 {
+            scan_page(&mut script, session, "0", &mut Vec::new());
+        }
+        let reply = script.execute_in_session(session, &format!("SCAN {cursor} MATCH absent:* COUNT 1000"));
+        assert_eq!(reply, "UNCERTAIN", "is_restart is {is_restart}");
+    }
 }

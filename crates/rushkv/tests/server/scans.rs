@@ -4,6 +4,8 @@ use anyhow::ensure;
 
 use crate::common::{KEY_COUNT, PlainClient, TIMEOUT, TestCluster, wait_until, write_keys};
 
+const SLOT_MAP_WARNING: &str = "-UNCERTAIN the slot map of this client may lack a server";
+
 fn count_listed_keys(client: &mut PlainClient) -> usize {
     client.execute_command("KEYS *").matches("key").count()
 }
@@ -59,7 +61,7 @@ fn start_cluster_with_added_server() -> (TestCluster, String, PlainClient) {
             (PlainClient::connect(&address), PlainClient::connect(&address));
         informed_client.execute_command("CLUSTER SLOTS");
         let replies = [&mut client, &mut informed_client].map(|client| client.execute_command("DBSIZE"));
-        ensure!(replies[0].starts_with("-CLUSTERDOWN") && replies[1] == "0", "the replies are {replies:?}");
+        ensure!(replies[0].starts_with(SLOT_MAP_WARNING) && replies[1] == "0", "the replies are {replies:?}");
         Ok(client)
     })
     .unwrap();
@@ -80,7 +82,7 @@ fn known_issue_client_that_loads_the_slot_map_on_another_connection_is_warned_of
     for _ in 0..50 {
         discovery_client.execute_command("CLUSTER SLOTS");
         let reply = PlainClient::connect(&address).execute_command("DBSIZE");
-        assert!(!reply.starts_with("-CLUSTERDOWN"), "a client with a current slot map got {reply}");
+        assert!(!reply.starts_with(SLOT_MAP_WARNING), "a client with a current slot map got {reply}");
         std::thread::sleep(std::time::Duration::from_millis(200));
     }
 }
