@@ -1,6 +1,7 @@
 //! The output of one connection, with in-order delivery of replies that become ready out of order.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 
@@ -16,12 +17,19 @@ struct Reservation {
     trailing_bytes: usize,
 }
 
+struct SealedBuffer {
+    bytes: Arc<Vec<u8>>,
+    /// The length of `bytes`, or 0 if other connections share them.
+    charged_bytes: usize,
+}
+
 /// Bytes that can be sent, followed by reserved positions and the replies that they delay.
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
     /// Large replies that were moved in, and the output before each. They precede `sendable`.
-    sealed: VecDeque<Vec<u8>>,
+    sealed: VecDeque<SealedBuffer>,
     sealed_bytes: usize,
+    charged_sealed_bytes: usize,
     sendable: Vec<u8>,
     /// The length of the prefix of the first buffer that the driver has accepted.
     sent_bytes: usize,
@@ -89,10 +97,21 @@ impl ReplyQueue {
 
     /// Appends `reply` to the output that needs no ordering, without copying it.
     pub(crate) fn adopt_reply(&mut self, reply: Vec<u8>) {
-        for buffer in
-            [std::mem::take(&mut self.sendable), reply].into_iter().filter(|buffer| !buffer.is_empty())
-        {
-            self.sealed_bytes += buffer.len();
+        self.append_sealed(SealedBuffer { charged_bytes: reply.len(), bytes: Arc::new(reply) });
+    }
+
+    /// Like [`Self::adopt_reply`], for a `reply` that many connections send. The caller limits its memory.
+    pub(crate) fn share_reply(&mut self, reply: Arc<Vec<u8>>) {
+        assert!(self.reservations.is_empty(), "a shared reply would pass a reservation");
+        self.append_sealed(SealedBuffer { charged_bytes: 0, bytes: reply });
+    }
+
+    fn append_sealed(&mut self, reply: SealedBuffer) {
+        let sendable = std::mem::take(&mut self.sendable);
+        let earlier_output = SealedBuffer { charged_bytes: sendable.len(), bytes: Arc::new(sendable) };
+        for buffer in [earlier_output, reply].into_iter().filter(|buffer| !buffer.bytes.is_empty()) {
+            self.sealed_bytes += buffer.bytes.len();
+            self.charged_sealed_bytes += buffer.charged_bytes;
             self.sealed.push_back(buffer);
         }
     }
@@ -100,7 +119,7 @@ impl ReplyQueue {
     /// Returns the first of the bytes that can be sent now.
     #[inline]
     pub(crate) fn get_sendable(&self) -> &[u8] {
-        &self.sealed.front().unwrap_or(&self.sendable)[self.sent_bytes..]
+        &self.sealed.front().map_or(&self.sendable, |buffer| &buffer.bytes)[self.sent_bytes..]
     }
 
     /// Returns the number of bytes that can be sent now.
@@ -113,7 +132,8 @@ impl ReplyQueue {
     pub(crate) fn consume_sendable(&mut self, byte_count: usize) {
         self.sent_bytes += byte_count;
         if !self.sealed.is_empty() {
-            if self.sealed.pop_front_if(|buffer| buffer.len() == self.sent_bytes).is_some() {
+            if let Some(buffer) = self.sealed.pop_front_if(|buffer| buffer.bytes.len() == self.sent_bytes) {
+                self.charged_sealed_bytes -= buffer.charged_bytes;
                 self.sealed_bytes -= std::mem::take(&mut self.sent_bytes);
             }
             return;
@@ -150,7 +170,10 @@ impl ReplyQueue {
 
     /// Returns the heap memory that the queue holds.
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.sealed_bytes + self.sendable.capacity() + self.filled_bytes + self.get_reservation_capacity()
+        self.charged_sealed_bytes
+            + self.sendable.capacity()
+            + self.filled_bytes
+            + self.get_reservation_capacity()
     }
 
     fn get_reservation_capacity(&self) -> usize {
@@ -176,6 +199,9 @@ mod tests {
                 match random.draw_chance(1, 3) {
                     true => reserved.push((queue.reserve_reply(), reply)),
                     false if reserved.is_empty() && random.draw_chance(1, 4) => queue.adopt_reply(reply),
+                    false if reserved.is_empty() && random.draw_chance(1, 4) => {
+                        queue.share_reply(Arc::new(reply))
+                    }
                     false => queue.push_reply(&reply),
                 }
                 while !reserved.is_empty() && (request_index == 299 || random.draw_chance(1, 4)) {

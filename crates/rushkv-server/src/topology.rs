@@ -3,12 +3,13 @@
 //! Redis Cluster gives each node one role, and stock clients misroute scans when a node has both. So a backup is
 //! listed only as a second node, at its server's *replica port*, and only in `CLUSTER SLOTS`: the other replies cannot
 //! express that it follows several primaries. Many clients reload the whole topology after each `MOVED`, so each encoded
-//! reply is cached until a member or an address in it may have changed.
+//! reply is cached until a member or an address in it may have changed, and the connections that send it share its buffer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::num::NonZero;
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::control::ClusterHealth;
@@ -20,6 +21,10 @@ use rushkv_types::{
 
 /// A manager repeats its report every 2 s.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(5);
+/// The limit of the replies that connections share. Clients that do not read keep outdated ones alive.
+const MAX_SHARED_REPLY_BYTES: usize = 16 << 20;
+/// Smaller replies are copied, so that a pipeline needs only one write.
+const MIN_SHARED_REPLY_BYTES: usize = 4 << 10;
 
 /// A cached reply of the CLUSTER command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +53,8 @@ pub(crate) struct Topology {
     /// The time of that report, or of the first turn of this server.
     health_received_at: Option<Instant>,
     /// The key's flag is true for RESP3.
-    replies: BTreeMap<(TopologyReply, bool), Vec<u8>>,
+    replies: BTreeMap<(TopologyReply, bool), Arc<Vec<u8>>>,
+    shared_replies: Vec<Weak<Vec<u8>>>,
 }
 
 impl Topology {
@@ -119,16 +125,28 @@ impl Topology {
         self.health_received_at.is_some_and(|time| now - time >= HEALTH_LIFETIME)
     }
 
-    /// Writes the reply of the given kind. `map` must be the one last passed to [`Self::update_routes`].
+    /// Returns whether a connection may send `reply` without a copy that counts toward its memory.
+    pub(crate) fn admit_shared_reply(&mut self, reply: &Arc<Vec<u8>>) -> bool {
+        self.shared_replies
+            .retain(|shared| shared.strong_count() > 0 && shared.as_ptr() != Arc::as_ptr(reply));
+        let other_bytes: usize =
+            self.shared_replies.iter().filter_map(Weak::upgrade).map(|shared| shared.len()).sum();
+        let is_admitted =
+            reply.len() >= MIN_SHARED_REPLY_BYTES && other_bytes + reply.len() <= MAX_SHARED_REPLY_BYTES;
+        self.shared_replies.extend(is_admitted.then(|| Arc::downgrade(reply)));
+        is_admitted
+    }
+
+    /// Returns the reply of the given kind. `map` must be the one last passed to [`Self::update_routes`].
     /// `own_epoch` must change whenever this server gains a partition, because GLIDE then repeats its scan of this server.
-    pub(crate) fn write_reply(
+    pub(crate) fn encode_reply(
         &mut self,
-        writer: &mut ReplyWriter<'_>,
+        protocol: Protocol,
         kind: TopologyReply,
         map: &ClusterMap,
         (own_store, own_epoch): (StoreId, u64),
-    ) {
-        let (protocol, health) = (writer.protocol, self.health.as_ref());
+    ) -> Arc<Vec<u8>> {
+        let health = self.health.as_ref();
         let is_down = |store| {
             store != own_store
                 && (map.get_current_member(store).is_none()
@@ -151,9 +169,9 @@ impl Topology {
                 )),
                 TopologyReply::FailedInfo => writer.write_verbatim(format_info(map, own_epoch, SLOT_COUNT)),
             }
-            reply
+            Arc::new(reply)
         });
-        writer.write_raw(reply);
+        reply.clone()
     }
 }
 
@@ -387,14 +405,8 @@ mod tests {
     fn slots_list_full_backups_at_their_replica_ports() {
         let (mut map, mut topology) = (create_map(&[1, 1, 2, 2]), Topology::new(NonZero::new(100)));
         let mut list_ports = |map: &ClusterMap| {
-            let mut bytes = Vec::new();
             topology.update_routes(map);
-            topology.write_reply(
-                &mut ReplyWriter::new(&mut bytes, Protocol::Resp2),
-                TopologyReply::Slots,
-                map,
-                (StoreId(1), 0),
-            );
+            let bytes = topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, map, (StoreId(1), 0));
             let (reply, _) = parse_reply(&bytes).unwrap().unwrap();
             let get_port = |node: &Reply<'_>| node.as_array().unwrap()[1].as_integer().unwrap();
             let get_ports = |range: &Reply<'_>| range.as_array().unwrap()[2..].iter().map(get_port).collect();
@@ -409,13 +421,22 @@ mod tests {
     }
 
     #[test]
+    fn shared_replies_are_limited_while_connections_hold_them() {
+        let mut topology = Topology::default();
+        let [first, second, third] = [(); 3].map(|()| Arc::new(vec![0; MAX_SHARED_REPLY_BYTES / 2]));
+        let admissions =
+            [&first, &first, &second, &third, &first].map(|reply| topology.admit_shared_reply(reply));
+        assert_eq!(admissions, [true, true, true, false, true]);
+        drop(first);
+        assert!(topology.admit_shared_reply(&third));
+    }
+
+    #[test]
     fn only_route_changes_invalidate_the_cache() {
         let mut map = create_map(&[1, 1, 2, 1]);
         let mut topology = Topology::default();
         assert_eq!(topology.update_routes(&map), [0, 1, 2, 3].map(PartitionId));
-        let mut reply = Vec::new();
-        let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
-        topology.write_reply(&mut writer, TopologyReply::Slots, &map, (StoreId(1), 0));
+        topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, &map, (StoreId(1), 0));
 
         (map.revision, map.partitions[1].epoch) = (2, Epoch(2));
         assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![], 1));

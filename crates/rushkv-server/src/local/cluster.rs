@@ -33,14 +33,23 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
     let (information_kind, own_epoch) =
         (choose_information_reply(server), server.scan_coverage.get_gain_revision());
     let slots_kind = choose_slots_reply(server, call);
-    let mut write_topology = |writer: &mut ReplyWriter<'_>, kind| {
-        server.topology.write_reply(writer, kind, server.replicator.get_map(), (own_store, own_epoch))
+    let mut write_topology = |call: &mut Invocation<'_>, kind| {
+        let reply = server.topology.encode_reply(
+            call.writer.protocol,
+            kind,
+            server.replicator.get_map(),
+            (own_store, own_epoch),
+        );
+        match !call.caller.has_unanswered_requests && server.topology.admit_shared_reply(&reply) {
+            true => server.get_caller(call).output.share_reply(reply),
+            false => call.writer.write_raw(&reply),
+        }
     };
     match (&*call.get_subcommand(), &call.arguments[2..]) {
-        ("slots", []) => write_topology(&mut call.writer, slots_kind),
-        ("shards", []) => write_topology(&mut call.writer, TopologyReply::Shards),
-        ("nodes", []) => write_topology(&mut call.writer, TopologyReply::Nodes),
-        ("info", []) => write_topology(&mut call.writer, information_kind),
+        ("slots", []) => write_topology(call, slots_kind),
+        ("shards", []) => write_topology(call, TopologyReply::Shards),
+        ("nodes", []) => write_topology(call, TopologyReply::Nodes),
+        ("info", []) => write_topology(call, information_kind),
         ("myid", []) => call.writer.write_bulk(format_node_id(own_store)),
         ("keyslot", [key]) => call.writer.write_unsigned(compute_slot(key).into()),
         _ => {

@@ -78,6 +78,14 @@ fn covers_all_partitions(command: Command<'_>) -> bool {
     matches!(command.spec.name, "dbsize" | "flushall" | "flushdb" | "keys" | "randomkey" | "scan")
 }
 
+/// Returns whether the reply of `command` is large and shared by connections, so that it cannot wait behind another.
+fn is_slot_map_request(command: Command<'_>) -> bool {
+    command.spec.name == "cluster"
+        && [&b"slots"[..], b"shards", b"nodes"]
+            .iter()
+            .any(|name| command.arguments[1].eq_ignore_ascii_case(name))
+}
+
 /// Returns whether the reply of `command` depends on the cluster map.
 pub(crate) fn needs_map(command: Command<'_>) -> bool {
     covers_all_partitions(command)
@@ -90,6 +98,7 @@ pub(crate) fn needs_map(command: Command<'_>) -> bool {
 pub(crate) fn needs_earlier_replies(command: Command<'_>) -> bool {
     !command.spec.is_executable()
         && (covers_all_partitions(command)
+            || is_slot_map_request(command)
             || matches!(
                 command.spec.name,
                 "auth"
