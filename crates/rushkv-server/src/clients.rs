@@ -16,6 +16,7 @@ use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
 use crate::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
 use crate::late_writes::MIN_FREEZE_DURATION;
+use crate::repeated_pipelines::Pipelines;
 use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request, or the reply of a read, needs spare memory.
@@ -464,6 +465,12 @@ impl Clients {
         if is_over_limit || (is_drained && is_finished) {
             self.close_connection(host, id);
             return false;
+        }
+        if connection.pipelines.has_write()
+            && connection.input.is_empty()
+            && connection.output.get_reservation_count() == 0
+        {
+            connection.pipelines = Pipelines::default();
         }
         if unsent_bytes == 0 {
             let buffer = std::mem::take(connection.output.get_unordered_buffer());

@@ -7,6 +7,7 @@ use rushkv_types::Instant;
 use crate::abandoned_pops::PopState;
 use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::input_ages::InputAges;
+use crate::repeated_pipelines::Pipelines;
 use crate::reply_queue::ReplyQueue;
 use crate::scan_coverage::ClientRevisions;
 use crate::stock_redirects::AnnouncedPrimaries;
@@ -136,6 +137,7 @@ pub(crate) struct Connection {
     pub charged_bytes: usize,
     pub pops: PopState,
     pub revisions: ClientRevisions,
+    pub pipelines: Pipelines,
     pub announced_primaries: AnnouncedPrimaries,
     pub description: ClientDescription,
 }

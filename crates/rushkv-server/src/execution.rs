@@ -140,7 +140,8 @@ impl Server {
         let (LateTimes { start_deadline, reset_deadline, late_at }, read_mode) =
             (self.compute_late_times(&submission), self.choose_read_mode(&submission, partition));
         let watch_role = self.choose_watch_role(&submission, partition);
-        let origin = Origin { late_at, read_mode, watch_role, ..submission.origin };
+        let pipeline_role = self.assign_pipeline_role(&submission, slot);
+        let origin = Origin { late_at, read_mode, watch_role, pipeline_role, ..submission.origin };
         let Submission { operation, protocol, envelope, watches, frames, commands, .. } = submission;
         let header = RequestHeader {
             origin,

@@ -41,6 +41,7 @@ mod lookahead;
 mod monitoring;
 mod permissions;
 mod recent_primaries;
+mod repeated_pipelines;
 mod replies;
 mod reply_queue;
 mod request;

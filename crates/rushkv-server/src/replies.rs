@@ -86,7 +86,10 @@ impl Server {
         if self.refuse_watched_request(host, origin, partition, reason) {
             return;
         }
-        let code = self.choose_error_code(host, origin, "TRYAGAIN");
+        let code = match self.follows_logged_write(origin, partition) {
+            true => "TIMEDOUT",
+            false => self.choose_error_code(host, origin, "TRYAGAIN"),
+        };
         self.send_error(
             host,
             origin,
@@ -139,6 +142,7 @@ impl Server {
             route.address != own_address
                 && origin.watch_role == WatchRole::None
                 && !self.is_late(host, origin)
+                && !self.follows_logged_write(origin, partition)
         }) else {
             return self.refuse_request(host, origin, partition, "changed its primary");
         };

@@ -14,6 +14,7 @@ use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 use crate::blocking::BlockingOrder;
 use crate::local::CommandResult;
 use crate::monitoring::RequestTiming;
+use crate::repeated_pipelines::PipelineRole;
 use crate::reply_queue::ReplyIndex;
 
 /// Where within its connection a reply goes.
@@ -54,6 +55,7 @@ pub(crate) struct Origin {
     /// Whether the client accepts the answer of a backup, and the request was sent to one.
     pub read_mode: ReadMode,
     pub watch_role: WatchRole,
+    pub pipeline_role: PipelineRole,
 }
 
 impl Origin {
@@ -66,6 +68,7 @@ impl Origin {
             late_at: Instant::NEVER,
             read_mode: ReadMode::Primary,
             watch_role: WatchRole::None,
+            pipeline_role: PipelineRole::None,
         }
     }
 

@@ -52,9 +52,9 @@ impl ClientRevisions {
         self.is_warning_pending || now < self.warning_ends_at
     }
 
-    /// Records that the client has been told to reload its slot map, which is then at least at `revision`.
-    pub(crate) fn record_warning(&mut self, revision: u64, now: Instant) {
-        (self.warning, self.is_warning_pending) = (revision, false);
+    /// Records that the client has been told to reload its slot map. `revision` is `None` if it cannot do so yet.
+    pub(crate) fn record_warning(&mut self, revision: Option<u64>, now: Instant) {
+        (self.warning, self.is_warning_pending) = (revision.unwrap_or(self.warning), false);
         if now >= self.warning_ends_at {
             self.warning_ends_at = now + WARNING_DURATION;
         }
@@ -248,6 +248,11 @@ impl ScanCoverage {
             !(is_keys && self.is_always_covered(connection, partition, now))
                 && self.is_lost_to_unknown_server(connection, partition, connection.revisions.warning)
         })
+    }
+
+    /// Returns when a store last entered the slot map.
+    pub(crate) fn find_last_join_time(&self) -> Option<Instant> {
+        self.joins.values().flatten().map(|join| join.time).max()
     }
 
     /// Returns whether this server has gained or lost a partition within [`BROADCAST_WINDOW`].

@@ -11,6 +11,8 @@ use crate::topology::split_address;
 
 /// The time for which a backup must have left a probe unanswered to count as unreachable.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
+/// GLIDE has no call that reloads the slot map. By default it does so every 60 s.
+const GLIDE_RELOAD_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The primaries that `MOVED` has named to the replica reads of a connection, at one revision of the map.
 #[derive(Default)]
@@ -27,7 +29,7 @@ fn supports_ask(library_name: &str) -> bool {
 }
 
 /// Returns whether `library_name` is one of `names`. A framework may append its own name.
-fn matches_library(library_name: &str, names: &[&str]) -> bool {
+pub(crate) fn matches_library(library_name: &str, names: &[&str]) -> bool {
     names.iter().any(|name| library_name.starts_with(name))
 }
 
@@ -51,7 +53,12 @@ impl Server {
                 return Err(format!("MOVED {} {own_host}:{port}", slots.start).into());
             }
         }
-        connection.revisions.record_warning(map.revision, self.now);
+        let can_reload = !matches_library(library_name, &["Glide"])
+            || self
+                .scan_coverage
+                .find_last_join_time()
+                .is_none_or(|time| self.now - time >= GLIDE_RELOAD_TIMEOUT);
+        connection.revisions.record_warning(can_reload.then_some(map.revision), self.now);
         // After `CLUSTERDOWN`, redis-py reloads the slot map and starts again on all servers. Others repeat it on this one alone.
         let code = if matches_library(library_name, &["redis-py", "valkey-py"]) {
             "CLUSTERDOWN"
@@ -99,7 +106,8 @@ impl Server {
             && self.topology.is_health_outdated(self.now)
             && self.is_map_primary(partition)
             && self.are_backups_silent(partition)
-            && !self.is_late(host, origin);
+            && !self.is_late(host, origin)
+            && !self.follows_logged_write(origin, partition);
         if !is_permitted {
             return false;
         }

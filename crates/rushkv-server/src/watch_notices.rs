@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::Server;
 use crate::connection::{Barrier, Connection};
 use crate::request::{Operation, Request, RequestHeader};
+use crate::stock_redirects::matches_library;
 use crate::waiting::Wait;
 
 const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,9 +88,8 @@ impl WatchNotices {
 }
 
 fn can_lose_watches(connection: &Connection) -> bool {
-    let library_name = &connection.description.library_name;
     !connection.is_native
-        && ["ioredis", "iovalkey", "Glide"].iter().any(|name| library_name.starts_with(name))
+        && matches_library(&connection.description.library_name, &["ioredis", "iovalkey", "Glide"])
 }
 
 impl Server {
