@@ -27,7 +27,7 @@ from dataclasses import dataclass, field
 
 from dev_cluster import TIMEOUT_SECONDS, DevCluster, Node, fetch_metrics, wait_until
 from known_issue import known_issue
-from redis import Redis
+from redis import Redis, ResponseError
 from redis.cluster import LoadBalancingStrategy, RedisCluster
 
 PROGRAMS = {
@@ -182,7 +182,7 @@ class StockClientTest(unittest.TestCase):
     def test_replica_only_reads_of_ioredis_reach_the_primary_if_they_need_it(self) -> None:
         self.assertEqual(self.start_program("ioredis-replica-script").communicate()[0], "1\n")
 
-    def test_replica_only_reads_reach_the_primary_if_they_need_it(self) -> None:
+    def connect_redis_py(self, strategy: LoadBalancingStrategy | None = None) -> RedisCluster:
         host, port = self.cluster.servers[0].address.split(":")
         client = RedisCluster(
             host,
@@ -190,9 +190,40 @@ class StockClientTest(unittest.TestCase):
             password=(self.credentials / "password").read_text().strip(),
             ssl=True,
             ssl_ca_certs=str(self.credentials / "ca.pem"),
-            load_balancing_strategy=LoadBalancingStrategy.RANDOM_REPLICA,
+            load_balancing_strategy=strategy,
         )
         self.enterContext(client)
+        return client
+
+    @known_issue
+    def test_replica_read_of_redis_py_sees_an_earlier_write_of_its_pipeline(self) -> None:
+        pipeline = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA).pipeline()
+        for value in range(100):
+            pipeline.set("key", value)
+            pipeline.get("key")
+        self.assertEqual(pipeline.execute()[1::2], [b"%d" % value for value in range(100)])
+
+    def test_key_count_after_a_reconnect_with_a_slot_map_that_lacks_a_server(self) -> None:
+        server = self.cluster.servers[-1]
+        with server.keep_stopped():
+            self.wait_for_primaries(server, False)
+            client = self.connect_redis_py()
+            client.mset_nonatomic({f"key{index}": index for index in range(200)})
+        self.wait_for_primaries(server, True)
+        self.cluster.run_admin("balance", "wait")
+        key_counts = []
+
+        def count_keys() -> bool:
+            client.disconnect_connection_pools()  # type: ignore[no-untyped-call]
+            with contextlib.suppress(ResponseError):  # It is UNCERTAIN for 2 s after a move.
+                key_counts.append(client.dbsize(target_nodes=client.PRIMARIES))
+            return bool(key_counts)
+
+        wait_until(count_keys, "a successful DBSIZE")
+        self.assertEqual(key_counts, [200])
+
+    def test_replica_only_reads_reach_the_primary_if_they_need_it(self) -> None:
+        client = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA)
 
         def is_expired(key: str) -> bool:
             return client.get(key) is None

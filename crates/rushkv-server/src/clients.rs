@@ -16,7 +16,6 @@ use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
 use crate::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
 use crate::late_writes::MIN_FREEZE_DURATION;
-use crate::repeated_pipelines::Pipelines;
 use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request, or the reply of a read, needs spare memory.
@@ -439,6 +438,14 @@ impl Clients {
     fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId) -> bool {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
+        // This precedes the last reply, after which the next pipeline can arrive at once.
+        if connection.pipelines.has_write()
+            && connection.input.is_empty()
+            && connection.output.get_reservation_count() == 0
+            && !host.has_unread_input(id)
+        {
+            connection.pipelines.end_pipelines();
+        }
         let mut written_bytes = 0;
         while !connection.is_write_blocked && connection.output.get_sendable_bytes() > 0 {
             if written_bytes == MAX_WRITE_BYTES_PER_TURN {
@@ -465,12 +472,6 @@ impl Clients {
         if is_over_limit || (is_drained && is_finished) {
             self.close_connection(host, id);
             return false;
-        }
-        if connection.pipelines.has_write()
-            && connection.input.is_empty()
-            && connection.output.get_reservation_count() == 0
-        {
-            connection.pipelines = Pipelines::default();
         }
         if unsent_bytes == 0 {
             let buffer = std::mem::take(connection.output.get_unordered_buffer());

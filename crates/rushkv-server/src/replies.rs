@@ -135,6 +135,13 @@ impl Server {
         partition: PartitionId,
         slot: Slot,
     ) {
+        if self.detect_scattered_write(origin, partition, slot) {
+            self.counters.refusals += 1;
+            let message = format!(
+                "TIMEDOUT partition {partition} changed its primary, and a redirect could reorder the writes; the request was not applied"
+            );
+            return self.send_error(host, origin, message);
+        }
         let own_address = &self.settings.replication.info.client_address;
         let route = native::Route::from_map(self.replicator.get_map(), partition);
         // Addresses are compared, because the map may name an earlier store of this address as the primary.

@@ -225,6 +225,14 @@ impl ScanCoverage {
             .fold(scan_revision.min(self.compute_departure_revision()), u64::min)
     }
 
+    /// Returns whether `partition` was orphaned within [`ORPHAN_WINDOW`], and this server has not lost it since.
+    pub(crate) fn is_foreign_orphan(&self, partition: PartitionId, now: Instant) -> bool {
+        self.orphans.get(&partition).is_some_and(|departure| {
+            now - departure.time < ORPHAN_WINDOW
+                && self.losses.get(&partition).is_none_or(|loss| loss.revision < departure.revision)
+        })
+    }
+
     /// Returns the revision at which a partition was last orphaned, or 0.
     pub(crate) fn compute_departure_revision(&self) -> u64 {
         self.orphans.values().map(|departure| departure.revision).max().unwrap_or(0)

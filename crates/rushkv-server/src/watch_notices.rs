@@ -1,6 +1,6 @@
 //! Transactions that may have lost their `WATCH`.
 //!
-//! ioredis and GLIDE send `MULTI` on another connection than `WATCH` if they reconnect or learn of a new primary in between.
+//! Libraries such as ioredis and redis-rs send `MULTI` on another connection than `WATCH` if they reconnect or learn of a new primary in between.
 //! That transaction equals one without a watch. So a server sends a *notice* of each open watch of these libraries to the
 //! members of its partition, and withdraws it when the watch ends. If its connection ends first, the notice stays, and the server
 //! stores it too. While a slot has a notice, each connection of these libraries has one write transaction without a watch refused.
@@ -87,9 +87,12 @@ impl WatchNotices {
     }
 }
 
+/// Returns whether `connection` names a library, other than one that is known to fail a transaction whose connection has ended.
 fn can_lose_watches(connection: &Connection) -> bool {
+    let library_name = &connection.description.library_name;
     !connection.is_native
-        && matches_library(&connection.description.library_name, &["ioredis", "iovalkey", "Glide"])
+        && !library_name.is_empty()
+        && !matches_library(library_name, &["redis-py", "valkey-py"])
 }
 
 impl Server {

@@ -50,12 +50,6 @@ fn count_scanned_keys(script: &mut Script, session: ConnectionId) -> usize {
     scan_to_end(script, session, "0", Vec::new())
 }
 
-fn open_library_session(script: &mut Script, server: Endpoint, library_name: &str) -> ConnectionId {
-    let session = script.open_session(server);
-    assert_eq!(script.execute_in_session(session, &format!("CLIENT SETINFO LIB-NAME {library_name}")), "OK");
-    session
-}
-
 /// Replaces the primary through `fault`, and waits until it is a backup.
 fn replace_primary(script: &mut Script, fault: FaultKind) -> Endpoint {
     let primary = script.get_primary();
@@ -249,7 +243,7 @@ fn count_and_flush_fail_if_the_client_may_miss_a_partition() {
     // The oracles expect no flush, so only a server without partitions gets one.
     run_script(|script| {
         let primary = script.get_primary();
-        let session = open_library_session(script, primary, "redis-py");
+        let session = script.open_library_session(primary, "redis-py");
         assert_ne!(script.execute_in_session(session, "DBSIZE"), "0");
         replace_primary(script, FaultKind::Freeze);
         for (command, expected) in
@@ -292,7 +286,7 @@ fn new_connection_of_a_library_gets_all_keys_or_an_error_however_old_its_slot_ma
             ("node-redis", ["MOVED", "UNCERTAIN"]),
         ] {
             for command in ["DBSIZE", "FLUSHALL"] {
-                let session = open_library_session(&mut script, former_primary, library_name);
+                let session = script.open_library_session(former_primary, library_name);
                 assert_eq!(
                     [(); 2].map(|()| script.execute_in_session(session, command)),
                     expected_codes,
@@ -302,7 +296,7 @@ fn new_connection_of_a_library_gets_all_keys_or_an_error_however_old_its_slot_ma
                 assert_eq!(script.execute_in_session(session, "DBSIZE"), "0");
             }
         }
-        let session = open_library_session(&mut script, former_primary, "ioredis");
+        let session = script.open_library_session(former_primary, "ioredis");
         assert_eq!(count_scanned_keys(&mut script, session), KEY_COUNT);
         let reply = script.execute_in_session(session, "KEYS scanned:*");
         assert!(
@@ -310,9 +304,22 @@ fn new_connection_of_a_library_gets_all_keys_or_an_error_however_old_its_slot_ma
             "KEYS returned {reply}"
         );
 
-        let session = open_library_session(&mut script, former_primary, "ioredis");
+        let session = script.open_library_session(former_primary, "ioredis");
         script.execute_in_session(session, "CLUSTER SLOTS");
         assert_eq!(script.execute_in_session(session, "DBSIZE"), "0");
+    }
+}
+
+#[test]
+fn count_of_glide_fails_until_it_has_reloaded_the_slot_map() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let former_primary = replace_primary(&mut script, FaultKind::Freeze);
+    let session = script.open_library_session(former_primary, "GlidePy");
+    for (delay_ms, expected) in
+        [(3_000, "UNCERTAIN"), (60_000, "UNCERTAIN"), (30_000, "UNCERTAIN"), (250, "0")]
+    {
+        script.run_for(delay_ms);
+        assert_eq!(script.execute_in_session(session, "DBSIZE"), expected);
     }
 }
 

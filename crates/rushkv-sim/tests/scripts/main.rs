@@ -27,6 +27,7 @@ mod manager_rebuild;
 mod membership;
 mod networks;
 mod reconciliation;
+mod repeated_pipelines;
 mod restart;
 mod rollback;
 mod sessions;

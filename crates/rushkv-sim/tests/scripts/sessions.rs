@@ -9,6 +9,16 @@ use rushkv_types::driver::ConnectionId;
 use crate::harness::Script;
 
 impl Script {
+    /// Opens a session with `server` that names its library.
+    pub fn open_library_session(&mut self, server: Endpoint, library_name: &str) -> ConnectionId {
+        let session = self.open_session(server);
+        assert_eq!(
+            self.execute_in_session(session, &format!("CLIENT SETINFO LIB-NAME {library_name}")),
+            "OK"
+        );
+        session
+    }
+
     /// Connects to `server`, and waits until it has accepted the connection.
     pub fn open_session(&mut self, server: Endpoint) -> ConnectionId {
         let session = self.simulation.operator.open_session(&mut self.simulation.world, server);

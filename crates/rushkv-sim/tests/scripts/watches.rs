@@ -118,16 +118,18 @@ fn watch_on_a_server_that_slot_maps_may_lack_fails_if_its_connection_closes() {
 }
 
 fn open_library_session(script: &mut Script, library_name: &str) -> ConnectionId {
-    let session = script.open_session(script.get_primary());
-    assert_eq!(script.execute_in_session(session, &format!("CLIENT SETINFO LIB-NAME {library_name}")), "OK");
-    session
+    script.open_library_session(script.get_primary(), library_name)
 }
 
 #[test]
 fn transaction_that_follows_a_new_primary_without_its_watch_is_refused_once() {
-    for (fault, library_name) in
-        [(CRASH, "ioredis"), (FaultKind::Freeze, "GlideJS"), (FaultKind::Drain, "iovalkey")]
-    {
+    for (fault, library_name) in [
+        (CRASH, "ioredis"),
+        (FaultKind::Freeze, "GlideJS"),
+        (FaultKind::Drain, "iovalkey"),
+        (CRASH, "redis-rs"),
+        (CRASH, "unknown"),
+    ] {
         run_adjusted_script(
             |plan| plan.topology.server_count = 4,
             |script| {

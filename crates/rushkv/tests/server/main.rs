@@ -10,6 +10,7 @@ mod protocol;
 mod reconfiguration;
 mod scans;
 mod scripts;
+mod slot_maps;
 mod users;
 
 use self::common::{Cluster, ClusterSettings, PlainClient, TestCluster, parse_redirect};
