@@ -66,4 +66,12 @@ mod tests {
         }
         assert_eq!([0, 7 << 32].map(|position| first.encrypt_position(position)), [0, 7 << 32]);
     }
+
+    #[test]
+    #[should_panic(expected = "the scan skips keys")]
+    fn known_issue_plain_cursor_of_release_0_2_continues_at_a_later_position() {
+        for position in (1..100).map(|hash| 7 << 32 | hash << 24) {
+            assert!(CursorKey::new(&[1]).decrypt_position(position) <= position, "the scan skips keys");
+        }
+    }
 }

@@ -26,6 +26,9 @@ const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
 const NOTICE_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a transaction waits for a withdrawal that may be in flight.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_millis(100);
+/// The longest time that a library is assumed to need from its connect until it uses the connection. redis-rs opens two at once
+/// after a redirect, and keeps the one that is ready last.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further notices are dropped. It is the default limit of connections of eight servers.
 const MAX_NOTICE_COUNT: usize = 1 << 18;
 
@@ -48,7 +51,7 @@ struct OpenWatch {
 
 struct Notice {
     expires_at: Instant,
-    /// A connection that is older than this cannot have replaced the watching one.
+    /// A connection that was ready before this time cannot have replaced the watching one.
     min_connected_at: Instant,
     refused_connections: BTreeSet<ConnectionId>,
 }
@@ -209,7 +212,7 @@ impl Server {
         let mut is_refused = false;
         for (_, notice) in self.watch_notices.notices.range_mut((slot, 0)..=(slot, u64::MAX)) {
             if self.now < notice.expires_at
-                && connection.description.connected_at >= notice.min_connected_at
+                && connection.description.connected_at + HANDSHAKE_TIMEOUT >= notice.min_connected_at
                 && !notice.refused_connections.contains(&origin.connection)
             {
                 if self.now - received_at < WITHDRAWAL_TIMEOUT {

@@ -10,7 +10,7 @@ const client = new Cluster(seeds, {
 });
 client.on('error', () => {});
 const requests = [await client.rpush('numbers', 0)];
-const timer = setInterval(() => requests.push(client.rpush('numbers', requests.length)), 5);
+const timer = setInterval(() => requests.push(client.rpush('numbers', requests.length).catch(() => {})), 5);
 console.log('ready');
 await process.stdin.toArray();
 clearInterval(timer);

@@ -154,13 +154,16 @@ fn transaction_that_follows_a_new_primary_without_its_watch_is_refused_once() {
 #[test]
 fn transaction_that_follows_a_reconnect_without_its_watch_is_refused_for_a_minute() {
     let mut script = Script::start_cluster(1, |_| {});
-    let [older, closed] = [(); 2].map(|()| open_library_session(&mut script, "ioredis"));
+    let older = open_library_session(&mut script, "ioredis");
+    script.run_for(2_100);
+    let [concurrent, closed] = [(); 2].map(|()| open_library_session(&mut script, "ioredis"));
     assert_eq!(script.execute_in_session(closed, "WATCH {w}"), "OK");
     script.simulation.world.close_client_end(closed);
     for (delay_ms, expected) in [(10, "UNCERTAIN"), (61_000, r#"["OK"]"#)] {
         script.run_for(delay_ms);
         let session = open_library_session(&mut script, "ioredis");
         assert_eq!(execute_transaction(&mut script, session), expected);
+        assert_eq!(execute_transaction(&mut script, concurrent), expected);
         assert_eq!(execute_transaction(&mut script, older), r#"["OK"]"#);
     }
 }
