@@ -22,3 +22,5 @@ No server can fix the third case: a dead primary is in every map until its failo
 
 **Cost.** With no manager and two dead servers, each primary of a partition on those two refuses `CLUSTER SLOTS`, so in a small cluster new clients cannot reach the partitions that still serve. A request for that partition
 gets `MOVED` to a dead server instead of `TRYAGAIN`.
+
+The tester's script for the third case still reports 2 of 10 clients, because it lacks the `node-error` handler. A copy with the documented handler passed 6 of 6 runs.

@@ -15,3 +15,18 @@ possibilities exist: credentials per cluster, and `RKV.CLUSTER`. Requiring one o
 
 **Tests,** expected to fail: `tests/known_issues/test_stock_clients.py` (the counter is 2; the other cluster's value is read), and `test_ioredis_keeps_the_order_of_writes_through_a_failover` in `tests/clients`.
 docs/clients.md now names the reordering, and no longer says that the proxy prevents a library's own resend.
+
+## Errors instead of reordering
+
+Most reordering has another cause. If the primary in their slot map is gone, ioredis and GLIDE send each write to a random server, and GLIDE does so for seconds even after a graceful stop. A server that gets
+several such writes of one slot now redirects only the first (`only_the_first_of_several_writes_at_a_random_server_is_redirected`). One run of 40 s each, with four servers:
+
+| Writes to one key | Fault | Silently reordered, before and now | Failed, before and now |
+|---|---|---|---|
+| GLIDE, batches of 50 | Graceful restarts | 9.7%, 0 | 0.03%, 25% |
+| GLIDE, batches of 2 | Graceful restarts | 4.2%, 4.7% | 0.02%, 16% |
+| ioredis, pipelines of 50 | Kills | 0.07%, 0 | 0, 0.2% |
+| ioredis, 10 concurrent calls | Kills | 0.24%, 0.003% | 0, 0.6% |
+
+So the attempt fails for few writes, and with many servers: no server sees two of them, and the one that reaches the primary first looks like any other write. Refusing all writes of these libraries after a change of primary
+would need to last as long as their slot maps are outdated, which has no bound.
