@@ -197,7 +197,8 @@ class StockClientTest(unittest.TestCase):
 
     @known_issue
     def test_replica_read_of_redis_py_sees_an_earlier_write_of_its_pipeline(self) -> None:
-        pipeline = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA).pipeline()
+        client = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA)
+        pipeline = client.pipeline()  # type: ignore[no-untyped-call]
         for value in range(100):
             pipeline.set("key", value)
             pipeline.get("key")
@@ -394,7 +395,9 @@ class TlsVersionTest(unittest.TestCase):
 
 class ValkeyToolTest(unittest.TestCase):
     def test_command_line_and_benchmark(self) -> None:
-        cluster = self.enterContext(DevCluster())
+        # After a false failover, `--bigkeys` can fail for 10 minutes.
+        options = [f"--server-option={bound}-eviction-timeout=500" for bound in ["min", "max"]]
+        cluster = self.enterContext(DevCluster(options=options))
         # The `--cluster` commands visit the servers in turn, and would miss a partition that moves.
         cluster.run_admin("balance", "pause")
         address = cluster.servers[0].address
