@@ -27,6 +27,8 @@ const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
 const SHORT_INPUT_BYTES: usize = 1 << 10;
 /// A parked request keeps an input buffer of this size instead of a copy. A smaller one would be mostly spare capacity.
 const MIN_SHARED_INPUT_BYTES: usize = 2 << 20;
+/// A native client gets a frame for each part of this size of an incomplete call, because its ping waits behind that call.
+const PROGRESS_REPORT_BYTES: usize = 64 << 10;
 
 /// Why the execution of a connection's input ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,12 +80,18 @@ impl Server {
             connection.input_ages.add_bytes(bytes.len() - consumed_bytes, arrived_at, now);
             connection.input_ages.stalled_since = connection.has_backlog.then_some(now);
         } else {
+            let reports_progress = connection.is_native
+                && !connection.has_backlog
+                && connection.input.len() % PROGRESS_REPORT_BYTES + bytes.len() >= PROGRESS_REPORT_BYTES;
             connection.append_input(bytes);
             connection.input_ages.add_bytes(bytes.len(), arrived_at, now);
             connection.input_ages.stalled_since.get_or_insert(now);
             connection.has_short_input =
                 !connection.has_backlog && connection.input.len() <= SHORT_INPUT_BYTES;
             connection.has_backlog = true;
+            if reports_progress {
+                self.send_routes(id, []);
+            }
             if is_first_in_line {
                 self.execute_buffered_input(host, id);
             }

@@ -2,10 +2,11 @@
 
 mod common;
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use rushkv_client::{Client, ClientConfig, Error, Reply, Request, Transaction};
+use rushkv_resp::native::{self, Call, ServerFrame};
 use rushkv_types::{compute_slot, get_partition};
 use tokio::task::JoinSet;
 
@@ -244,4 +245,18 @@ async fn blocking_pop_outlasts_the_call_timeout_and_a_dropped_one_takes_no_item(
     assert!(matches!(producer.execute_command(&["BZPOPMIN", "jobs", "0"]).await, Err(Error::Server(_))));
     let result = producer.execute_command(&["RKV.ONCE", "jobs", "id", "BLPOP", "jobs", "0"]).await;
     assert!(matches!(result, Err(Error::InvalidRequest(_))));
+}
+
+#[test]
+fn server_reports_the_progress_of_an_incomplete_call() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_with_settings(settings);
+    let mut client = PlainClient::connect(&cluster.list_addresses()[0]);
+    client.execute_command("RKV.NATIVE 1").parse::<u64>().unwrap();
+    let (mut call, mut input) = (Vec::new(), [0; 1024]);
+    native::write_call(&mut call, &Call { commands: &[0; 1 << 20], ..Call::default() });
+    client.stream.write_all(&call[..call.len() - 1]).unwrap();
+    let size = client.stream.read(&mut input).expect("the server has sent no frame");
+    let frame = native::parse_server_frame(&input[..size]).unwrap();
+    assert!(matches!(frame, Some((ServerFrame::Routes { routes, .. }, _)) if routes.is_empty()));
 }
