@@ -124,7 +124,7 @@ pub struct ElementScan<'a> {
 /// Receives the name and the value of an element. It returns false to stop the scan.
 pub type ElementVisitor<'v, 'a> = &'v mut dyn FnMut(&'a [u8], &'a [u8]) -> bool;
 
-/// Receives the memory that a script uses, in bytes. It may set the flag of [`View::get_cancellation`].
+/// Receives the memory that a script or `RESTORE` uses, in bytes. It may set the flag of [`View::get_cancellation`].
 pub type MemoryObserver = Box<dyn Fn(usize) + Send>;
 
 /// Read access to one partition at one version. It returns expired keys like any others.
@@ -171,7 +171,7 @@ pub trait View {
         None
     }
 
-    /// Returns the observer of a script's memory, if that has a limit which other requests share.
+    /// Returns the observer of the request's memory, if that has a limit which other requests share.
     fn get_memory_observer(&self) -> Option<MemoryObserver> {
         None
     }

@@ -1,4 +1,5 @@
-//! The memory that the requests in jobs hold besides the object cache: their loads and their Lua heaps.
+//! The memory that the requests in jobs hold besides the object cache: their loads and their Lua heaps. The decoded
+//! payload of `RESTORE` counts as a Lua heap.
 //!
 //! They share one budget. One request at a time may exceed it, with the *overdraft*, up to the limits of a single request.
 //! Any other that does not fit is aborted, and returns its cache before it waits for the overdraft.

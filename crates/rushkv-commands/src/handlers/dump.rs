@@ -8,9 +8,9 @@ use super::expiry::{TimeFormat, describe_invalid_time};
 use crate::arguments::{Keyword, parse_i64};
 use crate::collection::{encode_score, hash_member};
 use crate::context::{Context, MAX_REPLY_BYTES};
-use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, SYNTAX_ERROR, fail_with, refuse_with};
+use crate::error::{CORRUPT_DATA, Failure, Result, SYNTAX_ERROR, fail_with, refuse_with};
 use crate::list::{End, List};
-use crate::view::{Header, Key, ObjectType};
+use crate::view::{Header, Key, ObjectType, View};
 
 const BAD_FORMAT: &str = "ERR Bad data format";
 /// Low, because a payload may be compressed 88-fold.
@@ -18,6 +18,10 @@ const PAYLOAD_BYTES_PER_WORK_UNIT: usize = 2;
 /// The decoder counts 24 bytes for each string, which is more than its mutation needs. Every value of `DUMP` whose
 /// mutations fit in one request decodes to less than this.
 const MAX_DECODED_BYTES: usize = 128 << 20;
+/// The lowest limit of an attempt to decode a payload.
+const MIN_DECODED_BYTES: usize = 256 << 10;
+/// The decoded value, the copy that is sorted, and the mutations.
+const MEMORY_PER_DECODED_BYTE: usize = 3;
 
 pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let Some(Header { object_type, member_count, value, .. }) = context.get_header(arguments[1])? else {
@@ -76,13 +80,7 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
         }
     };
     context.view.charge_work((payload.len() / PAYLOAD_BYTES_PER_WORK_UNIT) as u64)?;
-    let mut value = decode_payload(payload, MAX_DECODED_BYTES).map_err(|error| match error {
-        PayloadError::WrongChecksum => "ERR DUMP payload version or checksum are wrong".into(),
-        PayloadError::TooLarge(_) => Failure::from(CommandError::from(format!("ERR {error}")).into_refusal()),
-        // The checksum is right, so a later version of Redis has made the payload.
-        PayloadError::UnknownType(_) => CommandError::new_refusal(BAD_FORMAT).into(),
-        _ => BAD_FORMAT.into(),
-    })?;
+    let mut value = decode_value(context.view, payload)?;
     let (object_type, member_count) = prepare_value(&mut value)?;
     context.view.charge_work(member_count as u64)?;
     if let Some(header) = previous_header {
@@ -100,6 +98,33 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
     }
     context.reply.write_ok();
     Ok(())
+}
+
+/// Decodes `payload`. Its decoded size is unknown, so the limit doubles until it suffices. Each attempt first reserves the
+/// memory that the command needs at that limit.
+fn decode_value<'a>(view: &dyn View, payload: &'a [u8]) -> Result<Value<'a>> {
+    let mut limit_bytes = (2 * payload.len()).clamp(MIN_DECODED_BYTES, MAX_DECODED_BYTES);
+    let observer = view.get_memory_observer();
+    loop {
+        if let Some(observe_memory) = &observer {
+            observe_memory(MEMORY_PER_DECODED_BYTE * limit_bytes);
+        }
+        // This fails if the observer has cancelled the request.
+        view.charge_work(0)?;
+        match decode_payload(payload, limit_bytes) {
+            Ok(value) => return Ok(value),
+            Err(PayloadError::TooLarge(_)) if limit_bytes < MAX_DECODED_BYTES => {
+                limit_bytes = MAX_DECODED_BYTES.min(2 * limit_bytes)
+            }
+            Err(error @ PayloadError::TooLarge(_)) => return refuse_with(format!("ERR {error}")),
+            Err(PayloadError::WrongChecksum) => {
+                return fail_with("ERR DUMP payload version or checksum are wrong");
+            }
+            // The checksum is right, so a later version of Redis has made the payload.
+            Err(PayloadError::UnknownType(_)) => return refuse_with(BAD_FORMAT),
+            Err(_) => return fail_with(BAD_FORMAT),
+        }
+    }
 }
 
 /// Returns whether `REPLACE` is present, and the format of the TTL. Nothing is evicted, so `IDLETIME` and `FREQ` are

@@ -1,5 +1,7 @@
 //! Size limits.
 
+use std::sync::atomic::Ordering;
+
 use rushkv_commands::{
     Environment, MAX_MUTATION_BYTES, MutationBuffer, Request, RequestBody, execute_request, resolve_command,
 };
@@ -98,4 +100,19 @@ fn long_padding_moves_a_request_to_a_job() {
     partition.work_limit = Some(16_384);
     assert!(partition.run_lines(&["SETRANGE k 1000000 v"; 7], &[]).ends_with(":1000001"));
     assert_eq!(partition.round_count, 1);
+}
+
+#[test]
+fn restore_reserves_memory_for_its_decoded_payload() {
+    let mut writer = PayloadWriter::start_set(100_000);
+    (0..100_000u32).for_each(|index| writer.write_string(&index.to_le_bytes()));
+    let (mut partition, payload) = (Partition::default(), writer.finish_payload());
+    MAX_ALLOCATION_BYTES.set(0);
+    assert_eq!(partition.run_command(&[b"RESTORE", b"k", b"0", &payload], None), b"+OK\r\n");
+    let used_bytes = MAX_ALLOCATION_BYTES.get() + partition.mutations.as_bytes().len();
+    let reserved_bytes = partition.reserved_bytes.load(Ordering::Relaxed);
+    assert!(
+        (used_bytes..4 * used_bytes).contains(&reserved_bytes),
+        "{reserved_bytes} bytes reserved, {used_bytes} used"
+    );
 }

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use rushkv_commands::{
-    Change, Command, ElementScan, ElementVisitor, Environment, Header, Key, Keyspace, Miss, MutationBuffer,
-    PANIC_ERROR, Request, RequestBody, ScriptAccess, ScriptEngine, View, Watch, decode_mutations,
-    execute_request, resolve_command,
+    Change, Command, ElementScan, ElementVisitor, Environment, Header, Key, Keyspace, MemoryObserver, Miss,
+    MutationBuffer, PANIC_ERROR, Request, RequestBody, ScriptAccess, ScriptEngine, View, Watch,
+    decode_mutations, execute_request, resolve_command,
 };
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{Protocol, ReplyWriter};
@@ -47,6 +47,8 @@ pub struct Partition {
     pub panicking_key: Option<&'static [u8]>,
     /// See [`View::get_cancellation`].
     pub cancellation: Option<Arc<AtomicBool>>,
+    /// The largest size that a request has reported to [`View::get_memory_observer`].
+    pub reserved_bytes: Arc<AtomicUsize>,
     loaded_reads: BTreeSet<String>,
     missed_reads: RefCell<BTreeSet<String>>,
     /// The number of rounds of loads that the last request needed.
@@ -239,6 +241,11 @@ impl View for Partition {
 
     fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {
         self.cancellation.clone()
+    }
+
+    fn get_memory_observer(&self) -> Option<MemoryObserver> {
+        let reserved_bytes = self.reserved_bytes.clone();
+        Some(Box::new(move |byte_count| _ = reserved_bytes.fetch_max(byte_count, Ordering::Relaxed)))
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
