@@ -84,9 +84,10 @@ pub(super) fn create_native_functions(
     Ok(native)
 }
 
-/// Returns the low 32 bits of the integer nearest to `number`.
+/// Returns the low 32 bits of the integer nearest to `number`. From 2^51 on, the result is only that of LuaBitOp.
 fn convert_to_bits(number: f64) -> i32 {
-    number.round_ties_even() as i64 as i32
+    // The sum has the integer in the low bits of its mantissa.
+    (number + (3u64 << 51) as f64).to_bits() as i32
 }
 
 /// Returns the functions of LuaBitOp.

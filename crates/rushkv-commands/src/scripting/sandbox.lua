@@ -71,7 +71,8 @@ end
 -- The handler runs after the stack has unwound, because Lua counts no instructions during an error of the hook.
 local function finish_handled_call(handler, is_successful, ...)
   if is_successful then return true, ... end
-  return false, (select(2, finish_protected_call(pcall(handler, (describe_error((...)))))))
+  local value, has_code = describe_error((...))
+  return false, (select(2, finish_protected_call(pcall(handler, has_code and { err = value } or value))))
 end
 
 local function record_error_line(value)

@@ -74,3 +74,5 @@ redis.setresp('3') return {redis.sha1hex(false), redis.sha1hex(1.5), (pcall(redi
 return {cjson.encode(cjson.decode('{"\255": ["a\n\\"\\u00e9", true, null, 2, ""]}')), cjson.decode('[1]\0text'), cjson.decode('+15551234')}
 local items = cjson.decode('[NaN, -Infinity, +1, 01, 1., 0x1f, 1e999, "7"]') for i = 1, #items do items[i] = tostring(items[i]) end return items
 local results = {} for i, text in ipairs({'', 'text', 'info', '.5', '1 2', '[1,]', '{1: 2}', '0x', '0x1-', '"\255', '"\\\255"', '1\0'}) do results[i] = pcall(cjson.decode, text) end return results
+return {xpcall(function() redis.call('INCRBY', KEYS[1], 'a') end, function(failure) return {type(failure), failure.err} end)}
+return {bit.tobit(2 ^ 51 + 3), bit.tobit(2 ^ 53 + 6), bit.tobit(1e18), bit.tobit(-1e30), bit.tobit(2.5), bit.tobit(-1.5)}
