@@ -30,6 +30,8 @@ pub(crate) struct PopState {
     abandoned_tags: BTreeSet<Tag>,
     /// The adjusted time until which the input counts as drained.
     drained_until: Instant,
+    /// The adjusted arrival time of the latest frame. The proxy sends pings while a pop waits, and none passes a notice.
+    frame_arrived_at: Instant,
     /// The bytes that have been executed since the oldest pop began to wait for the input.
     undrained_bytes: usize,
 }
@@ -56,6 +58,9 @@ impl Server {
         let Some(connection) = self.clients.modify_connection(id) else { return };
         let pops = &mut connection.pops;
         pops.is_executing_input = false;
+        if byte_count > 0 {
+            pops.frame_arrived_at = self.input_arrived_at;
+        }
         if connection.parked_count == 0 {
             pops.abandoned_tags.clear();
         } else if self.waiting.has_queue(Wait::Input(id)) {
@@ -80,7 +85,8 @@ impl Server {
         let is_abandoned = pops.abandoned_tags.len() == MAX_ABANDONED_COUNT
             || matches!(header.origin.destination, Destination::Tag(tag) if pops.abandoned_tags.contains(&tag));
         // The deadline covers a notice that the network delays. A long request starts with its first attempt after the queue.
-        if is_abandoned || (now >= header.start_deadline && !header.has_long_work()) {
+        let deadline = header.start_deadline.max(pops.frame_arrived_at + self.settings.late_write_timeout);
+        if is_abandoned || (now >= deadline && !header.has_long_work()) {
             self.refuse_request(host, header.origin, header.partition, "has held the pop for too long");
             Break(None)
         } else if now >= pops.drained_until

@@ -121,6 +121,11 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     LogWriter::install("warn", false)?;
     let mut frontend = options.frontend.load_frontend()?;
     options.reads.apply_options(&mut frontend.cluster.settings);
+    // The backpressure of the budget must start before the native client refuses calls.
+    let limits = &mut frontend.cluster.settings;
+    let factor = (options.thread_memory as usize).div_ceil(limits.max_request_bytes);
+    limits.max_call_count = limits.max_call_count.saturating_mul(factor);
+    limits.max_request_bytes = limits.max_request_bytes.saturating_mul(factor);
     let settings = ProxySettings {
         frontend,
         allows_non_atomic: options.allow_non_atomic,

@@ -384,3 +384,25 @@ fn full_pipelines_that_wake_together_and_block_again_stay_open() {
         assert_eq!(client.read_reply().unwrap(), "other");
     });
 }
+
+#[test]
+fn pop_of_a_connected_client_is_served_between_long_scripts() {
+    let cluster = start_cluster_without_failover(200);
+    let proxy = Proxy::start(&cluster, &[]);
+    let (mut consumer, item_count) = (proxy.connect(), 4);
+    consumer.execute_command(&format!("RPUSH jobs{}", " a".repeat(item_count)));
+    let source = "local list = {} for index = 1, 1000 do list[index] = index end \
+                  for index = 1, 150000 do list[1000] = table.remove(list, 1) end";
+    let request = format!("EVAL \"{source}\" 1 {{jobs}}other");
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            let (mut client, sender, request) = (proxy.connect(), &sender, &request);
+            scope.spawn(move || while sender.send(client.execute_command(request)).is_ok() {});
+        }
+        // Dropping the receiver ends the scripts, also after a panic.
+        let receiver = receiver;
+        assert_eq!(receiver.recv_timeout(TIMEOUT).unwrap(), "nil");
+        consumer.assert_replies(&vec![("BLPOP jobs 0", "[jobs a]"); item_count]);
+    });
+}

@@ -161,3 +161,19 @@ fn known_issue_transaction_with_a_large_reply_and_large_writes_fits_the_memory()
         assert!(peak_bytes <= 256 << 20, "a server has exceeded --memory with {peak_bytes} bytes");
     }
 }
+
+#[test]
+fn large_budget_holds_more_requests_than_a_default_native_client() {
+    let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent_server.local_addr().unwrap().to_string();
+    let arguments = ["proxy", "--address", &address, "--threads", "1", "--thread-memory", "2GiB"];
+    let proxy = Proxy::spawn_process(std::process::Command::new(crate::common::BINARY).args(arguments));
+    let mut request = Vec::new();
+    rushkv_resp::encode_request(&mut request, &["SET", "k", &"x".repeat(VALUE_BYTES)]);
+    let mut clients: Vec<_> = (0..70).map(|_| proxy.connect()).collect();
+    clients.iter_mut().for_each(|client| client.stream.write_all(&request).unwrap());
+    for mut client in clients {
+        let reply = client.read_reply().unwrap();
+        assert!(reply.starts_with("-TRYAGAIN the call timed out"), "{reply}");
+    }
+}

@@ -25,7 +25,7 @@ impl Proxy {
         Self::spawn_process(Command::new(BINARY).args(["proxy", "--address", address]))
     }
 
-    fn spawn_process(command: &mut Command) -> Self {
+    pub fn spawn_process(command: &mut Command) -> Self {
         let mut child = command.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
