@@ -28,6 +28,8 @@ pub enum FrameKind {
     Health = 6,
     /// The notice of a client's open `WATCH`, between two servers.
     WatchNotice = 7,
+    /// A [`Self::Peer`] frame on its way through a third server.
+    Forwarded = 8,
 }
 
 /// The reason why a frame cannot be decoded.
@@ -105,6 +107,7 @@ pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
         [WIRE_VERSION, 5, body @ ..] => Ok((FrameKind::KeyScan, body)),
         [WIRE_VERSION, 6, body @ ..] => Ok((FrameKind::Health, body)),
         [WIRE_VERSION, 7, body @ ..] => Ok((FrameKind::WatchNotice, body)),
+        [WIRE_VERSION, 8, body @ ..] => Ok((FrameKind::Forwarded, body)),
         [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),
         _ => Err(FrameError::InvalidEnvelope),
     }

@@ -226,6 +226,31 @@ impl Primary {
         }
     }
 
+    /// Requests a route through a third server to each silent follower that may have the earlier data, while this primary is
+    /// a log replica that reaches no full copy. Each tick draws another forwarder until the follower answers.
+    pub fn request_routes(&self, state: &ReplicaState, context: &mut Context) {
+        let (now, delay) = (context.get_run_time(), context.settings.timeouts.get_replacement_delay());
+        let needs_route = self.searching_since.is_some_and(|since| now - since >= delay);
+        for follower in self.followers.iter().filter(|_| state.log_start.is_some()) {
+            if follower.needs_snapshot()
+                || follower.is_log_replica(state, context)
+                || !context.peers[follower.peer].is_current
+            {
+                continue;
+            }
+            let route = match needs_route && follower.get_health(context) == Health::Unreachable {
+                true => (context.draw_third_servers(follower.peer, 1).pop())
+                    .map(|forwarder| context.peers[follower.peer].set_forwarder(forwarder, &context.map)),
+                false => {
+                    context.peers[follower.peer].route.as_deref_mut().filter(|route| route.is_active(now))
+                }
+            };
+            if let Some(route) = route {
+                route.local_request_at = Some(now);
+            }
+        }
+    }
+
     /// Returns whether this primary is a log replica that has long replicated to no store with the earlier data.
     pub fn review_search(&mut self, state: &ReplicaState, context: &Context) -> bool {
         let is_full_copy = |follower: &Progress| {

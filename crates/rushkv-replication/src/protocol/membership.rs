@@ -70,6 +70,7 @@ impl Primary {
         let best_health = self.iter_required().map(|follower| follower.get_health(context)).min();
         let best_health = best_health.expect("a primary has a backup");
         self.review_log_replicas(state, context, best_health);
+        self.request_routes(state, context);
         let is_search_over = self.review_search(state, context);
         let is_eligible = |learner: &Progress, context: &Context| {
             !learner.is_required() && is_admissible(learner.get_health(context), best_health, fitness)

@@ -9,7 +9,8 @@ use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
 
 use super::lease::{ClockComparison, LeaseGrantor, LeaseHolder};
 use super::messages::{Envelope, FrameHeader};
-use crate::clock::Clock;
+use crate::clock::{Clock, RunTime};
+use crate::cluster::forwarding::Route;
 use crate::health::classifier::Health;
 use crate::health::peer::{PeerMonitor, SelfReport};
 use crate::storage::write_limit::{WriteLimit, WritePacer};
@@ -43,6 +44,7 @@ pub(crate) struct Peer {
     pub monitor: PeerMonitor,
     /// The store that is probed for comparison when this primary of a local backup is late.
     pub reference: Option<StoreId>,
+    pub route: Option<Box<Route>>,
     pub write_pacer: WritePacer,
     /// The uncommitted entries of the local primaries that this member has not synced.
     pub unacknowledged_bytes: u64,
@@ -71,6 +73,16 @@ impl Peer {
 
     pub fn has_full_disk(&self) -> bool {
         self.monitor.report.is_disk_full && self.health != Health::Unreachable
+    }
+
+    /// Makes the route to this peer, which is created inactive if absent, pass through `forwarder`.
+    pub fn set_forwarder(&mut self, forwarder: Member, map: &ClusterMap) -> &mut Route {
+        let address = map.stores[&forwarder.store].info.peer_address.clone();
+        let (local_request_at, remote_request_at) = self
+            .route
+            .as_ref()
+            .map_or((None, None), |route| (route.local_request_at, route.remote_request_at));
+        self.route.insert(Box::new(Route { forwarder, address, local_request_at, remote_request_at }))
     }
 
     /// Returns whether further entries must wait for a later frame.
@@ -244,8 +256,10 @@ impl Peers {
     }
 
     /// Marks the linked peers at `address` as reset, and returns whether that is new for any.
-    pub fn mark_reset(&mut self, address: &str) -> bool {
+    pub fn mark_reset(&mut self, address: &str, now: RunTime) -> bool {
         let peers = self.peers.iter_mut().filter(|peer| peer.is_linked && peer.address == address);
+        // The direct link of a peer with a route is known to have failed.
+        let peers = peers.filter(|peer| peer.route.as_ref().is_none_or(|route| !route.is_active(now)));
         peers.fold(false, |has_changes, peer| {
             has_changes | !std::mem::replace(&mut peer.monitor.is_reset, true)
         })
@@ -310,16 +324,22 @@ impl Peers {
 
     /// Sends one frame to each peer with queued output, and one frame per bulk message.
     pub fn flush_output(&mut self, host: &mut dyn Host, sender: &Sender<'_>) {
-        let mut send_frame = |header: FrameHeader, address: &str, lane: FrameLane, messages: &[u8]| {
+        let mut send_frame = |header: FrameHeader, peer: &Peer, lane: FrameLane, messages: &[u8]| {
             self.frame.clear();
             append_frame(&mut self.frame, FrameKind::Peer, &header);
             self.frame.extend_from_slice(messages);
-            host.send_frame(address, lane, &self.frame);
+            host.send_frame(&peer.address, lane, &self.frame);
+            if let Some(route) = &peer.route
+                && lane == FrameLane::Control
+                && route.is_active(sender.clock.run_time)
+            {
+                route.send_frame(host, sender.member, peer.member, &self.frame, sender.clock.run_time);
+            }
         };
         for index in self.queued.drain(..) {
             let peer = &mut self.peers[index];
             if peer.is_current {
-                send_frame(peer.build_header(sender), &peer.address, FrameLane::Control, &peer.output);
+                send_frame(peer.build_header(sender), peer, FrameLane::Control, &peer.output);
             }
             peer.output.clear();
             peer.output.shrink_to(RETAINED_BUFFER_BYTES);
@@ -327,7 +347,7 @@ impl Peers {
         }
         for (index, output) in self.bulk_output.drain(..) {
             let peer = &mut self.peers[index];
-            send_frame(peer.build_header(sender), &peer.address, FrameLane::Bulk, &output);
+            send_frame(peer.build_header(sender), peer, FrameLane::Bulk, &output);
         }
         self.frame.clear();
         self.frame.shrink_to(RETAINED_BUFFER_BYTES);

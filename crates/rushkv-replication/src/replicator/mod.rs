@@ -4,6 +4,7 @@ mod backup_reads;
 mod checkpoints;
 mod completions;
 mod configurations;
+mod forwarding;
 mod link_check;
 mod log_markers;
 mod map_relay;
@@ -202,6 +203,7 @@ impl Replicator {
             FrameKind::FromManager => {
                 take_value(&mut body).map(|message| self.handle_manager_message(host, message))
             }
+            FrameKind::Forwarded => self.handle_forwarded_frame(host, frame, body),
             FrameKind::MapRelay => self.handle_relay_frame(host, body),
             _ => Err(FrameError::InvalidEnvelope),
         });
@@ -297,7 +299,7 @@ impl Replicator {
     /// Ranks the peers at `address` as slow until they are heard from again.
     pub fn handle_peer_unreachable(&mut self, host: &mut dyn Host, address: &str) {
         self.read_clock(host);
-        if self.context.peers.mark_reset(address) {
+        if self.context.peers.mark_reset(address, self.context.clock.run_time) {
             self.request_immediate_tick(false);
         }
     }

@@ -151,6 +151,11 @@ impl Injector {
             }
         }
         let are_connected = |first: Endpoint, second: Endpoint| !self.cut_links.contains(&(first, second));
+        let has_route = |first: Endpoint, second: Endpoint| {
+            are_connected(first, second)
+                || (cluster.get_servers().filter(is_available))
+                    .any(|forwarder| are_connected(first, forwarder) && are_connected(forwarder, second))
+        };
         let log_machines: Vec<_> = (configuration.log_replicas.iter())
             .filter_map(|&store| cluster.find_store(world, store))
             .filter(|machine| intact_machines.contains(machine))
@@ -160,12 +165,12 @@ impl Injector {
             cluster.find_intact_member(world, member).filter(is_available).is_some_and(|machine| {
                 cluster.map.is_current(member)
                     || log_machines.is_empty()
-                    || log_machines.iter().any(|&log| are_connected(log, machine))
+                    || log_machines.iter().any(|&log| has_route(log, machine))
             })
         });
         let is_completed = |&machine: &Endpoint| {
             cluster.get_servers().filter(is_available).any(|other| {
-                are_connected(machine, other) && cluster.completes_log_replica(partition, machine, other)
+                has_route(machine, other) && cluster.completes_log_replica(partition, machine, other)
             })
         };
         // A log replica serves only through a store that has the earlier data.

@@ -370,8 +370,7 @@ fn known_issue_write_above_a_quarter_of_the_free_log_space_waits_for_the_copy() 
 }
 
 #[test]
-#[should_panic(expected = "the read has waited for 10 s")]
-fn known_issue_log_replica_reaches_no_full_copy_through_a_third_server() {
+fn log_replica_reaches_a_full_copy_through_a_third_server() {
     run_adjusted_script(use_five_servers, |script| {
         let [_, first, second] = script.get_members();
         let [primary, _, log_replica] = admit_log_replica(script, 2_000);
@@ -382,5 +381,13 @@ fn known_issue_log_replica_reaches_no_full_copy_through_a_third_server() {
         let read = script.submit_command("GET {s}:new");
         script.run_for(10_000);
         assert!(script.is_finished(read), "the read has waited for 10 s");
+        assert_values(script);
+        let frame_count = script.count_probe("replication_frame_forwarded");
+        script.run_load(2_000);
+        assert_eq!(
+            script.count_probe("replication_frame_forwarded"),
+            frame_count,
+            "the route has not expired"
+        );
     });
 }
