@@ -27,7 +27,3 @@ after a lost one, so a retry gained about one chunk, and each duplicate doubled 
 
 The receiver now keeps later chunks, and backs off only if the chunk that it asked for arrives twice. That left 2 of 400. It also retries sooner when it has a gap, and none of 800 seeds
 fails. The plan is now a regression plan.
-
-## Open
-
-A log replica that reaches no full copy directly does not relay through a third server (K15). That was not attempted.

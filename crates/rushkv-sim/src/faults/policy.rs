@@ -152,9 +152,8 @@ impl Injector {
         }
         let are_connected = |first: Endpoint, second: Endpoint| !self.cut_links.contains(&(first, second));
         let has_route = |first: Endpoint, second: Endpoint| {
-            are_connected(first, second)
-                || (cluster.get_servers().filter(is_available))
-                    .any(|forwarder| are_connected(first, forwarder) && are_connected(forwarder, second))
+            let mut hops = cluster.get_servers().filter(is_available).chain([second]);
+            hops.any(|hop| are_connected(first, hop) && are_connected(hop, second))
         };
         let log_machines: Vec<_> = (configuration.log_replicas.iter())
             .filter_map(|&store| cluster.find_store(world, store))
