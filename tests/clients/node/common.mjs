@@ -34,3 +34,15 @@ export async function serveRequests(client, incrementOnce, scanPages) {
   }
   process.exit(0);
 }
+
+// Passes ascending numbers to `appendNumber` without waiting for the replies, until the input ends. Prints the result of `listNumbers`.
+export async function appendNumbers(appendNumber, listNumbers, intervalMilliseconds) {
+  const requests = [await appendNumber('0')];
+  const timer = setInterval(() => requests.push(appendNumber(`${requests.length}`).catch(() => {})), intervalMilliseconds);
+  console.log('ready');
+  await process.stdin.toArray();
+  clearInterval(timer);
+  await Promise.all(requests);
+  console.log((await listNumbers()).join(' '));
+  process.exit(0);
+}
