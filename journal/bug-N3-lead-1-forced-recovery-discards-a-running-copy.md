@@ -11,3 +11,8 @@
 - **Tests:** `data_loss_is_refused_while_an_unfit_member_runs` and `data_loss_is_refused_while_the_last_copy_is_in_quarantine`. Both failed without the fix.
 - **Changed test:** the simulated operator follows the new advice, and pauses such a server. Its deadline and its check of the loss are unchanged.
 - **Cost:** to give up such a copy, the operator must stop its server first. A store in quarantine counts for every partition, because it cannot say which it holds.
+
+## N3-t-tools-10: the advice could not work for a missing table
+
+A tester (a model) followed the advice with a truncated table. RocksDB refused to open the store, and the status repeated the advice. The document and the advice were wrong,
+and now say that such a file must be put back. Opening the store without it was rejected: older tables would then show overwritten and deleted values, without any error.

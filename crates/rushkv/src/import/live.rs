@@ -124,16 +124,16 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
         config.load_credentials(directory)?;
     }
     let config = &*config;
-    let discover_shards =
-        || Shard::discover_all(address, config).with_context(|| format!("source {address}"));
-    let discover_stable_shards = || {
-        let shards = discover_shards()?;
+    let discover_stable_shards = |address: &str| {
+        let shards = Shard::discover_all(address, config).with_context(|| format!("source {address}"))?;
         for shard in &shards {
             shard.require_stable_slots(config).with_context(|| format!("source {}", shard.address))?;
         }
         anyhow::Ok(shards)
     };
-    let shards = discover_stable_shards()?;
+    let shards = discover_stable_shards(address)?;
+    // The named node may be a replica, without which the import can finish.
+    let address = &shards[0].address;
     let receive_snapshot = move |shard: Shard| {
         let open_shard = || {
             let source = Source::connect(&shard.address, config, import.get_database())?;
@@ -172,10 +172,10 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
         }
         checked_at = Instant::now();
         if is_final {
-            return check_topology(retry_connection(discover_stable_shards)?);
+            return check_topology(retry_connection(|| discover_stable_shards(address))?);
         }
         // The followers decide whether an unreachable source is fatal.
-        discover_shards().map_or(Ok(()), check_topology)
+        Shard::discover_all(address, config).map_or(Ok(()), check_topology)
     };
     follow_shards(import, followers, &links, poll_topology)
 }

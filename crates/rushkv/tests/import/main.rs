@@ -288,6 +288,17 @@ fn import_fails_while_keys_move_to_a_primary_without_slots() {
 }
 
 #[test]
+fn import_outlives_the_named_node_if_it_has_no_slots() {
+    let (cluster, [owner, named_node]) = (TestCluster::start(3), start_source_cluster(16384));
+    owner.run_script("SET key 1");
+    let importer = Importer::start(&cluster, &["--source", &named_node.get_address()]);
+    importer.wait_for_output(READY);
+    drop(named_node);
+    importer.send_signal(SIGINT);
+    importer.assert_exit(0, &["a source of 1 keys"]);
+}
+
+#[test]
 fn imports_a_redis_cluster_unless_it_is_resharded() {
     const SLOTS_PER_SHARD: usize = 8192;
     let (cluster, sources) = (TestCluster::start(3), start_source_cluster(SLOTS_PER_SHARD));
