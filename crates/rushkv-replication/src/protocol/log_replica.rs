@@ -203,10 +203,15 @@ impl Primary {
         {
             learner.active_at = now;
             // The snapshot must reach the first entry. One that is opened later has at least the applied version.
+            // A learner could not get level with a log that exceeds its bound, so the copy of so old a snapshot starts again.
+            let max_bytes = context.settings.get_max_log_replica_bytes() * 3 / 4;
             let version = learner
                 .copy
                 .as_ref()
                 .and_then(|copy| copy.get_snapshot_version())
+                .filter(|&version| {
+                    state.log.get_id(version).is_some() && state.log.get_bytes_after(version) <= max_bytes
+                })
                 .unwrap_or(state.applied_version);
             if let Some(base) = state.log.get_id(version) {
                 state.send_message(context, learner.peer, Message::StartLog { base });

@@ -352,3 +352,26 @@ fn small_write_passes_writes_that_are_paced_for_a_learner() {
         assert!(duration_ms < 500, "the small write waited for {duration_ms} simulated ms");
     });
 }
+
+#[test]
+fn learner_with_an_old_snapshot_becomes_a_log_replica_when_the_last_backup_fails() {
+    let adjust_plan = |plan: &mut Plan| {
+        retain_short_log(plan);
+        (plan.tuning.retained_log_bytes, plan.tuning.chunk_bytes) = (3 << 20, 4_000);
+        plan.tuning.checkpoint_bytes = 256 << 10;
+    };
+    run_adjusted_script(adjust_plan, |script| {
+        let [_, backup, learner] = script.get_members();
+        filter_peer_frames(script, Some(learner), |frame_bytes| !(4_000..90_000).contains(&frame_bytes));
+        start_copy(script, 500, 8_000);
+        script.run_for(100);
+        let command = build_set_command(script, PartitionId(0), 0, 100_000);
+        (0..28).for_each(|_| drop(script.execute_command(&command)));
+        script.inject_fault(&[backup], CRASH, 3_000);
+        let write = script.submit_command(&command);
+        script.run_for(1_000);
+        assert!(script.is_finished(write), "the write has waited for 1 s");
+        assert!(script.get_replica(learner).is_log_replica);
+        script.simulation.world.network.frame_filter = None;
+    });
+}
