@@ -21,6 +21,8 @@ use crate::health::policy::{
 const MIN_JOIN_TIMEOUT: Duration = Duration::from_millis(10);
 /// They do so again after this many such timeouts.
 const JOIN_RETRY_FACTOR: u32 = 10;
+/// No learner is proposed while a heartbeat has been unanswered for this long.
+const MAX_MANAGER_SILENCE: Duration = Duration::from_millis(500);
 
 impl ReplicaState {
     /// Sends `change` to the manager, or repeats it if that is due. Returns whether it is a new proposal.
@@ -77,7 +79,7 @@ impl Primary {
         };
         let has_learner = self.followers.iter().any(|learner| is_eligible(learner, context));
         // A new member has no fence, so it could take over and serve too early.
-        let can_admit = has_learner && !state.await_fences(context);
+        let can_admit = has_learner && !state.await_fences(context) && !await_manager(context);
         let is_current = |learner: &Progress, context: &Context| {
             can_admit
                 && is_eligible(learner, context)
@@ -196,6 +198,18 @@ impl Primary {
             self.advance_commit(state, context);
         }
     }
+}
+
+/// Returns whether admissions must wait for a manager, and if so requests a heartbeat. Commits would need a proposed
+/// learner until the managers return.
+fn await_manager(context: &mut Context) -> bool {
+    let now = context.get_run_time();
+    let is_silent = context.manager.window.get_pending_duration(now) >= MAX_MANAGER_SILENCE;
+    if is_silent {
+        context.health.needed_manager_at = Some(now);
+        context.manager.request_contact();
+    }
+    is_silent
 }
 
 fn get_fitness(state: &ReplicaState, context: &Context) -> Fitness {

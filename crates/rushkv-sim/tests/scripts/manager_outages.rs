@@ -114,6 +114,20 @@ fn primary_keeps_serving_if_the_managers_fail_during_an_eviction_or_an_admission
 }
 
 #[test]
+fn learner_that_catches_up_and_fails_without_managers_stops_no_request() {
+    run_script(|script| {
+        let [primary, _, learner] = script.get_members();
+        script.evict_backup(learner, 1_500);
+        script.inject_fault(&MANAGERS, CRASH, 3 * OUTAGE_MS);
+        script.run_load(2_500);
+        script.inject_fault(&[learner], CRASH, 3 * OUTAGE_MS);
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "SET {learner} 1"), "OK");
+        assert_eq!(script.execute_in_session(session, "GET {learner}"), "1");
+    });
+}
+
+#[test]
 fn drain_that_is_interrupted_without_managers_never_takes_effect() {
     run_adjusted_script(
         |plan| plan.topology.server_count = 4,
@@ -144,4 +158,19 @@ fn known_issue_restart_of_a_member_without_managers_stops_writes() {
     let write = script.submit_command("SET {s}:a 1");
     script.run_for(10_000);
     assert!(script.is_finished(write), "the write waits for the managers");
+}
+
+#[test]
+#[should_panic(expected = "the write has waited for 10 s")]
+fn known_issue_learner_that_is_proposed_as_the_managers_fail_is_needed_for_writes() {
+    run_script(|script| {
+        let [_, _, learner] = script.get_members();
+        script.evict_backup(learner, 500);
+        script.wait_for_probe("replication_admission_proposed");
+        script.inject_fault(&MANAGERS, CRASH, 3 * OUTAGE_MS);
+        script.inject_fault(&[learner], CRASH, 3 * OUTAGE_MS);
+        let write = script.submit_command("SET {s}:a 1");
+        script.run_for(10_000);
+        assert!(script.is_finished(write), "the write has waited for 10 s");
+    });
 }
