@@ -9,16 +9,16 @@
 //! compactions. Later records are unfinished ones, and any longer prefix whose tables exist is a correct state.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rushkv_types::storage::{StorageError, StorageResult};
 use rust_rocksdb::{DB, DBPath, FileType, LiveFilesStorageInfoOptions, Options};
 
+use super::damage::{is_damage, is_read_damage};
 use super::shards::LEVEL_COUNT;
 use super::{convert_error, convert_io_error};
-use crate::disk::is_unreadable;
 
 /// RocksDB ignores files whose names it does not recognize.
 const MARKER_PREFIX: &str = "committed-";
@@ -95,8 +95,8 @@ impl ManifestMarker {
             }
             None => Ok(()),
             Some(contents) if is_current && contents.len() as u64 == prefix.byte_count => Ok(()),
-            Some(_) if self.has_all_tables(&self.path) => Ok(()),
-            Some(contents) => self.remove_failed_records(prefix, &contents).map_err(convert_io_error),
+            Some(_) if self.has_all_tables(&self.path)? => Ok(()),
+            Some(contents) => self.remove_failed_records(prefix, &contents),
         }
     }
 
@@ -139,14 +139,14 @@ impl ManifestMarker {
     /// Returns `None` if the file `name` is missing or unreadable.
     fn read_file(&self, name: &str) -> StorageResult<Option<Vec<u8>>> {
         match fs::read(self.path.join(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable(&error) => Ok(None),
+            Err(error) if is_read_damage(&error) => Ok(None),
             result => result.map(Some).map_err(convert_io_error),
         }
     }
 
     /// Returns whether the current `MANIFEST` of `manifest_directory` is valid, and all its tables exist.
-    fn has_all_tables(&self, manifest_directory: &Path) -> bool {
-        let Ok(table_path) = DBPath::new(&self.path, u64::MAX) else { return false };
+    fn has_all_tables(&self, manifest_directory: &Path) -> StorageResult<bool> {
+        let table_path = DBPath::new(&self.path, u64::MAX).map_err(convert_error)?;
         let mut options = Options::default();
         options.set_num_levels(LEVEL_COUNT as i32);
         options.set_db_paths(&[table_path]);
@@ -155,36 +155,44 @@ impl ManifestMarker {
         options.set_skip_stats_update_on_db_open(true);
         let tables = DB::open_for_read_only(&options, manifest_directory, false)
             .and_then(|database| database.live_files());
-        tables.is_ok_and(|tables| {
-            tables.iter().all(|table| self.path.join(table.name.trim_start_matches('/')).exists())
-        })
+        if tables.as_ref().is_err_and(is_damage) {
+            return Ok(false);
+        }
+        for table in tables.map_err(convert_error)? {
+            match fs::metadata(self.path.join(table.name.trim_start_matches('/'))) {
+                Err(error) if is_read_damage(&error) => return Ok(false),
+                result => result.map_err(convert_io_error)?,
+            };
+        }
+        Ok(true)
     }
 
     /// Makes the longest part of `contents` current that includes `prefix` and has all its tables. If there is none,
     /// nothing changes, and RocksDB reports the missing table.
-    fn remove_failed_records(&self, prefix: Prefix, contents: &[u8]) -> io::Result<()> {
+    fn remove_failed_records(&self, prefix: Prefix, contents: &[u8]) -> StorageResult<()> {
         let trial_path = self.path.join(ROLLBACK_DIRECTORY_NAME);
         let name = build_manifest_name(prefix.file_number);
-        fs::create_dir_all(&trial_path)?;
-        write_durably(&trial_path.join("CURRENT"), format!("{name}\n").as_bytes())?;
+        fs::create_dir_all(&trial_path).map_err(convert_io_error)?;
+        write_durably(&trial_path.join("CURRENT"), format!("{name}\n").as_bytes())
+            .map_err(convert_io_error)?;
         for byte_count in
             list_record_ends(contents, prefix.byte_count as usize).into_iter().rev().take(MAX_FAILED_RECORDS)
         {
-            write_durably(&trial_path.join(&name), &contents[..byte_count])?;
-            if self.has_all_tables(&trial_path) {
+            write_durably(&trial_path.join(&name), &contents[..byte_count]).map_err(convert_io_error)?;
+            if self.has_all_tables(&trial_path)? {
                 tracing::warn!(
                     name,
                     byte_count,
                     "removing the records of a failed write from the engine's manifest"
                 );
                 for name in [name.as_str(), "CURRENT"] {
-                    fs::rename(trial_path.join(name), self.path.join(name))?;
-                    self.directory.sync_all()?;
+                    fs::rename(trial_path.join(name), self.path.join(name)).map_err(convert_io_error)?;
+                    self.directory.sync_all().map_err(convert_io_error)?;
                 }
                 break;
             }
         }
-        fs::remove_dir_all(trial_path)
+        fs::remove_dir_all(trial_path).map_err(convert_io_error)
     }
 }
 

@@ -13,9 +13,9 @@ use std::time::Duration;
 use rushkv_types::storage::{StorageError, StorageResult};
 use rust_rocksdb::DB;
 
+use super::damage::is_read_damage;
 use super::tables::{FORMAT_VERSION, read_format_version};
 use super::{convert_error, convert_io_error};
-use crate::disk::is_unreadable;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Shows that the store has been in quarantine. RocksDB ignores files whose names it does not recognize.
@@ -102,21 +102,19 @@ fn check_size(path: &Path, expected_bytes: u64) -> StorageResult<()> {
 }
 
 fn check_footer(path: &Path) -> StorageResult<()> {
-    // A lack of permission is no damage.
-    File::open(path).map_err(|error| convert_read_error(path, &error))?;
-    match read_format_version(path) {
+    match read_format_version(path).map_err(|error| convert_read_error(path, &error))? {
         Some(..=FORMAT_VERSION) => Ok(()),
         Some(version) => Err(StorageError::Io(format!(
             "{} has format_version {version}, expected at most {FORMAT_VERSION}",
             path.display()
         ))),
-        None => Err(StorageError::DamagedTable(format!("{} has no readable, valid footer", path.display()))),
+        None => Err(StorageError::DamagedTable(format!("{} has no valid footer", path.display()))),
     }
 }
 
 fn convert_read_error(path: &Path, error: &io::Error) -> StorageError {
     let message = format!("cannot read {}: {error}", path.display());
-    match error.kind() == io::ErrorKind::NotFound || is_unreadable(error) {
+    match is_read_damage(error) {
         true => StorageError::DamagedTable(message),
         false => StorageError::Io(message),
     }

@@ -1,9 +1,10 @@
 //! The blocks of a table in RocksDB's block-based format, version 7. Every function returns `None` to decline.
 
 use std::fs::{File, OpenOptions};
+use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use rustix::fs::{Advice, fadvise};
@@ -86,28 +87,27 @@ pub(super) struct BlockFile {
 impl BlockFile {
     /// Returns the file, and the handle of the block that lists its metadata.
     pub fn open(path: &Path, uses_direct_io: bool) -> Option<(Self, BlockHandle)> {
-        let (file, footer, footer_offset) = Self::open_any_version(path, uses_direct_io)?;
-        let length = read_u32(&footer, 13)? as usize;
-        let handle = BlockHandle { offset: footer_offset.checked_sub(length + TRAILER_BYTES)?, length };
-        (read_u32(&footer, 41)? == FORMAT_VERSION).then_some((file, handle))
-    }
-
-    /// Returns the file, its verified footer, and the offset of that.
-    fn open_any_version(path: &Path, uses_direct_io: bool) -> Option<(Self, Vec<u8>, usize)> {
         let (flags, alignment) = if uses_direct_io { (libc::O_DIRECT, DIRECT_ALIGNMENT) } else { (0, 1) };
         let file = OpenOptions::new().read(true).custom_flags(flags).open(path).ok()?;
         fadvise(&file, 0, None, Advice::Random).ok()?;
         let byte_count = file.metadata().ok()?.len() as usize;
         let footer_offset = byte_count.checked_sub(FOOTER_BYTES)?;
         let mut file = Self { file, byte_count, alignment, checksum_base: 0 };
-        let mut footer = file.read_bytes(footer_offset, FOOTER_BYTES, &mut ReadMode::Blocking)?;
-        file.checksum_base = read_u32(&footer, 9)?;
+        let footer = file.read_bytes(footer_offset, FOOTER_BYTES, &mut ReadMode::Blocking)?;
+        let length = read_u32(&footer, 13)? as usize;
+        let handle = BlockHandle { offset: footer_offset.checked_sub(length + TRAILER_BYTES)?, length };
+        (file.verify_footer(footer)? == FORMAT_VERSION).then_some((file, handle))
+    }
+
+    /// Sets `checksum_base` from `footer`, and returns its format version if its checksum is correct.
+    fn verify_footer(&mut self, mut footer: Vec<u8>) -> Option<u32> {
+        self.checksum_base = read_u32(&footer, 9)?;
         let stored_checksum = read_u32(&footer, 5)?;
         footer[5..9].fill(0);
         let is_intact = footer[0] == XXH3_CHECKSUM
             && footer.ends_with(&MAGIC_NUMBER.to_le_bytes())
-            && file.compute_checksum(&footer, footer_offset) == Some(stored_checksum);
-        is_intact.then_some((file, footer, footer_offset))
+            && self.compute_checksum(&footer, self.byte_count - FOOTER_BYTES) == Some(stored_checksum);
+        read_u32(&footer, 41).filter(|_| is_intact)
     }
 
     /// Returns the checksum of the `bytes` at `offset`, or `None` if they are empty.
@@ -161,8 +161,13 @@ impl BlockFile {
 }
 
 /// Returns the version of the table at `path`, if it ends with a footer whose checksum is correct.
-pub(in crate::engine) fn read_format_version(path: &Path) -> Option<u32> {
-    read_u32(&BlockFile::open_any_version(path, false)?.1, 41)
+pub(in crate::engine) fn read_format_version(path: &Path) -> io::Result<Option<u32>> {
+    let file = File::open(path)?;
+    let byte_count = file.metadata()?.len() as usize;
+    let Some(footer_offset) = byte_count.checked_sub(FOOTER_BYTES) else { return Ok(None) };
+    let mut footer = vec![0; FOOTER_BYTES];
+    file.read_exact_at(&mut footer, footer_offset as u64)?;
+    Ok(BlockFile { file, byte_count, alignment: 1, checksum_base: 0 }.verify_footer(footer))
 }
 
 fn decompress_block(mut bytes: &[u8], mode: &mut ReadMode) -> Option<Vec<u8>> {

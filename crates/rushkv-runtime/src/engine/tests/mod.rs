@@ -1,5 +1,6 @@
 //! Tests of the real engine that control its compactions and its syncs.
 
+mod failing_opens;
 mod failing_syncs;
 mod manifest;
 mod randomized;
