@@ -27,6 +27,8 @@ pub struct Environment {
     pub now: WallTime,
     /// The latest time that may be the true one while clocks disagree. A value below `now` has no effect.
     pub latest_wall_time: WallTime,
+    /// `now` and `latest_wall_time` come from clocks that contradict each other, so either may be the true time.
+    pub has_clock_disagreement: bool,
     /// The partition time of the view.
     pub partition_time: WallTime,
     /// The version that the request gets if it yields mutations.

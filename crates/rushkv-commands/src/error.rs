@@ -87,7 +87,7 @@ pub(crate) enum Failure {
     Miss,
     /// A key has expired, and must be deleted before the command runs.
     ExpiredKey,
-    /// A blocking command must wait. The request has no reply and no effect.
+    /// The command must wait for its keys, or for the clocks to agree. The request has no reply and no effect.
     Blocked,
 }
 

@@ -340,7 +340,7 @@ impl<'a> Execution<'a> {
                 // The overlay may lack mutations of the earlier commands.
                 Err(Abort::Miss) if self.overlay.get_remaining_work() == 0 => return Err(Abort::Miss),
                 Err(Abort::Miss) => is_missing = true,
-                Err(Abort::Oversized(_) | Abort::Refused(_)) if is_missing => break,
+                Err(Abort::Oversized(_) | Abort::Refused(_) | Abort::Blocked) if is_missing => break,
                 result => result?,
             }
         }

@@ -43,6 +43,11 @@ impl OffsetRange {
         Self { earliest: offset, latest: offset }
     }
 
+    #[inline]
+    fn get_width(self) -> i64 {
+        self.latest - self.earliest
+    }
+
     fn is_within(self, other: Self, margin: i64) -> bool {
         self.earliest <= other.latest + margin && other.earliest <= self.latest + margin
     }
@@ -168,6 +173,10 @@ pub(crate) struct WallClock {
     has_stopped: bool,
     /// The latest offset if the monotonic clock has stopped. Absent if no stop is suspected, or the peers refute it.
     latest_after_stop: Option<i64>,
+    /// The span of the samples of the middle clocks at the previous vote if they agreed, or else 0, in milliseconds.
+    sample_error: i64,
+    /// The first of the consecutive votes after which [`Self::has_disagreement`] was true.
+    disagreement_since: Option<Instant>,
 }
 
 impl WallClock {
@@ -289,6 +298,11 @@ impl WallClock {
         if self.latest_after_stop.is_some() && now - self.stepped_at < MAX_SAMPLE_AGE {
             self.next_vote_at = now + URGENT_VOTE_INTERVAL;
         }
+        let span = (upper.latest - lower.earliest).min(MAX_SAMPLE_AGE.as_millis() as i64);
+        self.sample_error = if lower.agrees_with(upper) { span } else { 0 };
+        // After an idle period, the first vote may lack the clock that ends the disagreement.
+        let since = self.disagreement_since.filter(|_| elapsed < MAX_SAMPLE_AGE);
+        self.disagreement_since = self.has_disagreement().then(|| since.unwrap_or(now));
         has_jumped
     }
 
@@ -410,9 +424,27 @@ impl WallClock {
     /// Returns whether the latest time exceeds the earliest by more than [`MAX_SKEW_MS`].
     #[inline]
     pub fn is_uncertain(&self) -> bool {
-        self.range.is_some_and(|range| {
-            self.latest_after_stop.unwrap_or(range.latest) > range.earliest + MAX_SKEW_MS
+        self.get_bounds().get_width() > MAX_SKEW_MS
+    }
+
+    /// Returns whether the range is wider than correct clocks and the delay of their samples can make it.
+    #[inline]
+    pub fn has_disagreement(&self) -> bool {
+        let max_width = self.sample_error.max(MAX_SKEW_MS + ROUNDING_ERROR_MS);
+        self.is_uncertain() && (self.latest_after_stop.is_some() || self.get_bounds().get_width() > max_width)
+    }
+
+    /// Returns whether the votes have shown a disagreement for longer than outdated samples and a dispute last.
+    pub fn is_disagreement_persistent(&self) -> bool {
+        self.disagreement_since.is_some_and(|since| {
+            self.voted_at - since.max(self.stepped_at) >= DISPUTE_TIMEOUT + MAX_SAMPLE_AGE
         })
+    }
+
+    #[inline]
+    fn get_bounds(&self) -> OffsetRange {
+        let range = self.range.unwrap_or(OffsetRange::from_offset(self.local_offset));
+        OffsetRange { latest: range.latest.max(self.latest_after_stop.unwrap_or(i64::MIN)), ..range }
     }
 
     pub fn get_local_time(&self, now: Instant) -> WallTime {
@@ -421,13 +453,12 @@ impl WallClock {
 
     #[inline]
     pub fn get_earliest_time(&self, now: Instant) -> WallTime {
-        add_offset(now, self.range.map_or(self.local_offset, |range| range.earliest))
+        add_offset(now, self.get_bounds().earliest)
     }
 
     #[inline]
     pub fn get_latest_time(&self, now: Instant) -> WallTime {
-        let latest = self.range.map_or(self.local_offset, |range| range.latest);
-        add_offset(now, self.latest_after_stop.map_or(latest, |offset| offset.max(latest)))
+        add_offset(now, self.get_bounds().latest)
     }
 }
 

@@ -396,12 +396,25 @@ impl Server {
         };
         let is_confirmed = self.confirm_read(host, header);
         if reply.is_empty() {
-            return Some(Wait::Keys);
+            return match blocking_mode {
+                BlockingMode::Disabled => self.await_clock_agreement(host, header),
+                _ => Some(Wait::Keys),
+            };
         }
         if !is_confirmed {
             return Some(Wait::Confirmation(partition));
         }
         self.deliver_read(host, original, commit_dependency, reply)
+    }
+
+    /// Holds a request whose result depends on which clock is correct, or refuses it if the disagreement is not transient.
+    #[cold]
+    fn await_clock_agreement(&mut self, host: &mut dyn Host, header: &RequestHeader) -> Option<Wait> {
+        if !self.replicator.is_clock_disagreement_persistent() {
+            return Some(Wait::Clocks);
+        }
+        self.refuse_request(host, header.origin, header.partition, Wait::Clocks.describe_reason());
+        None
     }
 
     /// Sends the `reply` of a confirmed read, once `commit_dependency` has committed, unless it must wait for memory.
@@ -455,6 +468,7 @@ impl Server {
             next_version: None,
             wall_time,
             latest_wall_time,
+            has_clock_disagreement: self.replicator.has_clock_disagreement(),
             ticket: None,
             sees_pending: false,
             allows_long_request: false,

@@ -323,6 +323,7 @@ impl Server {
                 self.promoted_partitions.remove(&partition);
                 self.orphan_uncommitted_replies(host, partition);
                 self.waiting.wake_whole_queue(Wait::LongQueue(partition));
+                self.waiting.wake_whole_queue(Wait::Clocks);
                 self.wake_blocked_partition(partition);
                 self.waiting.wake_partition(partition);
             }

@@ -60,11 +60,13 @@ pub(crate) enum Wait {
     Keys,
     /// A blocked request of the slot has been woken, and runs before this write. See [`crate::blocking`].
     Precedence(Slot),
+    /// The result depends on the remaining time of a key, and the wall clocks disagree.
+    Clocks,
 }
 
 impl Wait {
     /// Returns the reason that a refusal gives, as a predicate of "partition 7".
-    fn describe_reason(self) -> &'static str {
+    pub(crate) fn describe_reason(self) -> &'static str {
         match self {
             Self::Route(_) | Self::Confirmation(_) => "is reconfiguring",
             Self::WriteCapacity(_) => {
@@ -74,6 +76,9 @@ impl Wait {
             Self::LongQueue(_) => "has a queue of long requests",
             Self::Load(_) => "is waiting for the disk, for memory or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
+            Self::Clocks => {
+                "cannot determine a remaining TTL, because the wall clocks of the servers disagree"
+            }
             Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_) | Self::Input(_) | Self::Predecessor | Self::Precedence(_) => {
                 "was not reached before the timeout"
@@ -428,7 +433,7 @@ impl Server {
             Wait::Confirmation(_) => {
                 self.waiting.is_queue_stalled(wait, self.now) && !self.replicator.is_serving(partition)
             }
-            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => true,
+            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::Clocks => true,
             Wait::LongQueue(_) => {
                 self.waiting.has_queue(Wait::WriteCapacity(partition))
                     || self.waiting.has_queue(Wait::LearnerPacing(partition, SizeClass::LARGEST))
@@ -644,6 +649,12 @@ impl Server {
     pub(crate) fn expire_waiting_requests(&mut self, host: &mut dyn Host, now: Instant) {
         let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
         self.check_blocked_requests(host);
+        if !self.replicator.has_clock_disagreement() || self.replicator.is_clock_disagreement_persistent() {
+            self.waiting.wake_whole_queue(Wait::Clocks);
+        } else if self.waiting.has_queue(Wait::Clocks) {
+            // An idle server compares no clocks.
+            self.replicator.watch_peers();
+        }
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };
@@ -660,7 +671,11 @@ impl Server {
             // These queues are not in the order of their timeouts, so any request may expire first.
             let is_unordered = matches!(
                 wait,
-                Wait::LongQueue(_) | Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::Precedence(_)
+                Wait::LongQueue(_)
+                    | Wait::WriteCapacity(_)
+                    | Wait::LearnerPacing(..)
+                    | Wait::Precedence(_)
+                    | Wait::Clocks
             );
             let is_ended =
                 |request: &ParkedRequest| is_abandoned(request) || is_unordered && is_expired(wait, request);

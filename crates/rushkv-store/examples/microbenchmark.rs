@@ -83,6 +83,7 @@ impl Benchmark {
             next_version,
             wall_time: WALL_TIME,
             latest_wall_time: 0,
+            has_clock_disagreement: false,
             ticket: None,
             sees_pending: false,
             allows_long_request: true,

@@ -29,7 +29,7 @@ pub(super) fn split_steps<'a, 'c>(
 }
 
 impl Execution<'_> {
-    /// Runs the steps of `commands` until a reply does not fit, or the request would become long.
+    /// Runs the steps of `commands` until a reply does not fit, a step must wait, or the request would become long.
     pub(super) fn run_batch(&mut self, commands: &[Command<'_>], batch: Batch) -> Result<(), Abort> {
         if let Some(predecessor) = batch.predecessor {
             let view = self.overlay.get_base();
@@ -60,6 +60,11 @@ impl Execution<'_> {
                     self.reply.buffer.truncate(reply_length);
                     self.mutations.truncate(mutation_offset);
                     self.reply.write_error(error);
+                }
+                Err(Abort::Blocked) if executed_count > 0 => {
+                    self.reply.buffer.truncate(reply_length);
+                    self.mutations.truncate(mutation_offset);
+                    break;
                 }
                 result => result?,
             }

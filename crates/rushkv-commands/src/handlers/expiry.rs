@@ -4,7 +4,7 @@ use rushkv_types::WallTime;
 
 use crate::arguments::{Keyword, parse_i64};
 use crate::context::{Context, Environment};
-use crate::error::{Result, fail_with, quote_argument};
+use crate::error::{Failure, Result, fail_with, quote_argument};
 use crate::view::{Header, Key};
 
 /// The meaning of a time in an argument or a reply.
@@ -34,13 +34,30 @@ impl TimeFormat {
     /// Returns the deadline that `amount` denotes, or `None` if it overflows. A TTL of 0 or less has already ended.
     #[inline]
     pub(super) fn compute_deadline(self, amount: i64, environment: &Environment) -> Option<i64> {
-        let origin = if amount > 0 { self.get_origin(environment) } else { 0 };
-        amount.checked_mul(self.unit_ms)?.checked_add_unsigned(origin)
+        self.add_origin(amount, self.get_origin(environment))
+    }
+
+    #[inline]
+    fn add_origin(self, amount: i64, origin: WallTime) -> Option<i64> {
+        amount.checked_mul(self.unit_ms)?.checked_add_unsigned(if amount > 0 { origin } else { 0 })
     }
 
     #[inline]
     fn get_origin(self, environment: &Environment) -> WallTime {
         if self.is_relative { environment.get_ttl_origin() } else { 0 }
+    }
+
+    /// Returns the result of `compute` for the origin of this format. While clocks disagree, the request must wait unless
+    /// both bounds of the time give the same result. `compute` must be monotonic.
+    fn compute_exact_result<T: PartialEq>(
+        self,
+        environment: &Environment,
+        compute: impl Fn(WallTime) -> T,
+    ) -> Result<T> {
+        let result = compute(self.get_origin(environment));
+        let is_ambiguous =
+            self.is_relative && environment.has_clock_disagreement && compute(environment.now) != result;
+        if is_ambiguous { Err(Failure::Blocked) } else { Ok(result) }
     }
 }
 
@@ -85,14 +102,18 @@ fn expire_key(
     if if_later && if_earlier {
         return fail_with("ERR GT and LT options at the same time are not compatible");
     }
-    let deadline = format.compute_deadline(parse_i64(arguments[2])?, &context.environment);
+    let amount = parse_i64(arguments[2])?;
+    let deadline = format.compute_deadline(amount, &context.environment);
     let deadline = deadline.ok_or_else(|| describe_invalid_time(command_name))?.max(0) as WallTime;
-    let header = context.get_header(arguments[1])?.filter(|header| match header.expires_at {
+    let header = context.get_header(arguments[1])?;
+    let is_permitted = match header.and_then(|header| header.expires_at) {
         None => !if_volatile && !if_later,
-        Some(current) => {
+        Some(current) => format.compute_exact_result(&context.environment, |origin| {
+            let deadline = format.add_origin(amount, origin).map_or(deadline, |time| time.max(0) as WallTime);
             !if_persistent && (!if_later || deadline > current) && (!if_earlier || deadline < current)
-        }
-    });
+        })?,
+    };
+    let header = header.filter(|_| is_permitted);
     if let Some(header) = header {
         set_deadline(context, arguments[1], header, Some(deadline));
     }
@@ -131,8 +152,9 @@ fn write_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> 
         Some(None) => context.reply.write_integer(-1),
         Some(Some(deadline)) => {
             let unit_ms = format.unit_ms.unsigned_abs();
-            let milliseconds = deadline.saturating_sub(format.get_origin(&context.environment));
-            context.reply.write_unsigned(milliseconds.saturating_add(unit_ms / 2) / unit_ms);
+            let compute_amount =
+                |origin| deadline.saturating_sub(origin).saturating_add(unit_ms / 2) / unit_ms;
+            context.reply.write_unsigned(format.compute_exact_result(&context.environment, compute_amount)?);
         }
     }
     Ok(())

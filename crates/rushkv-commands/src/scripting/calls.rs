@@ -144,7 +144,8 @@ impl Session<'_> {
         match (self.abort, usage.stop.clone().or(result.err().map(|_| Stop::Memory))) {
             (Some(Abort::Oversized(error)), _) => Err(Failure::Oversized(error)),
             (Some(Abort::Refused(error)), _) => refuse_with(format!("{error}; the script had no effect")),
-            (Some(_), _) => Err(Failure::Miss),
+            (Some(Abort::Blocked), _) => Err(Failure::Blocked),
+            (Some(Abort::Miss), _) => Err(Failure::Miss),
             (None, Some(Stop::Unsupported(message))) => {
                 refuse_with(format!("ERR {message}; the script had no effect"))
             }
@@ -217,7 +218,9 @@ impl Session<'_> {
         self.view_instruction_count += view_count;
         let value = match result {
             Ok(()) => None,
-            Err(abort @ (Abort::Oversized(_) | Abort::Refused(_))) => return Err(self.abort_run(abort)),
+            Err(abort @ (Abort::Oversized(_) | Abort::Refused(_) | Abort::Blocked)) => {
+                return Err(self.abort_run(abort));
+            }
             Err(abort) if self.view.get_remaining_work() == 0 => return Err(self.abort_run(abort)),
             Err(abort) => {
                 if self.abort.replace(abort).is_none() {

@@ -295,3 +295,26 @@ fn envelope_with_a_distant_deadline_stores_nothing() {
     }
     assert_eq!(increment_counter(&mut partition, 1, 5 + MAX_ENVELOPE_LIFETIME_MS), ":1");
 }
+
+#[test]
+fn batch_ends_before_a_ttl_that_depends_on_disagreeing_clocks() {
+    for (text, expected, count) in [
+        ("INCR n; MULTI; INCR n; PTTL k; EXEC; INCR n", "*1 :1", ":1"),
+        ("PTTL k; INCR n", "", ":0"),
+        ("TTL k; INCR n", "*2 :9 :1", ":1"),
+    ] {
+        for is_cold in [false, true] {
+            let mut partition = Partition::default();
+            partition.run_line("SET k v PXAT 10000");
+            (partition.now, partition.latest_wall_time) = (1_000, 1_200);
+            (partition.has_clock_disagreement, partition.is_cold) = (true, is_cold);
+            let arguments: Vec<_> = text.split("; ").map(crate::partition::split_words).collect();
+            let commands: Vec<_> =
+                arguments.iter().map(|words| rushkv_commands::resolve_command(words).unwrap()).collect();
+            let batch = rushkv_resp::native::Batch { max_reply_bytes: 1_000, predecessor: None };
+            let reply = partition.run_request(rushkv_commands::RequestBody::Batch(&commands, batch), None);
+            assert_eq!(crate::partition::format_reply(&reply), expected);
+            assert_eq!(partition.run_line("INCRBY n 0"), count);
+        }
+    }
+}

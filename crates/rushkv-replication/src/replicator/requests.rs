@@ -58,6 +58,17 @@ impl Replicator {
         self.context.clock.wall.is_uncertain()
     }
 
+    /// Returns whether neither the skew of correct clocks nor the delay of frames explains that difference.
+    #[inline]
+    pub fn has_clock_disagreement(&self) -> bool {
+        self.context.clock.wall.has_disagreement()
+    }
+
+    /// Returns whether that disagreement has outlasted any that a suspension or an outvoted clock causes.
+    pub fn is_clock_disagreement_persistent(&self) -> bool {
+        self.context.clock.wall.is_disagreement_persistent()
+    }
+
     /// Starts loading the state that a request for `partition` needs into the processor's cache.
     #[inline]
     pub fn prefetch_replica(&self, partition: PartitionId) {
@@ -157,11 +168,7 @@ impl Replicator {
     pub fn confirm_ttl_origin(&mut self, partition: PartitionId, arrival: Arrival) -> bool {
         let (primary, state) =
             self.replicas.find_primary(partition).expect("a served partition has a primary");
-        let is_confirmed = primary.require_round_trip(state, &mut self.context, arrival.time);
-        if is_confirmed && self.context.clock.wall.is_tied() {
-            self.context.count_event("replication_ttl_with_tied_clocks");
-        }
-        is_confirmed
+        primary.require_round_trip(state, &mut self.context, arrival.time)
     }
 
     /// Records answered client requests, of which `slow_count` missed the latency target. Copies yield to them.

@@ -144,7 +144,7 @@ impl Injector {
     }
 
     /// Permits a TTL that starts at `time` to end late, if a wall clock has just been ahead. A server that compares only two
-    /// clocks cannot tell which one is wrong, and counts TTLs from the later. `PTTL` at `time` may be too short alike.
+    /// clocks cannot tell which one is wrong, and counts TTLs from the later.
     fn record_tied_write(&mut self, time: Time) {
         let jumps = self.forward_jumps.iter().filter(|(end_time, _)| time <= end_time + MAX_SAMPLE_DELAY);
         self.late_ttl_origins.extend(jumps.map(|&(_, shift)| (time, shift)));
@@ -215,7 +215,7 @@ impl Injector {
     /// Drains the probe hits, and schedules the faults that they trigger.
     pub fn handle_probe_hits(&mut self, world: &mut World) {
         for hit in std::mem::take(&mut world.probe_hits) {
-            if matches!(hit.name, "replication_write_with_tied_clocks" | "replication_ttl_with_tied_clocks") {
+            if hit.name == "replication_write_with_tied_clocks" {
                 self.record_tied_write(hit.time);
             }
             let mut triggered_faults = Vec::new();

@@ -406,15 +406,113 @@ fn primary_whose_clock_jumped_ahead_reports_a_ttl_only_after_its_backups_have_an
     });
 }
 
-/// The readings equal those after a stop of both monotonic clocks and the backup's wall clock, after which the reply is exact.
+/// Sends `lines` and returns the reply to the last one.
+fn execute_lines(script: &mut Script, lines: &str) -> String {
+    let session = script.open_session(script.get_primary());
+    script.send_lines(session, lines);
+    lines.lines().fold(String::new(), |_, _| script.read_session_text(session))
+}
+
+/// Sets a TTL of 600 s, and leaves two clocks and no manager to compare. That of the member at `index` is 60 s ahead.
+/// The readings equal those after a stop of both monotonic clocks and the other wall clock.
+fn start_tie(script: &mut Script, index: usize) -> Endpoint {
+    let members = script.get_members();
+    script.inject_fault(&members[2..], CRASH, 60_000);
+    script.run_load(2_000);
+    script.execute_command("SET {s}:k v PX 600000");
+    script.inject_fault(&MANAGERS, FaultKind::Freeze, 20_000);
+    set_wall_clock_error(script, members[index], 60_000);
+    script.run_load(500);
+    members[index]
+}
+
 #[test]
-#[should_panic(expected = "expected about 599,500")]
-fn known_issue_primary_with_two_clocks_of_which_one_is_ahead_reports_a_short_ttl() {
+fn request_that_depends_on_a_remaining_ttl_fails_without_effect_during_a_tie() {
+    for index in [0, 1] {
+        run_unchecked_script(|script| {
+            start_tie(script, index);
+            for (lines, expected) in [
+                ("PTTL {s}:k", "TRYAGAIN"),
+                ("TTL {s}:k", "TRYAGAIN"),
+                ("EXPIRE {s}:k 570 GT", "TRYAGAIN"),
+                ("EXPIRE {s}:k 570 LT", "TRYAGAIN"),
+                ("MULTI\nAPPEND {s}:k x\nTTL {s}:k\nEXEC", "TRYAGAIN"),
+                (
+                    "EVAL redis.call([[APPEND]],KEYS[1],[[x]]);pcall(redis.pcall,[[TTL]],KEYS[1]) 1 {s}:k",
+                    "TRYAGAIN",
+                ),
+                ("RKV.ONCE {s}:k id EVAL return(redis.call([[TTL]],KEYS[1])) 1 {s}:k", "TRYAGAIN"),
+                ("RKV.ONCE {s}:k id EVAL return(redis.call([[GET]],KEYS[1])) 1 {s}:k", "v"),
+                ("TTL {s}:absent", "-2"),
+                ("EXPIRE {s}:k 900 GT", "1"),
+                ("PERSIST {s}:k\nTTL {s}:k", "-1"),
+            ] {
+                assert_eq!(execute_lines(script, lines), expected, "{lines}");
+            }
+        });
+    }
+}
+
+#[test]
+fn ttl_waits_for_the_end_of_a_short_tie_and_delays_no_other_connection() {
+    run_unchecked_script(|script| {
+        let primary = start_tie(script, 0);
+        let session = script.open_session(primary);
+        script.send_lines(session, "TTL {s}:k");
+        script.run_for(1_300);
+        assert_eq!(execute_lines(script, "EVAL return(redis.call([[GET]],KEYS[1])) 1 {s}:k"), "v");
+        set_wall_clock_error(script, primary, 0);
+        assert_eq!(script.read_session_text(session), "598");
+    });
+}
+
+/// Requires `PTTL {s}:k` to be within `tolerance_ms` of the time until the key's deadline.
+#[track_caller]
+fn assert_exact_ttl(script: &mut Script, tolerance_ms: u64) {
+    let reply = execute_lines(script, "PTTL {s}:k");
+    let now_ms = (script.simulation.world.now / 1_000_000) as i64;
+    let expected = read_deadline(script) - now_ms;
+    let is_exact = reply.parse::<i64>().is_ok_and(|ttl_ms| ttl_ms.abs_diff(expected) <= tolerance_ms);
+    assert!(is_exact, "PTTL is {reply}; expected {expected}");
+}
+
+#[test]
+fn ttl_is_reported_with_skew_or_one_wrong_clock_of_three_on_fast_and_slow_links() {
+    for errors_ms in [[HOUR_MS, -50, 50], [-HOUR_MS, 0, 0], [50, HOUR_MS, -50], [-50, 50, 50]] {
+        for delay_ms in [0, 80] {
+            let script = &mut Script::start_cluster(1, |plan| {
+                (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400)
+            });
+            let members = script.get_members();
+            script.execute_command("SET {s}:k v PX 600000");
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 60_000);
+            script.impair_link(&members, &members, LinkEffect::DelayMs(delay_ms), 60_000);
+            (0..3).for_each(|index| set_wall_clock_error(script, members[index], errors_ms[index]));
+            for _ in 0..2 {
+                script.run_for(3_000);
+                assert_exact_ttl(script, 60 + 2 * delay_ms);
+                script.inject_fault(&members, FaultKind::Suspend, 5_000);
+                script.run_for(5_000);
+                assert_exact_ttl(script, 60 + 2 * delay_ms);
+            }
+        }
+    }
+}
+
+#[test]
+fn ttl_is_reported_after_a_suspension_of_two_servers_with_skew() {
     run_unchecked_script(|script| {
         let members = script.get_members();
+        set_wall_clock_error(script, members[0], -50);
+        set_wall_clock_error(script, members[1], 50);
+        script.execute_command("SET {s}:k v PX 600000");
         script.inject_fault(&members[2..], CRASH, 60_000);
-        script.run_load(2_000);
-        assert_reported_ttl(script, members[0], |script| script.execute_command("PTTL {s}:k"));
+        for _ in 0..2 {
+            script.run_load(300);
+            script.inject_fault(&[&MANAGERS, &members[..2]].concat(), FaultKind::Suspend, 8_000);
+            script.run_for(8_000);
+            assert_exact_ttl(script, 60);
+        }
     });
 }
 

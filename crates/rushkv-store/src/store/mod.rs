@@ -140,6 +140,7 @@ impl Store {
             let environment = Environment {
                 now,
                 latest_wall_time: call.latest_wall_time,
+                has_clock_disagreement: call.has_clock_disagreement,
                 partition_time,
                 next_version: call.next_version.unwrap_or(Version::NONE),
                 seed,

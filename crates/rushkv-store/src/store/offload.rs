@@ -178,6 +178,7 @@ impl Store {
         let environment = Environment {
             now: call.wall_time.max(pending_state.time),
             latest_wall_time: call.latest_wall_time,
+            has_clock_disagreement: call.has_clock_disagreement,
             partition_time: partition.cache.state.time,
             next_version: call
                 .next_version

@@ -84,6 +84,7 @@ impl Harness {
             next_version,
             wall_time: self.wall_time,
             latest_wall_time: 0,
+            has_clock_disagreement: false,
             ticket,
             sees_pending: false,
             allows_long_request: true,

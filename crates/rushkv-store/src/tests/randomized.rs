@@ -206,6 +206,7 @@ impl Simulation {
         let run_model_at = |version: Version, time_version: Version, next_version: Version| {
             let environment = Environment {
                 latest_wall_time: 0,
+                has_clock_disagreement: false,
                 now: call.wall_time.max(models[time_version.0 as usize].time),
                 partition_time: models[committed_version.0 as usize].time,
                 next_version,

@@ -160,8 +160,7 @@ pub(super) struct ExpiryTolerance<'a> {
     /// An expiry may also be this much later, but not beyond `delay_end`.
     pub max_delay: u64,
     pub delay_end: u64,
-    /// A TTL that may have started at one of these times may end later by its duration, and one that is reported then may
-    /// be shorter by it.
+    /// A TTL that may have started at one of these times may end later by its duration.
     pub late_origins: &'a [(u64, std::time::Duration)],
 }
 
@@ -265,11 +264,7 @@ impl<'a> Executor<'a, '_> {
             })),
             ("PTTL", [], None) => expect_integer(-1),
             ("PTTL", [], Some(deadline)) => Expected::Range(
-                (deadline
-                    .earliest
-                    .saturating_sub(self.time.latest)
-                    .saturating_sub(self.compute_origin_error())
-                    / NANOSECONDS_PER_MILLISECOND) as i64,
+                (deadline.earliest.saturating_sub(self.time.latest) / NANOSECONDS_PER_MILLISECOND) as i64,
                 (deadline.latest.saturating_sub(self.time.earliest) / NANOSECONDS_PER_MILLISECOND) as i64,
             ),
             ("PERSIST", [], deadline) => {
@@ -486,17 +481,13 @@ impl<'a> Executor<'a, '_> {
         }
     }
 
-    /// Returns how far ahead the time may be from which the call counts a TTL, in nanoseconds.
-    fn compute_origin_error(&self) -> u64 {
-        let origins = self.expiry_tolerance.late_origins.iter();
-        let origins = origins.filter(|(time, _)| (self.time.earliest..=self.time.latest).contains(time));
-        origins.map(|(_, error)| error.as_nanos() as u64).max().unwrap_or(0)
-    }
-
     fn compute_deadline(&self, ttl_ms: &str) -> Step<Interval> {
         let ttl = parse_integer(ttl_ms)?.unsigned_abs().saturating_mul(NANOSECONDS_PER_MILLISECOND);
-        let ExpiryTolerance { error, max_delay, delay_end, .. } = self.expiry_tolerance;
-        let latest = self.time.latest.saturating_add(ttl).saturating_add(self.compute_origin_error());
+        let ExpiryTolerance { error, max_delay, delay_end, late_origins } = self.expiry_tolerance;
+        let late_origins =
+            late_origins.iter().filter(|(time, _)| (self.time.earliest..=self.time.latest).contains(time));
+        let origin_error = late_origins.map(|(_, error)| error.as_nanos() as u64).max().unwrap_or(0);
+        let latest = self.time.latest.saturating_add(ttl).saturating_add(origin_error);
         let delay = max_delay.min(delay_end.saturating_sub(latest));
         Ok(Interval {
             earliest: self.time.earliest.saturating_add(ttl).saturating_sub(error),
