@@ -12,11 +12,18 @@
 //!   requests wait for such samples.
 //! - The earliest time ignores a middle clock that has jumped.
 //! - If a majority jumps, the range keeps the former time for as long as one clock has stayed with it, or may have and
-//!   is about to answer. A clock that has been seen to stay still counts while its server is silent.
+//!   is about to answer. The manager's clock counts too. Once a clock has been seen to stay, the jump is no
+//!   suspension, and every silent server counts as one that may have stayed.
+//!
+//! [`minority`] widens the result for a majority that is wrong without a jump that this server has seen.
 //!
 //! See `journal/wall-clock.md`.
 
-use rushkv_types::{Duration, Instant, MAX_CLOCK_SKEW_MS, WallTime};
+mod minority;
+
+use rushkv_types::{Duration, Instant, MAX_CLOCK_SKEW_MS, StoreId, WallTime};
+
+use self::minority::MinorityEvidence;
 
 const MAX_SKEW_MS: i64 = MAX_CLOCK_SKEW_MS as i64;
 /// The error of a difference between two offsets, which are made of readings in whole milliseconds.
@@ -28,6 +35,8 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 /// How long the middle clocks must contradict the range before they replace it. It exceeds [`MAX_SAMPLE_AGE`], so
 /// clocks that are wrong one after another form no majority.
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a vote waits for a peer or the manager before it follows a majority that has jumped.
+pub(crate) const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The local wall clock is erratic after this many steps, each within [`MAX_SAMPLE_AGE`] of the previous one.
 const ERRATIC_STEP_COUNT: u32 = 8;
 
@@ -46,6 +55,11 @@ impl OffsetRange {
     #[inline]
     fn get_width(self) -> i64 {
         self.latest - self.earliest
+    }
+
+    #[inline]
+    fn compute_span(self, other: Self) -> Self {
+        Self { earliest: self.earliest.min(other.earliest), latest: self.latest.max(other.latest) }
     }
 
     fn is_within(self, other: Self, margin: i64) -> bool {
@@ -79,6 +93,8 @@ pub(crate) struct WallSample {
     received_at: Instant,
     /// The receipt of the latest sample of this clock that contradicted its predecessor.
     jumped_at: Instant,
+    /// The receipt of the first sample of this clock.
+    first_received_at: Instant,
     /// The range of the latest sample of this clock that showed drift.
     baseline: OffsetRange,
 }
@@ -94,16 +110,16 @@ impl WallSample {
             baseline: range,
             requested_at: Instant(now.0.saturating_sub(max_age.as_nanos() as u64)),
             received_at: now,
-            jumped_at: now,
+            jumped_at: Instant::ZERO,
+            first_received_at: now,
         }
     }
 
     /// Compares this sample with the `previous` one of the same clock, and returns whether that clock has jumped.
     pub fn detect_jump(&mut self, previous: &Self) -> bool {
         let has_jumped = !self.range.is_within(previous.extrapolate_range(self.received_at), MAX_SKEW_MS / 2);
-        if !has_jumped {
-            self.jumped_at = previous.jumped_at;
-        }
+        self.jumped_at = if has_jumped { self.received_at } else { previous.jumped_at };
+        self.first_received_at = previous.first_received_at;
         has_jumped
     }
 
@@ -117,6 +133,11 @@ impl WallSample {
         has_drifted
     }
 
+    /// Returns the time since which this clock is known not to have jumped.
+    fn get_constant_since(&self) -> Instant {
+        self.jumped_at.max(self.first_received_at)
+    }
+
     pub fn is_recent(&self, now: Instant) -> bool {
         now - self.received_at < MAX_SAMPLE_AGE
     }
@@ -128,10 +149,16 @@ impl WallSample {
 }
 
 /// The latest offset on which both middle clocks agreed, unless they had jumped there.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct AgreedOffset {
     offset: i64,
     agreed_at: Instant,
+    /// A sample from after the jump of the middle clocks has shown `offset`.
+    is_confirmed: bool,
+    /// A middle clock left `offset` at once. After a drift, `offset` may have followed the wrong clock.
+    is_abrupt: bool,
+    /// The peers are told of `offset`.
+    is_reported: bool,
 }
 
 #[derive(Debug, Default)]
@@ -150,16 +177,21 @@ pub(crate) struct WallClock {
     /// Since when both middle clocks have contradicted `range`.
     disputed_since: Option<Instant>,
     agreed_offset: Option<AgreedOffset>,
+    /// The offset to which the clocks have jumped, while only the wait for outdated samples retains `agreed_offset`.
+    next_agreed_offset: Option<AgreedOffset>,
+    /// The latest sample of the manager leader, on whichever host it runs.
+    pub manager_sample: Option<WallSample>,
+    minority_evidence: MinorityEvidence,
+    /// What that evidence supported at the previous vote.
+    minority_range: Option<OffsetRange>,
     /// The latest agreed offset from which all compared clocks have jumped ahead.
-    abandoned_offset: Option<i64>,
+    abandoned_offset: Option<AgreedOffset>,
     /// The previous vote extended `range` to `agreed_offset`.
     is_agreed_offset_retained: bool,
     /// A host that has no sample in the next vote has been asked for one, and may still answer.
     pub has_pending_voter: bool,
-    /// A linked host has no sample in the next vote.
+    /// A host that is linked, or was until it failed, has no sample in the next vote.
     pub has_missing_voter: bool,
-    /// A peer's sample from after the jump of the middle clocks has shown the retained `agreed_offset`.
-    is_agreed_offset_confirmed: bool,
     /// The upper middle clock of the previous vote was ahead of `range`.
     is_upper_clock_ahead: bool,
     /// The samples from after `stepped_at` were those of a single host at the previous vote.
@@ -195,8 +227,11 @@ impl WallClock {
         }
         let drift = if is_step || was_erratic { 0 } else { change };
         self.drift_since_vote += drift;
-        self.abandoned_offset.iter_mut().for_each(|offset| *offset += drift);
-        self.agreed_offset.iter_mut().for_each(|agreed| agreed.offset += drift);
+        self.abandoned_offset.iter_mut().for_each(|agreed| agreed.offset += drift);
+        self.agreed_offset
+            .iter_mut()
+            .chain(&mut self.next_agreed_offset)
+            .for_each(|agreed| agreed.offset += drift);
         self.unstepped_offset = Some(self.unstepped_offset.map_or(offset, |unstepped| unstepped + drift));
         let Some(range) = self.range else { return };
         self.range = Some(OffsetRange { earliest: range.earliest + drift, latest: range.latest + drift });
@@ -228,8 +263,25 @@ impl WallClock {
     }
 
     /// Records that a peer's monotonic clock has shown a stop of the local one, which the wall clock may have shared.
-    pub fn record_stop(&mut self, now: Instant) {
-        (self.stepped_at, self.has_stopped, self.agreed_offset) = (now, true, None);
+    pub fn record_stop(&mut self, duration: Duration, now: Instant) {
+        self.minority_evidence.record_stop(
+            self.agreed_offset.take().map(|agreed| agreed.offset),
+            duration,
+            now,
+        );
+        (self.stepped_at, self.has_stopped, self.next_agreed_offset) = (now, true, None);
+    }
+
+    /// Returns the retained time from before a jump, if the peers may have missed that jump.
+    #[inline]
+    pub fn get_former_time(&self, now: Instant) -> Option<WallTime> {
+        self.agreed_offset.filter(|agreed| agreed.is_reported).map(|agreed| add_offset(now, agreed.offset))
+    }
+
+    /// Records the result of [`Self::get_former_time`] on `store`, and returns whether that needs a vote.
+    pub fn record_former_time(&mut self, store: StoreId, sample: WallSample) -> bool {
+        let previous = self.minority_evidence.former_times.insert(store, sample);
+        previous.is_none_or(|previous| !previous.range.agrees_with(sample.range))
     }
 
     /// Returns whether `sample` was taken after the latest step or stop.
@@ -290,6 +342,10 @@ impl WallClock {
         if self.update_range(samples, manager, (lower, upper), margin, now) {
             self.retain_agreed_offset(samples, (lower, upper), margin, now);
         }
+        let clocks = samples.iter().copied().chain([self.create_local_sample(now)]);
+        self.minority_range = self.range.and_then(|range| {
+            self.minority_evidence.compute_range(range, clocks, manager, self.agreed_offset.is_some(), now)
+        });
         self.is_upper_clock_ahead = self.range.is_some_and(|range| upper.is_ahead_of(range));
         let has_jumped = self.is_upper_clock_ahead && !is_jump_known;
         if has_jumped {
@@ -340,7 +396,7 @@ impl WallClock {
                 (false, true)
                     if self
                         .abandoned_offset
-                        .is_some_and(|offset| lower.find_agreeing_offset(offset).is_some()) => {}
+                        .is_some_and(|agreed| lower.find_agreeing_offset(agreed.offset).is_some()) => {}
                 (false, true) => lower = OffsetRange::from_offset(range.earliest.min(upper.latest)),
                 (false, false) if now - *self.disputed_since.get_or_insert(now) < DISPUTE_TIMEOUT => {
                     return false;
@@ -367,47 +423,106 @@ impl WallClock {
         margin: i64,
         now: Instant,
     ) {
-        let Some(range) = &mut self.range else { return };
-        let local = (OffsetRange::from_offset(self.local_offset), self.local_stepped_at);
-        let clocks = samples.iter().map(|sample| (sample.extrapolate_range(now), sample.jumped_at));
-        let retained = self.agreed_offset.and_then(|agreed| {
-            // The margin allows for drift, which does not explain a jump.
-            let has_jump = clocks.clone().chain([local]).any(|(_, jumped_at)| jumped_at > agreed.agreed_at);
-            let margin = if has_jump { MAX_SKEW_MS } else { margin };
-            let is_near =
-                |clock: OffsetRange| clock.is_within(OffsetRange::from_offset(agreed.offset), margin);
-            // A wide sample agrees with any time.
-            let find_steady_offset = |(clock, jumped_at): (OffsetRange, Instant)| {
-                let is_steady =
-                    jumped_at <= agreed.agreed_at && clock.latest - clock.earliest <= 2 * MAX_SKEW_MS;
-                clock.find_agreeing_offset(agreed.offset).filter(|_| is_steady)
-            };
-            self.is_agreed_offset_confirmed |= (clocks.clone().zip(samples)).any(|(clock, sample)| {
-                sample.requested_at > self.stepped_at && find_steady_offset(clock).is_some()
-            });
-            let may_have_stayed =
-                self.has_pending_voter || (self.has_missing_voter && self.is_agreed_offset_confirmed);
-            let offset = clocks.chain([local]).find_map(find_steady_offset);
-            let offset = offset.or(may_have_stayed.then_some(agreed.offset))?;
-            (!is_near(lower) || !is_near(upper)).then_some(AgreedOffset { offset, ..agreed })
+        let Some(middle) = self.range else { return };
+        // A clock that was not compared at the jump, or has not been since, may have stayed.
+        let resumed = self.abandoned_offset.take_if(|agreed| {
+            samples.iter().any(|sample| {
+                let clock = sample.extrapolate_range(now);
+                sample.requested_at > self.stepped_at
+                    && sample.jumped_at <= agreed.agreed_at
+                    && lower.is_ahead_of(clock)
+                    && clock.find_agreeing_offset(agreed.offset).is_some()
+            })
         });
-        self.is_agreed_offset_retained = retained.is_some();
-        self.is_agreed_offset_confirmed &= retained.is_some();
-        if let Some(AgreedOffset { offset, .. }) = retained {
-            *range = OffsetRange { earliest: range.earliest.min(offset), latest: range.latest.max(offset) };
-        }
-        if let Some(AgreedOffset { offset, .. }) = self.agreed_offset
-            && range.earliest > offset + margin
+        self.agreed_offset = resumed.or(self.agreed_offset);
+        let [first, second] = [self.agreed_offset, self.next_agreed_offset]
+            .map(|agreed| self.find_retained_offset(agreed?, samples, (lower, upper), margin, now));
+        let retained = first.iter().chain(&second).map(|agreed| OffsetRange::from_offset(agreed.offset));
+        let range = retained.fold(middle, OffsetRange::compute_span);
+        (self.range, self.is_agreed_offset_retained) = (Some(range), first.or(second).is_some());
+        if let Some(agreed) = self.agreed_offset
+            && range.earliest > agreed.offset + margin
         {
-            self.abandoned_offset = Some(offset);
+            self.abandoned_offset = Some(AgreedOffset { is_confirmed: true, is_abrupt: true, ..agreed });
         }
         // Samples from before a step could agree with a clock that has only just jumped to their time.
-        let has_outdated_sample = samples.iter().any(|sample| sample.requested_at < self.stepped_at);
-        let agreed_at =
-            self.agreed_offset.filter(|_| has_outdated_sample).map_or(now, |agreed| agreed.agreed_at);
+        let has_outdated_sample = samples.iter().any(|sample| !self.is_current(sample));
+        let agreed_at = (self.agreed_offset)
+            .filter(|agreed| has_outdated_sample && (middle.earliest - agreed.offset).abs() <= margin)
+            .map_or(now, |agreed| agreed.agreed_at);
         let is_agreed = lower.agrees_with(upper) && !self.has_stopped;
-        self.agreed_offset =
-            retained.or(is_agreed.then_some(AgreedOffset { offset: range.earliest, agreed_at }));
+        let current =
+            is_agreed.then_some(AgreedOffset { offset: middle.earliest, agreed_at, ..Default::default() });
+        (self.agreed_offset, self.next_agreed_offset) = match first {
+            None => (second.or(current), None),
+            Some(agreed) => {
+                let may_be_suspension =
+                    !agreed.is_confirmed && (self.local_offset - agreed.offset).abs() > MAX_SKEW_MS;
+                let next = current
+                    .filter(|_| may_be_suspension)
+                    .map(|next| AgreedOffset { is_abrupt: true, ..next });
+                (first, second.or(next))
+            }
+        };
+    }
+
+    /// Returns the update of `agreed` if a middle clock has left it, and another clock has stayed or may have.
+    fn find_retained_offset(
+        &self,
+        agreed: AgreedOffset,
+        samples: &[WallSample],
+        (lower, upper): (OffsetRange, OffsetRange),
+        margin: i64,
+        now: Instant,
+    ) -> Option<AgreedOffset> {
+        let local = self.create_local_sample(now);
+        let voters = samples.iter().chain([&local]);
+        // The margin allows for drift, which does not explain a jump.
+        let has_jump = voters.clone().any(|clock| clock.jumped_at > agreed.agreed_at);
+        let margin = if has_jump { MAX_SKEW_MS } else { margin };
+        let is_near = |clock: OffsetRange| clock.is_within(OffsetRange::from_offset(agreed.offset), margin);
+        let departed = [lower, upper].into_iter().find(|&clock| !is_near(clock))?;
+        let find_steady_offset = |sample: &WallSample| {
+            let clock = sample.extrapolate_range(now);
+            // A wide sample can agree with both times.
+            let is_decisive = clock.get_width() <= 2 * MAX_SKEW_MS || !clock.agrees_with(departed);
+            clock
+                .find_agreeing_offset(agreed.offset)
+                .filter(|_| is_decisive && sample.jumped_at <= agreed.agreed_at)
+        };
+        // A frame can show a suspension before the local wall clock has been read again.
+        let first_jump =
+            voters.clone().map(|clock| clock.jumped_at).filter(|&time| time >= agreed.agreed_at).min();
+        let departed_at = self.stepped_at.max(first_jump.unwrap_or(agreed.agreed_at));
+        let manager = (self.manager_sample.as_ref())
+            .filter(|sample| sample.requested_at > departed_at || now - departed_at < VOTER_TIMEOUT);
+        let is_confirmed = agreed.is_confirmed
+            || (samples.iter().chain(manager))
+                .any(|sample| sample.requested_at > departed_at && find_steady_offset(sample).is_some());
+        let may_have_stayed = self.has_pending_voter || (self.has_missing_voter && is_confirmed);
+        let offset = voters.clone().chain(manager).find_map(find_steady_offset);
+        let offset = offset.or(may_have_stayed.then_some(agreed.offset))?;
+        let mut departed_clocks = voters.filter(|clock| !is_near(clock.extrapolate_range(now)));
+        let is_abrupt = match self.is_agreed_offset_retained {
+            true => agreed.is_abrupt,
+            false => departed_clocks.clone().any(|clock| clock.get_constant_since() >= agreed.agreed_at),
+        };
+        let is_reported = is_abrupt
+            && match is_near(local.range) {
+                true => departed_clocks.any(|clock| clock.first_received_at > agreed.agreed_at),
+                false => is_confirmed,
+            };
+        Some(AgreedOffset { offset, is_confirmed, is_abrupt, is_reported, ..agreed })
+    }
+
+    fn create_local_sample(&self, now: Instant) -> WallSample {
+        let sample = WallSample::new(self.get_local_time(now), Duration::ZERO, now);
+        WallSample {
+            range: OffsetRange::from_offset(self.local_offset),
+            jumped_at: self.local_stepped_at,
+            first_received_at: Instant::ZERO,
+            ..sample
+        }
     }
 
     /// Returns whether the middle clocks have jumped away from the range, which only the samples of a minority may uphold.
@@ -444,6 +559,7 @@ impl WallClock {
     #[inline]
     fn get_bounds(&self) -> OffsetRange {
         let range = self.range.unwrap_or(OffsetRange::from_offset(self.local_offset));
+        let range = self.minority_range.map_or(range, |minority| range.compute_span(minority));
         OffsetRange { latest: range.latest.max(self.latest_after_stop.unwrap_or(i64::MIN)), ..range }
     }
 
@@ -614,7 +730,7 @@ mod tests {
         let mut fixture = Fixture::new(0);
         fixture.count_votes(&[0, 0], None);
         fixture.advance_time(8_000, 0, -8_000);
-        fixture.clock.record_stop(fixture.now);
+        fixture.clock.record_stop(Duration::from_secs(8), fixture.now);
         for earliest_error in [-8_000, -8_000, 0, 0] {
             fixture.advance_time(1_000, 1_000, -8_000);
             fixture.count_votes(&[0, 0], None);
@@ -738,7 +854,7 @@ mod tests {
         let mut fixture = Fixture::new(0);
         fixture.count_votes(&[0], None);
         fixture.advance_time(8_000, 0, -8_000);
-        fixture.clock.record_stop(fixture.now);
+        fixture.clock.record_stop(Duration::from_secs(8), fixture.now);
         for _ in 0..30 {
             fixture.advance_time(100, 100, -8_000);
             fixture.count_votes(&[0], None);

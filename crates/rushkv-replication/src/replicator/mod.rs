@@ -4,6 +4,7 @@ mod backup_reads;
 mod checkpoints;
 mod completions;
 mod configurations;
+mod former_times;
 mod forwarding;
 mod link_check;
 mod log_markers;
@@ -13,6 +14,8 @@ mod registration;
 mod requests;
 mod survey;
 mod timers;
+
+use std::collections::BTreeMap;
 
 use rushkv_log::Log;
 use rushkv_types::driver::Host;
@@ -56,6 +59,8 @@ pub struct Replicator {
     pub(crate) promise: Promise,
     log_markers: LogMarkers,
     link_check: LinkCheck,
+    /// The peers that have failed, each with the time at which it was last linked.
+    failed_voters: BTreeMap<StoreId, RunTime>,
     pub(crate) ticked_at: Instant,
 
     pub(crate) next_tick_at: Instant,
@@ -103,6 +108,7 @@ impl Replicator {
             promise: Promise::read_from(storage.disk)?,
             log_markers,
             link_check: LinkCheck::default(),
+            failed_voters: BTreeMap::new(),
             apply_payloads,
             ticked_at: Instant::ZERO,
 
@@ -232,7 +238,7 @@ impl Replicator {
         let mut needs_map = header.grant.get_min_revision() > revision || !context.is_manager_responsive();
         if let Some(stop) = changes.local_clock_stop {
             self.context.notify_server(Notification::ClockStopped(stop));
-            self.context.clock.wall.record_stop(self.context.clock.now);
+            self.context.clock.wall.record_stop(stop.duration, self.context.clock.now);
             self.request_wall_samples();
         }
         if changes.needs_wall_clock_vote {
@@ -243,6 +249,10 @@ impl Replicator {
         }
         while !body.is_empty() {
             for Envelope { partition, primary_epoch, message } in self.take_envelopes(&mut body) {
+                if let Message::FormerWallTime(time) = message {
+                    self.handle_former_time(peer, time, header.echo.time);
+                    continue;
+                }
                 if matches!(message, Message::ConfirmationRequest { .. }) {
                     self.check_clocks(host, self.context.clock.now);
                 }
@@ -311,6 +321,7 @@ impl Replicator {
         // A lease of length zero covers only the reads that arrived before its frame's send time.
         if self.context.peers.has_output() {
             self.read_clock(host);
+            self.queue_former_time();
         }
         let context = &mut self.context;
         let now = context.get_run_time();

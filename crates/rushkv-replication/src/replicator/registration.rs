@@ -80,9 +80,14 @@ impl Replicator {
                 }
                 let Context { manager, clock, .. } = &mut self.context;
 
-                manager.wall_sample = Some(WallSample::new(wall_time, clock.now - sent_at, clock.now));
+                let mut sample = WallSample::new(wall_time, clock.now - sent_at, clock.now);
+                let has_jumped = manager.wall_sample.is_some_and(|previous| sample.detect_jump(&previous));
+                manager.wall_sample = Some(sample);
                 if manager.record_answer(message.sender, clock.now - sent_at, clock.run_time) {
                     self.request_immediate_tick(false);
+                }
+                if has_jumped {
+                    self.update_wall_clock();
                 }
             }
             ManagerReply::StoreInUse { store, address } if store == own_store && !self.is_registered() => {

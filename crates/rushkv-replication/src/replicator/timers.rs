@@ -9,6 +9,7 @@ use crate::protocol::context::Context;
 use crate::protocol::peers::Peer;
 use crate::protocol::replica::Replica;
 use crate::settings::{IDLE_TICK_INTERVAL, TICK_INTERVAL};
+use crate::wall_clock::VOTER_TIMEOUT;
 use crate::{Notification, Replicator};
 
 /// The log bytes per tick that all learners of this server may receive together.
@@ -16,8 +17,6 @@ const CATCH_UP_BYTES_PER_TICK: u64 = 400 << 10;
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a failed store keeps running in order to hand over its partitions.
 const FAILURE_EXIT_DELAY: Duration = Duration::from_secs(1);
-/// How long a vote on the wall time waits for a peer before it follows a majority that has jumped.
-const VOTER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Replicator {
     /// Reads the clock and runs the timers that are due. Call it once per turn, after the events.
@@ -108,6 +107,7 @@ impl Replicator {
     fn update_health(&mut self) -> bool {
         let has_changes = self.context.update_health();
         if has_changes {
+            self.update_failed_voters();
             self.watch_all_replicas();
         }
         has_changes
@@ -139,6 +139,7 @@ impl Replicator {
 
     /// Compares the wall clocks of the linked hosts. Servers and managers on one host share a clock, which votes once.
     pub(crate) fn update_wall_clock(&mut self) {
+        self.update_failed_voters();
         let Context { peers, clock, map, manager, settings, .. } = &mut self.context;
         let mut voters = BTreeMap::new();
         let is_answering = |peer: &&Peer| {
@@ -162,8 +163,12 @@ impl Replicator {
                     .is_some_and(|since| clock.run_time - since < VOTER_TIMEOUT)
                 && !voters.contains_key(&map.stores[&peer.member.store].info.host)
         });
-        clock.wall.has_missing_voter = (peers.iter_linked())
-            .any(|peer| peer.is_current && !voters.contains_key(&map.stores[&peer.member.store].info.host));
+        let linked_stores = peers.iter_linked().filter(|peer| peer.is_current).map(|peer| &peer.member.store);
+        clock.wall.has_missing_voter = linked_stores.chain(self.failed_voters.keys()).any(|store| {
+            let host = &map.stores[store].info.host;
+            *host != settings.info.host && !voters.contains_key(host)
+        });
+        clock.wall.manager_sample = manager.wall_sample;
         voters.remove(&settings.info.host);
         let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();
         addresses.push(&settings.info.peer_address);

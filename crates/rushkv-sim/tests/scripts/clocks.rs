@@ -299,13 +299,153 @@ fn backup_whose_clock_jumped_ahead_with_that_of_its_primary_expires_no_key_after
     }
 }
 
+fn move_clocks_ahead(script: &mut Script, machines: &[Endpoint]) {
+    machines.iter().for_each(|&machine| set_wall_clock_error(script, machine, HOUR_MS));
+}
+
+/// Requires a key with a TTL of 600 s to outlive `steps`, which get the members, in a cluster of `server_count` servers.
+fn assert_key_survives(server_count: usize, steps: impl Fn(&mut Script, [Endpoint; 3])) {
+    for seed in 1..=3 {
+        let script = &mut Script::start_cluster(seed, |plan| plan.topology.server_count = server_count);
+        script.execute_command("SET {s}:k v PX 600000");
+        steps(script, script.get_members());
+        script.run_load(4_000);
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+    }
+}
+
+#[test]
+fn two_clocks_that_jump_ahead_expire_no_key_after_a_restart_of_any_member() {
+    for (correct_index, restarted_index) in [(2, 2), (0, 0), (2, 0), (2, 1), (0, 1)] {
+        for (server_count, downtime_ms) in [(3, 100), (3, 3_000), (4, 3_000)] {
+            assert_key_survives(server_count, |script, members| {
+                let mut machines = [MANAGERS, members].concat();
+                machines.retain(|&machine| machine != members[correct_index]);
+                move_clocks_ahead(script, &machines);
+                script.run_load(3_000);
+                script.inject_fault(&[members[restarted_index]], CRASH, downtime_ms);
+                script.run_load(downtime_ms);
+            });
+        }
+    }
+}
+
+#[test]
+fn restarted_server_that_becomes_primary_learns_that_the_other_clocks_have_jumped() {
+    assert_key_survives(3, |script, members| {
+        move_clocks_ahead(script, &[&MANAGERS, &members[..2]].concat());
+        script.run_load(3_000);
+        script.inject_fault(&members[2..], CRASH, 100);
+        script.run_load(4_000);
+        for _ in 0..4 {
+            if script.get_primary() != members[2] {
+                script.inject_fault(&[script.get_primary()], FaultKind::Freeze, 500);
+                script.run_load(4_000);
+            }
+        }
+        assert_eq!(script.get_primary(), members[2]);
+    });
+}
+
+#[test]
+fn two_clocks_that_jump_ahead_expire_no_key_if_the_third_server_was_already_silent() {
+    // Either the manager's clock or the interval between the jumps shows that they are no suspension.
+    for (managers, interval_ms) in [(&[][..], 0), (&MANAGERS, 300)] {
+        assert_key_survives(3, |script, members| {
+            script.inject_fault(&members[2..], CRASH, 60_000);
+            script.run_load(5_000);
+            move_clocks_ahead(script, &[managers, &members[..1]].concat());
+            script.run_load(interval_ms);
+            move_clocks_ahead(script, &members[1..2]);
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_jump_ahead_just_after_a_suspension_expire_no_key() {
+    for indexes in [[0, 1], [1, 2]] {
+        assert_key_survives(3, |script, members| {
+            script.run_load(300);
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 20_000);
+            script.inject_fault(&members, FaultKind::Suspend, 8_000);
+            script.run_load(8_200);
+            move_clocks_ahead(script, &indexes.map(|index| members[index]));
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_drift_ahead_expire_no_key_while_the_manager_confirms_the_third() {
+    for indexes in [[0, 1], [1, 2]] {
+        assert_key_survives(3, |script, members| {
+            script.execute_command("SET {s}:short v PX 10000");
+            for step in 1..=970 {
+                indexes.iter().for_each(|&index| set_wall_clock_error(script, members[index], step));
+                script.run_load(10);
+            }
+            assert_eq!(script.execute_command("EXISTS {s}:short"), "1", "the key expired early");
+        });
+    }
+}
+
+#[test]
+fn two_clocks_that_start_ahead_expire_no_key_while_the_manager_confirms_the_third() {
+    for indexes in [[0, 1], [1, 2]] {
+        assert_key_survives(3, |script, members| {
+            script.inject_fault(&members, CRASH, 500);
+            script.run_for(100);
+            move_clocks_ahead(script, &indexes.map(|index| members[index]));
+        });
+    }
+}
+
+#[test]
+fn two_servers_whose_clocks_both_stop_shorten_no_ttl() {
+    run_unchecked_script(|script| {
+        let members = script.get_members();
+        script.run_load(300);
+        script.inject_fault(&MANAGERS, FaultKind::Freeze, 20_000);
+        script.inject_fault(&members[..2], FaultKind::Suspend, 5_000);
+        script.run_for(4_999);
+        members[..2].iter().for_each(|&member| set_wall_clock_error(script, member, -5_000));
+        for _ in 0..5 {
+            assert_complete_ttl(script);
+            script.run_load(800);
+        }
+    });
+}
+
+#[test]
+fn backup_whose_clock_jumped_ahead_with_that_of_its_primary_reports_no_ttl() {
+    assert_key_survives(3, |script, members| {
+        let session = script.open_session(members[1]);
+        script.execute_in_session(session, "READONLY");
+        for machine in [&MANAGERS, &members[..2]].concat() {
+            set_wall_clock_error(script, machine, 60_000);
+        }
+        script.run_load(3_000);
+        assert_eq!(script.execute_in_session(session, "TTL {s}:k"), "MOVED");
+    });
+}
+
+/// The readings equal those of two correct servers and correct managers beside one clock that is behind.
+#[test]
+#[should_panic(expected = "the key expired early")]
+fn known_issue_most_clocks_that_start_ahead_with_those_of_the_managers_expire_a_key() {
+    assert_key_survives(3, |script, members| {
+        script.inject_fault(&members, CRASH, 500);
+        script.run_for(100);
+        move_clocks_ahead(script, &[&MANAGERS, &members[..2]].concat());
+    });
+}
+
 /// The readings equal those after a suspension of all machines, after which the key must expire.
 #[test]
 #[should_panic(expected = "the key expired early")]
 fn known_issue_all_clocks_that_jump_ahead_expire_a_key() {
     run_unchecked_script(|script| {
         script.execute_command("SET {s}:k v PX 600000");
-        script.get_members().into_iter().for_each(|member| set_wall_clock_error(script, member, HOUR_MS));
+        move_clocks_ahead(script, &[MANAGERS, script.get_members()].concat());
         script.run_load(4_000);
         assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
     });
