@@ -92,7 +92,7 @@ pub enum Notification {
         /// Its payload.
         payload: Vec<u8>,
     },
-    /// A peer has shown that the local monotonic clock stopped. Further frames and peers may report the same stop.
+    /// A peer or the manager has shown that the local monotonic clock stopped. Further frames and peers may report the same stop.
     ClockStopped(ClockStop),
     /// A backup's cache must be dropped.
     BackupClosed(PartitionId),

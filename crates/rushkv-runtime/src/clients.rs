@@ -251,6 +251,10 @@ impl Clients {
         self.update_client(id, |client| client.state = if is_paused { State::Paused } else { State::Open });
     }
 
+    pub fn has_received_input_end(&self, id: ConnectionId) -> bool {
+        self.clients.get(&id).is_none_or(|client| client.stream.is_read_closed())
+    }
+
     pub fn close_client(&mut self, id: ConnectionId) {
         let Some(client) = self.clients.get_mut(&id).filter(|client| client.state != State::Lingering) else {
             return;

@@ -98,6 +98,11 @@ impl Stream {
         self.has_failed
     }
 
+    /// Returns whether an event has shown the end of the input or an error. Bytes before it may still be unread.
+    pub fn is_read_closed(&self) -> bool {
+        self.is_read_closed
+    }
+
     /// Returns false from a short write until the next event.
     pub fn is_writable(&self) -> bool {
         self.is_writable

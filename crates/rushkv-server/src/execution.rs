@@ -238,6 +238,7 @@ impl Server {
         match route {
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
+            Route::Serve if let wait @ Some(_) = self.confirm_write_age(host, header) => return wait,
             Route::Serve if let Break(wait) = self.admit_transaction(host, request) => return wait,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),

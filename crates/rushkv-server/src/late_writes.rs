@@ -16,9 +16,10 @@
 //! blocking write. It gets `TRYAGAIN` instead of a late start, because only the proxy knows whether its client has left.
 //! See [`crate::abandoned_pops`] and `journal/late-writes.md`.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use rushkv_replication::ClockStop;
+use rushkv_replication::{Arrival, ClockStop};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, WallTime};
 
@@ -48,7 +49,7 @@ struct Freeze {
 /// Estimates when input arrived. Input that is read after a freeze of the process counts from the start of that freeze.
 ///
 /// Its times are *adjusted*: they include the forward steps of the wall clock, which may be stops of the monotonic one,
-/// and the stops that peers have shown.
+/// and the stops that peers or the manager have shown.
 pub(crate) struct ArrivalClock {
     stopped_duration: Duration,
     /// When the latest stop was first counted, and its part of `stopped_duration`.
@@ -59,6 +60,8 @@ pub(crate) struct ArrivalClock {
     due_at: Instant,
     freeze: Option<Freeze>,
     has_input_in_turn: bool,
+    /// For each connection, when a write first found that the end of its input had arrived. These are not adjusted.
+    pub input_ends: BTreeMap<ConnectionId, Arrival>,
 }
 
 impl Default for ArrivalClock {
@@ -70,6 +73,7 @@ impl Default for ArrivalClock {
             due_at: Instant::NEVER,
             freeze: None,
             has_input_in_turn: false,
+            input_ends: BTreeMap::new(),
         }
     }
 }
@@ -229,6 +233,26 @@ impl Server {
         } else {
             Continue(())
         }
+    }
+
+    /// Returns the reason to wait if `header` is that of a write whose client has ended its input, until the backups and the
+    /// manager have answered since. Only their clocks can show that it has waited through a stop of both local clocks.
+    #[inline]
+    pub(crate) fn confirm_write_age(&mut self, host: &dyn Host, header: &RequestHeader) -> Option<Wait> {
+        let id = header.origin.connection;
+        if header.start_deadline == Instant::NEVER
+            || header.has_long_work()
+            || !host.has_received_input_end(id)
+        {
+            return None;
+        }
+        let ended_at =
+            *self.arrival_clock.input_ends.entry(id).or_insert_with(|| self.replicator.get_arrival(self.now));
+        let has_manager_answered = self.replicator.confirm_manager_clock(ended_at.time);
+        if !self.replicator.confirm_ttl_origin(header.partition, ended_at) {
+            return Some(Wait::Route(header.partition));
+        }
+        (!has_manager_answered).then_some(Wait::ManagerClock)
     }
 
     /// Drops a write of a reset connection, and the input behind it.

@@ -426,6 +426,7 @@ impl Server {
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.clients.expire_reset_connections(self.now);
+        self.arrival_clock.input_ends.retain(|&id, _| self.clients.get_connection(id).is_some());
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();
@@ -522,6 +523,7 @@ impl Node for Server {
         self.sweep_timeouts(host);
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
+        self.waiting.wake_queue(Wait::ManagerClock);
         self.run_scheduled_connections(host);
         if self.store.is_write_throttled() {
             host.record_engine_backlog();

@@ -62,6 +62,8 @@ pub(crate) enum Wait {
     Precedence(Slot),
     /// The result depends on the remaining time of a key, and the wall clocks disagree.
     Clocks,
+    /// The write's client has ended its input, and the manager's clock may show that the write is late.
+    ManagerClock,
 }
 
 impl Wait {
@@ -80,9 +82,11 @@ impl Wait {
                 "cannot determine a remaining TTL, because the wall clocks of the servers disagree"
             }
             Self::Keys => "has too many blocked commands of this connection",
-            Self::Output(_) | Self::Input(_) | Self::Predecessor | Self::Precedence(_) => {
-                "was not reached before the timeout"
-            }
+            Self::Output(_)
+            | Self::Input(_)
+            | Self::ManagerClock
+            | Self::Predecessor
+            | Self::Precedence(_) => "was not reached before the timeout",
         }
     }
 }

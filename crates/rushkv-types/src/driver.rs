@@ -148,6 +148,11 @@ pub trait Host {
     /// Stops or resumes the delivery of [`Event::ClientData`] for `connection`.
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool);
 
+    /// Returns whether the end of the input of `connection` has arrived, possibly behind bytes that are still unread.
+    fn has_received_input_end(&self, _connection: ConnectionId) -> bool {
+        false
+    }
+
     /// Closes `connection` after the bytes already written. No further event names it.
     fn close_client(&mut self, connection: ConnectionId);
 

@@ -1,10 +1,10 @@
 //! What Valkey cannot be the reference for: partition time, versions, watches and exactly-once execution.
 
 use rushkv_commands::{
-    ONCE_RETENTION_MS, Watch, decode_mutations, find_command, get_commands, resolve_command,
+    ONCE_RETENTION_MS, RequestBody, Watch, decode_mutations, find_command, get_commands, resolve_command,
 };
 use rushkv_resp::Protocol;
-use rushkv_resp::native::{Envelope, MAX_ENVELOPE_LIFETIME_MS, parse_expired_reply};
+use rushkv_resp::native::{Batch, Envelope, MAX_ENVELOPE_LIFETIME_MS, parse_expired_reply};
 use rushkv_types::{Random, Version, compute_slot};
 
 use crate::generator::generate_command;
@@ -308,12 +308,11 @@ fn batch_ends_before_a_ttl_that_depends_on_disagreeing_clocks() {
             partition.run_line("SET k v PXAT 10000");
             (partition.now, partition.latest_wall_time) = (1_000, 1_200);
             (partition.has_clock_disagreement, partition.is_cold) = (true, is_cold);
-            let arguments: Vec<_> = text.split("; ").map(crate::partition::split_words).collect();
-            let commands: Vec<_> =
-                arguments.iter().map(|words| rushkv_commands::resolve_command(words).unwrap()).collect();
-            let batch = rushkv_resp::native::Batch { max_reply_bytes: 1_000, predecessor: None };
-            let reply = partition.run_request(rushkv_commands::RequestBody::Batch(&commands, batch), None);
-            assert_eq!(crate::partition::format_reply(&reply), expected);
+            let arguments: Vec<_> = text.split("; ").map(split_words).collect();
+            let commands: Vec<_> = arguments.iter().map(|words| resolve_command(words).unwrap()).collect();
+            let batch = Batch { max_reply_bytes: 1_000, predecessor: None };
+            let reply = partition.run_request(RequestBody::Batch(&commands, batch), None);
+            assert_eq!(format_reply(&reply), expected);
             assert_eq!(partition.run_line("INCRBY n 0"), count);
         }
     }

@@ -82,11 +82,15 @@ impl Replicator {
 
                 let mut sample = WallSample::new(wall_time, clock.now - sent_at, clock.now);
                 let has_jumped = manager.wall_sample.is_some_and(|previous| sample.detect_jump(&previous));
-                manager.wall_sample = Some(sample);
+                let stop =
+                    manager.wall_sample.replace(sample).and_then(|previous| sample.measure_stop(&previous));
                 if manager.record_answer(message.sender, clock.now - sent_at, clock.run_time) {
                     self.request_immediate_tick(false);
                 }
                 if has_jumped {
+                    if let Some(stop) = stop {
+                        self.context.notify_server(Notification::ClockStopped(stop));
+                    }
                     self.update_wall_clock();
                 }
             }

@@ -15,6 +15,8 @@ use crate::{
 /// A write needs no lease. It still waits if the last one ended this long before it arrived, because a primary that has
 /// been replaced could not say for a long time whether the write was applied.
 const WRITE_LEASE_MARGIN: Duration = Duration::from_millis(40);
+/// How long a request waits for the manager's clock.
+const MANAGER_CLOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Replicator {
     /// Returns the next notification. The server drains them before it runs a request, and in every turn.
@@ -169,6 +171,19 @@ impl Replicator {
         let (primary, state) =
             self.replicas.find_primary(partition).expect("a served partition has a primary");
         primary.require_round_trip(state, &mut self.context, arrival.time)
+    }
+
+    /// Returns whether the manager has answered a heartbeat from after `time`, or is not expected to. If not, sends one.
+    pub fn confirm_manager_clock(&mut self, time: Instant) -> bool {
+        let context = &mut self.context;
+        if context.manager.wall_sample.is_some_and(|sample| sample.is_requested_after(time))
+            || !context.is_manager_responsive()
+            || context.clock.now - time >= MANAGER_CLOCK_TIMEOUT
+        {
+            return true;
+        }
+        self.next_tick_at = self.next_tick_at.min(context.manager.request_heartbeat_after(time));
+        false
     }
 
     /// Records answered client requests, of which `slow_count` missed the latency target. Copies yield to them.

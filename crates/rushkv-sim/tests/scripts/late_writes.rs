@@ -342,3 +342,29 @@ fn write_that_waited_out_a_stop_of_both_clocks_of_its_server_is_applied_only_if_
         assert_eq!(script.read_session_text(later), "OK");
     });
 }
+
+#[test]
+fn busy_primary_whose_clocks_both_stopped_applies_a_write_only_if_its_connection_is_open() {
+    // Either the backups or the manager show the stop.
+    for paused_count in [1, 3] {
+        run_script(|script| {
+            let members @ [primary, first, second] = script.get_members();
+            let [closed, open] = [(); 2].map(|()| script.open_session(primary));
+            script.run_load(300);
+            if paused_count == 1 {
+                script.inject_fault(&MANAGERS, FaultKind::Freeze, 3_000);
+            }
+            script.inject_fault(&members[..paused_count], FaultKind::Suspend, 2_000);
+            // The requests precede the frames that show the stop.
+            script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 2_005);
+            script.run_for(100);
+            for &member in &members[..paused_count] {
+                script.simulation.world.clocks[member].wall_offset_ms -= 2_000;
+            }
+            script.send_lines(closed, "SET {late}:closed 1");
+            script.send_lines(open, "SET {late}:open 1");
+            script.simulation.world.shut_down_client_output(closed);
+            assert_eq!([closed, open].map(|session| script.read_session_text(session)), ["TIMEDOUT", "OK"]);
+        });
+    }
+}
