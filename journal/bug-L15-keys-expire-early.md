@@ -33,3 +33,28 @@ manager on a third host answers, new TTLs are longer by the jump; they used to b
 
 If all compared clocks jump ahead together, as on a single host, every reading equals that after a suspension of all machines. Following them expires
 keys early in one case, and ignoring them keeps keys for ever in the other. The same holds for a majority that was wrong before the server started: it reads exactly like a correct majority beside one wrong clock.
+
+## A correct minority that restarts, is silent or sees no jump
+
+The first two cases were leads of a tester, a model. Tests for the fix found the others.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Two clocks jumped an hour ahead, and a restart of the third server then expired 60 of 60 keys | A first sample counted as a jump, and an old incarnation was no missing voter | A first sample may show the former time. A failed peer is a missing voter for 10 minutes. A former time applies again when a newly compared clock shows it | `two_clocks_that_jump_ahead_expire_no_key_after_a_restart_of_any_member` |
+| The same if the third server was already down | No compared clock had stayed | The manager's clock counts as one that stays | `two_clocks_that_jump_ahead_expire_no_key_if_the_third_server_was_already_silent` |
+| The restarted server expired the keys once it was a primary | It had seen no jump | Its peers append the former time to their frames. Older releases ignore that message | `restarted_server_that_becomes_primary_learns_that_the_other_clocks_have_jumped` |
+| Two clocks drifted or started ahead | Only a jump was disputed | An outvoted clock and a manager on another host form a tie with them | `two_clocks_that_{drift,start}_ahead_expire_no_key_while_the_manager_confirms_the_third` |
+| Both clocks of two servers stopped, and new TTLs ended early by the stop | The stop discarded the agreed time | The range includes a clock that shows that time plus the stop | `two_servers_whose_clocks_both_stop_shorten_no_ttl` |
+
+On real processes, all 60 keys now survive the first two cases.
+
+**Cost.** After a suspension, expiry and `TTL` wait for the manager's answer, for at most 500 ms. If all clocks are corrected one after another while a peer is down, keys expire
+late by the correction, and `TTL` fails, until that peer returns, is removed, or has been replaced for 10 minutes. The same holds while the manager's clock alone remains uncorrected.
+A server that reports a former time sends a frame to every peer in each turn with output.
+
+**Mistakes on the way.** The wait for the manager kept only the time from before a suspension, so two clocks that jumped during it expired keys. The server now keeps both
+times (`two_clocks_that_jump_ahead_just_after_a_suspension_expire_no_key`). Reporting a time after a drift was dropped: in a tie it may have followed the wrong clock.
+
+**Open.** Without a manager on another host, a majority that drifts or starts wrong reads exactly like one wrong clock
+(`known_issue_most_clocks_that_start_ahead_with_those_of_the_managers_expire_a_key`). Expiring by the earliest of all clocks would let one wrong clock stop all expiry and `TTL`.
+If the correct server is down and all other clocks jump at the same moment, the readings equal those of a suspension.

@@ -23,7 +23,7 @@ and `ttl_counts_from_the_latest_time_and_ends_by_the_earliest` has its original 
 
 **Cost.** A redirect or a round trip, only while clocks disagree. The manager cannot replace that round trip.
 
-**Open.** A primary with two clocks and no manager reads the same after a jump of one clock as after a stop of the others, so no reply is exact in both cases. Holding the reply
+**Left open by this attempt.** A primary with two clocks and no manager reads the same after a jump of one clock as after a stop of the others, so no reply is exact in both cases. Holding the reply
 until the tie ends was rejected, because one wrong clock would stop all scripts. `known_issue_primary_with_two_clocks_of_which_one_is_ahead_reports_a_short_ttl` shows it.
 
 **Changed check.** The history checker already let a TTL end late if its write coincided with such a tie during an injected jump ahead. Under the same
@@ -34,3 +34,19 @@ conditions, and by the same amount, it now accepts a short `PTTL`. That is weake
 
 - The probe of a tied write excuses a short `PTTL`, and the probe of a tied `PTTL` or script excuses a late expiry of an overlapping write.
 - Only the time of a probe is recorded, so a tie at one server excuses concurrent calls in every partition.
+
+## Third attempt
+
+**Fix.** The handler computes its result from both ends of the range. If they differ while clocks disagree, it aborts the whole command, transaction or script
+without an effect. The request waits in a queue of its own, and gets `TRYAGAIN` once the disagreement is 3 s old, which outlasts a suspension and a dispute. `EXPIRE` with
+`GT` or `LT` had the same fault, and follows the same rule. A range that only the round trips have widened is no disagreement.
+A backup whose clock had jumped with its primary's also reported a short TTL. It now learns the former time from that primary (see L15).
+
+**The history check is strict again.** The exemption and its probe are removed.
+
+**Tests.** `request_that_depends_on_a_remaining_ttl_fails_without_effect_during_a_tie` replaces the known failure. Also `ttl_waits_for_the_end_of_a_short_tie_and_delays_no_other_connection`,
+`backup_whose_clock_jumped_ahead_with_that_of_its_primary_reports_no_ttl` and `batch_ends_before_a_ttl_that_depends_on_disagreeing_clocks`. The two tests `ttl_is_reported_*` guard against needless refusals.
+On real processes, with two clocks 60 s apart, `TTL` returned 539 instead of 599, and now gets `TRYAGAIN`.
+
+**Cost.** These commands fail for as long as the clocks disagree, which includes two hosts that are over 100 ms apart without a manager on a third. The replies behind one on its connection wait
+for up to 3 s. The proxy retries for 15 s, and then also fails the commands that were pipelined behind it in its slot.

@@ -497,7 +497,8 @@ impl WallClock {
         let find_steady_offset = |sample: &WallSample| {
             let clock = sample.extrapolate_range(now);
             // A wide sample can agree with both times.
-            let is_decisive = clock.get_width() <= 2 * MAX_SKEW_MS || !clock.agrees_with(departed);
+            let is_decisive =
+                agreed.is_confirmed || clock.get_width() <= 2 * MAX_SKEW_MS || !clock.agrees_with(departed);
             clock
                 .find_agreeing_offset(agreed.offset)
                 .filter(|_| is_decisive && sample.jumped_at <= agreed.agreed_at)
