@@ -15,5 +15,15 @@
   An idle primary hears its backups before it starts a write, so that write is late by then.
 - **Test:** `write_that_waited_out_a_stop_of_both_clocks_of_its_server_is_applied_only_if_its_connection_is_open`.
 - **Cost:** an idle server learns of the stop only at its next request. A write that arrives then counts as late, even if it was sent after the pause.
-- **Open:** a busy primary may start the write before it reads a peer's frame, and commits it if nobody has replaced it meanwhile. If all members pause, no clock shows anything.
 - **Rejected:** refusing every write whose input has ended. Without a clock, the socket looks exactly like that of a client that has just sent a write and half-closed.
+
+## The same pause of a busy primary, or of all members
+
+- **Cause:** a busy primary started the write before it read a peer's frame. If all members paused, no peer showed anything.
+- **Fix:** the driver reports the end of a client's input as soon as it has arrived, even behind unread bytes. The writes of that connection then wait, once, for an answer
+  of the backups and of the manager. A jump ahead of the manager's clock counts as a freeze.
+- **Test:** `busy_primary_whose_clocks_both_stopped_applies_a_write_only_if_its_connection_is_open`. On real processes, both cases changed from `OK` to `TIMEDOUT`.
+- **Cost:** a client that sends a write and half-closes waits 1.6 ms instead of 1.1 ms, or 4.6 ms instead of 0.8 ms in a tight loop (medians on a loaded machine). Such clients cause
+  up to 200 heartbeats per second and server. They wait 100 ms for a manager that has just failed, and a write of another connection can pass theirs meanwhile.
+- **No fix** exists if the manager pauses too (`known_issue_write_that_waited_out_a_stop_of_all_clocks_is_not_late`). Every node then gets the same events and clock readings
+  as without a pause, from a client that has just sent a write and half-closed.

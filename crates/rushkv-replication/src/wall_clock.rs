@@ -756,8 +756,13 @@ mod tests {
         for error in [-HOUR_MS, HOUR_MS] {
             for (local_error, peer_errors) in [(error, [0, 0]), (0, [0, error])] {
                 let mut fixture = Fixture::new(local_error);
+                for manager_error in [None, Some(0), Some(-error)] {
+                    fixture.count_votes(&peer_errors, manager_error);
+                    fixture.assert_errors([0, 0]);
+                }
+                // Two clocks against two are a tie.
                 fixture.count_votes(&peer_errors, Some(error));
-                fixture.assert_errors([0, 0]);
+                fixture.assert_errors([error.min(0), error.max(0)]);
             }
         }
     }

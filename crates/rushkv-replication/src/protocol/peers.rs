@@ -111,9 +111,11 @@ impl Peer {
         self.map_revision = self.map_revision.max(header.map_revision);
         let echo_age = clock.now - echo.time;
         // A recent echo bounds the frame's age, so a frame that waited in a queue is not sampled. Any sample is
-        // better than none, and a primary has had one before it serves.
+        // better than none. A primary takes a renewal for a comparison of the clocks, so each one is sampled.
         if self.monitor.record_frame(sent_at, echo, header.report, clock)
-            && (echo_age < MAX_SAMPLED_ECHO_AGE + self.monitor.timeout || clock.wall.needs_any_sample())
+            && (is_renewal
+                || echo_age < MAX_SAMPLED_ECHO_AGE + self.monitor.timeout
+                || clock.wall.needs_any_sample())
             && self.is_linked
         {
             // The peer's clock may measure the delay 11/9 times as long as the local one.

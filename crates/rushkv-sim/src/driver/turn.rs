@@ -435,6 +435,10 @@ impl Host for Turn {
         }
     }
 
+    fn has_received_input_end(&self, id: ConnectionId) -> bool {
+        self.sockets.get(&id).is_none_or(|socket| socket.has_received_end || socket.is_reset)
+    }
+
     fn close_client(&mut self, id: ConnectionId) {
         if self.sockets.remove(&id).is_some() {
             self.push_effect(Effect::CloseClient(id));

@@ -181,6 +181,32 @@ fn idle_primary_with_a_fast_clock_sweeps_no_key_early() {
 }
 
 #[test]
+fn idle_primary_with_a_drifting_clock_ends_no_ttl_early_if_its_backups_answer_slowly() {
+    for sign in [-1, 1] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            script.execute_command("SET {s}:earlier v PX 40000");
+            for step in 1..=760 {
+                set_wall_clock_error(script, members[0], sign * step * 4);
+                if step == 700 {
+                    script.inject_fault(&MANAGERS, FaultKind::Freeze, 10_000);
+                    script.impair_link(&members, &members, LinkEffect::DelayMs(150), 10_000);
+                }
+                script.run_for(50);
+            }
+            let min_deadline = (script.simulation.world.now / 1_000_000) as i64 + 60_000;
+            script.execute_command("SET {s}:k v PX 60000");
+            assert_eq!(script.execute_command("EXISTS {s}:earlier"), "1", "the key expired early");
+            let deadline = read_deadline(script);
+            assert!(
+                deadline >= min_deadline,
+                "the deadline is {deadline} ms; expected at least {min_deadline} ms"
+            );
+        });
+    }
+}
+
+#[test]
 fn idle_primary_sweeps_an_expired_key() {
     run_in_both_lease_modes(|script| {
         let primary = script.get_primary();
