@@ -29,6 +29,8 @@ pub struct Environment {
     pub latest_wall_time: WallTime,
     /// `now` and `latest_wall_time` come from clocks that contradict each other, so either may be the true time.
     pub has_clock_disagreement: bool,
+    /// No other clock has recently been compared, so the true time may lie outside those two.
+    pub is_time_unverified: bool,
     /// The partition time of the view.
     pub partition_time: WallTime,
     /// The version that the request gets if it yields mutations.

@@ -91,7 +91,7 @@ pub(crate) struct WallSample {
     range: OffsetRange,
     /// The clock was read between these two times.
     requested_at: Instant,
-    received_at: Instant,
+    pub received_at: Instant,
     /// The receipt of the latest sample of this clock that contradicted its predecessor.
     jumped_at: Instant,
     /// The receipt of the first sample of this clock.
@@ -193,6 +193,8 @@ pub(crate) struct WallClock {
     next_agreed_offset: Option<AgreedOffset>,
     /// The latest sample of the manager leader, on whichever host it runs.
     pub manager_sample: Option<WallSample>,
+    /// When a peer's clock was last sampled, or that of a manager on another host agreed with `range`.
+    pub verified_at: Instant,
     minority_evidence: MinorityEvidence,
     /// What that evidence supported at the previous vote.
     minority_range: Option<OffsetRange>,
@@ -553,6 +555,19 @@ impl WallClock {
     #[inline]
     pub fn is_uncertain(&self) -> bool {
         self.get_bounds().get_width() > MAX_SKEW_MS
+    }
+
+    /// Counts the new `sample` of a manager on another host as a verification, if it is narrow and agrees with the range.
+    pub fn verify_range(&mut self, sample: WallSample) {
+        if sample.range.get_width() <= MAX_SKEW_MS && sample.range.agrees_with(self.get_bounds()) {
+            self.verified_at = sample.received_at;
+        }
+    }
+
+    /// Returns whether the range has followed the local clock alone for so long that its drift may exceed [`MAX_SKEW_MS`].
+    #[inline]
+    pub fn is_unverified(&self, now: Instant) -> bool {
+        self.range.is_some() && now - self.verified_at >= MAX_SAMPLE_AGE
     }
 
     /// Returns whether the range is wider than correct clocks and the delay of their samples can make it.

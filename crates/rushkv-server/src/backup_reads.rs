@@ -116,6 +116,8 @@ impl Server {
         }
         let mut reply = std::mem::take(&mut self.reply_buffer);
         let result = match self.store.execute_request(Call { wall_time, ..call }, &request, &mut reply) {
+            // The result depends on a time that this server has not verified.
+            Outcome::Read if reply.is_empty() => Err(DeclineReason::NeedsPrimary),
             Outcome::Read => Ok(self.deliver_read(host, original, None, &mut reply)),
             Outcome::Waiting(ticket) => Ok(Some(Wait::Load(ticket))),
             Outcome::WriteRefused | Outcome::LongRequestRefused => Err(DeclineReason::NeedsPrimary),

@@ -470,6 +470,7 @@ impl Server {
             wall_time,
             latest_wall_time,
             has_clock_disagreement: self.replicator.has_clock_disagreement(),
+            is_time_unverified: self.replicator.is_wall_time_unverified(),
             ticket: None,
             sees_pending: false,
             allows_long_request: false,

@@ -79,7 +79,7 @@ impl Wait {
             Self::Load(_) => "is waiting for the disk, for memory or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Clocks => {
-                "cannot determine a remaining TTL, because the wall clocks of the servers disagree"
+                "cannot determine a remaining TTL, because the wall clocks disagree or cannot be compared"
             }
             Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_)
@@ -653,7 +653,8 @@ impl Server {
     pub(crate) fn expire_waiting_requests(&mut self, host: &mut dyn Host, now: Instant) {
         let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
         self.check_blocked_requests(host);
-        if !self.replicator.has_clock_disagreement() || self.replicator.is_clock_disagreement_persistent() {
+        let must_wait = self.replicator.has_clock_disagreement() || self.replicator.is_wall_time_unverified();
+        if !must_wait || self.replicator.is_clock_disagreement_persistent() {
             self.waiting.wake_whole_queue(Wait::Clocks);
         } else if self.waiting.has_queue(Wait::Clocks) {
             // An idle server compares no clocks.

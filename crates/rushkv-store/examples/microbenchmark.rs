@@ -84,6 +84,7 @@ impl Benchmark {
             wall_time: WALL_TIME,
             latest_wall_time: 0,
             has_clock_disagreement: false,
+            is_time_unverified: false,
             ticket: None,
             sees_pending: false,
             allows_long_request: true,

@@ -109,6 +109,8 @@ pub struct Call {
     pub latest_wall_time: WallTime,
     /// See [`rushkv_commands::Environment::has_clock_disagreement`].
     pub has_clock_disagreement: bool,
+    /// See [`rushkv_commands::Environment::is_time_unverified`].
+    pub is_time_unverified: bool,
     /// The ticket of the previous [`Outcome::Waiting`] of this request. It keeps the loaded data pinned.
     pub ticket: Option<Ticket>,
     /// Run a read against committed plus pending state, like a write.

@@ -55,9 +55,9 @@ impl TimeFormat {
         compute: impl Fn(WallTime) -> T,
     ) -> Result<T> {
         let result = compute(self.get_origin(environment));
-        let is_ambiguous =
-            self.is_relative && environment.has_clock_disagreement && compute(environment.now) != result;
-        if is_ambiguous { Err(Failure::Blocked) } else { Ok(result) }
+        let is_ambiguous = environment.is_time_unverified
+            || (environment.has_clock_disagreement && compute(environment.now) != result);
+        if self.is_relative && is_ambiguous { Err(Failure::Blocked) } else { Ok(result) }
     }
 }
 

@@ -114,6 +114,7 @@ impl Partition {
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             has_clock_disagreement: self.has_clock_disagreement,
+            is_time_unverified: false,
             now: self.now,
             partition_time: self.partition_time,
             next_version: self.version + 1,

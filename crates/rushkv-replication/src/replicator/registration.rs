@@ -78,13 +78,17 @@ impl Replicator {
                 for store in suspects {
                     self.context.peers.find_link(store).inspect(|&peer| self.context.watch_peer(peer));
                 }
-                let Context { manager, clock, .. } = &mut self.context;
+                let Context { manager, clock, settings, .. } = &mut self.context;
 
                 let mut sample = WallSample::new(wall_time, clock.now - sent_at, clock.now);
                 let has_jumped = manager.wall_sample.is_some_and(|previous| sample.detect_jump(&previous));
                 let stop =
                     manager.wall_sample.replace(sample).and_then(|previous| sample.measure_stop(&previous));
-                if manager.record_answer(message.sender, clock.now - sent_at, clock.run_time) {
+                let needs_tick = manager.record_answer(message.sender, clock.now - sent_at, clock.run_time);
+                if let Some(sample) = manager.find_independent_wall_sample(&[&settings.info.peer_address]) {
+                    clock.wall.verify_range(sample);
+                }
+                if needs_tick {
                     self.request_immediate_tick(false);
                 }
                 if has_jumped {

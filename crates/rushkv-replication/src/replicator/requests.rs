@@ -71,6 +71,12 @@ impl Replicator {
         self.context.clock.wall.is_disagreement_persistent()
     }
 
+    /// Returns whether the wall time may have drifted with the local clock since another one last confirmed it.
+    #[inline]
+    pub fn is_wall_time_unverified(&self) -> bool {
+        self.context.clock.wall.is_unverified(self.context.clock.now)
+    }
+
     /// Starts loading the state that a request for `partition` needs into the processor's cache.
     #[inline]
     pub fn prefetch_replica(&self, partition: PartitionId) {

@@ -666,6 +666,22 @@ fn ttl_is_reported_with_skew_or_one_wrong_clock_of_three_on_fast_and_slow_links(
 }
 
 #[test]
+fn idle_primary_reports_a_ttl_without_its_backups_only_if_the_manager_agrees_with_its_clock() {
+    for (drift_ms, freeze_ms) in [(-4, 300), (0, 10_000)] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            script.execute_command("SET {s}:k v PX 600000");
+            for step in 1..=600 {
+                set_wall_clock_error(script, members[0], step * drift_ms);
+                script.run_for(50);
+            }
+            script.inject_fault(&members[1..], FaultKind::Freeze, freeze_ms);
+            assert_exact_ttl(script, 400);
+        });
+    }
+}
+
+#[test]
 fn ttl_is_reported_after_a_suspension_of_two_servers_with_skew() {
     run_unchecked_script(|script| {
         let members = script.get_members();

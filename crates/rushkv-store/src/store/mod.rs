@@ -141,6 +141,7 @@ impl Store {
                 now,
                 latest_wall_time: call.latest_wall_time,
                 has_clock_disagreement: call.has_clock_disagreement,
+                is_time_unverified: call.is_time_unverified,
                 partition_time,
                 next_version: call.next_version.unwrap_or(Version::NONE),
                 seed,

@@ -179,6 +179,7 @@ impl Store {
             now: call.wall_time.max(pending_state.time),
             latest_wall_time: call.latest_wall_time,
             has_clock_disagreement: call.has_clock_disagreement,
+            is_time_unverified: call.is_time_unverified,
             partition_time: partition.cache.state.time,
             next_version: call
                 .next_version

@@ -85,6 +85,7 @@ impl Harness {
             wall_time: self.wall_time,
             latest_wall_time: 0,
             has_clock_disagreement: false,
+            is_time_unverified: false,
             ticket,
             sees_pending: false,
             allows_long_request: true,

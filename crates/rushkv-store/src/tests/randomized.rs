@@ -207,6 +207,7 @@ impl Simulation {
             let environment = Environment {
                 latest_wall_time: 0,
                 has_clock_disagreement: false,
+                is_time_unverified: false,
                 now: call.wall_time.max(models[time_version.0 as usize].time),
                 partition_time: models[committed_version.0 as usize].time,
                 next_version,
