@@ -25,5 +25,6 @@
 - **Test:** `busy_primary_whose_clocks_both_stopped_applies_a_write_only_if_its_connection_is_open`. On real processes, both cases changed from `OK` to `TIMEDOUT`.
 - **Cost:** a client that sends a write and half-closes waits 1.6 ms instead of 1.1 ms, or 4.6 ms instead of 0.8 ms in a tight loop (medians on a loaded machine). Such clients cause
   up to 200 heartbeats per second and server. They wait 100 ms for a manager that has just failed, and a write of another connection can pass theirs meanwhile.
+- **Mistake:** retrying the held write in every turn used up a small turn budget, and the server spun (plan `write_waits_for_the_manager_with_a_small_turn_budget`).
 - **No fix** exists if the manager pauses too (`known_issue_write_that_waited_out_a_stop_of_all_clocks_is_not_late`). Every node then gets the same events and clock readings
   as without a pause, from a client that has just sent a write and half-closed.

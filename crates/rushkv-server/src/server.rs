@@ -313,6 +313,7 @@ impl Server {
                 self.store.commit_backup_entry(partition, version, payload)
             }
             Notification::ClockStopped(stop) => self.arrival_clock.record_stop(stop, self.now),
+            Notification::ManagerClockRead => self.waiting.wake_queue(Wait::ManagerClock),
             Notification::BackupClosed(partition) => {
                 self.store.demote_partition(partition);
                 self.waiting.wake_partition(partition);
@@ -426,6 +427,7 @@ impl Server {
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.clients.expire_reset_connections(self.now);
+        self.waiting.wake_queue(Wait::ManagerClock);
         self.arrival_clock.input_ends.retain(|&id, _| self.clients.get_connection(id).is_some());
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
@@ -523,7 +525,6 @@ impl Node for Server {
         self.sweep_timeouts(host);
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
-        self.waiting.wake_queue(Wait::ManagerClock);
         self.run_scheduled_connections(host);
         if self.store.is_write_throttled() {
             host.record_engine_backlog();

@@ -57,6 +57,8 @@ pub(crate) struct ManagerLink {
     heartbeat_deadline: Instant,
     /// The reading of the monotonic clock at `heartbeat_sent_at`.
     heartbeat_time: Instant,
+    /// A client request waits for the next answer to a heartbeat.
+    pub has_clock_waiter: bool,
     /// When a manager first answered that the store runs at another address.
     refused_since: Option<RunTime>,
     needs_contact: bool,
@@ -119,6 +121,7 @@ impl ManagerLink {
 
     /// Ensures a heartbeat from after `time`, and returns when the next one is due at the latest.
     pub fn request_heartbeat_after(&mut self, time: Instant) -> Instant {
+        self.has_clock_waiter = true;
         if self.heartbeat_time <= time {
             self.heartbeat_deadline = self.heartbeat_time + MIN_REQUESTED_INTERVAL;
         }

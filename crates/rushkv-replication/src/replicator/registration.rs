@@ -97,6 +97,9 @@ impl Replicator {
                     }
                     self.update_wall_clock();
                 }
+                if std::mem::take(&mut self.context.manager.has_clock_waiter) {
+                    self.context.notify_server(Notification::ManagerClockRead);
+                }
             }
             ManagerReply::StoreInUse { store, address } if store == own_store && !self.is_registered() => {
                 if self.context.manager.record_refusal(self.context.clock.run_time) {
