@@ -397,10 +397,7 @@ impl Server {
         };
         let is_confirmed = self.confirm_read(host, header);
         if reply.is_empty() {
-            return match blocking_mode {
-                BlockingMode::Disabled => self.await_clock_agreement(host, header),
-                _ => Some(Wait::Keys),
-            };
+            return self.hold_unanswered_request(host, header, blocking_mode);
         }
         if !is_confirmed {
             return Some(Wait::Confirmation(partition));
@@ -408,9 +405,17 @@ impl Server {
         self.deliver_read(host, original, commit_dependency, reply)
     }
 
-    /// Holds a request whose result depends on which clock is correct, or refuses it if the disagreement is not transient.
-    #[cold]
-    fn await_clock_agreement(&mut self, host: &mut dyn Host, header: &RequestHeader) -> Option<Wait> {
+    /// Returns the reason to wait for a request whose execution gave no reply. Unless it may block, its result depends on
+    /// which clock is correct, and it is refused if the disagreement is persistent.
+    fn hold_unanswered_request(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        blocking_mode: BlockingMode,
+    ) -> Option<Wait> {
+        if blocking_mode != BlockingMode::Disabled {
+            return Some(Wait::Keys);
+        }
         if !self.replicator.is_clock_disagreement_persistent() {
             return Some(Wait::Clocks);
         }

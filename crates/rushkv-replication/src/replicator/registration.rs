@@ -12,7 +12,9 @@ use rushkv_types::control::{
 };
 use rushkv_types::driver::Host;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
-use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreId, StoreState, Version};
+use rushkv_types::{
+    Address, ClusterId, Instant, MapDelta, PartitionId, StoreId, StoreState, Version, WallTime,
+};
 
 use crate::clock::RunTime;
 use crate::cluster::manager_link::compute_rate;
@@ -78,28 +80,7 @@ impl Replicator {
                 for store in suspects {
                     self.context.peers.find_link(store).inspect(|&peer| self.context.watch_peer(peer));
                 }
-                let Context { manager, clock, settings, .. } = &mut self.context;
-
-                let mut sample = WallSample::new(wall_time, clock.now - sent_at, clock.now);
-                let has_jumped = manager.wall_sample.is_some_and(|previous| sample.detect_jump(&previous));
-                let stop =
-                    manager.wall_sample.replace(sample).and_then(|previous| sample.measure_stop(&previous));
-                let needs_tick = manager.record_answer(message.sender, clock.now - sent_at, clock.run_time);
-                if let Some(sample) = manager.find_independent_wall_sample(&[&settings.info.peer_address]) {
-                    clock.wall.verify_range(sample);
-                }
-                if needs_tick {
-                    self.request_immediate_tick(false);
-                }
-                if has_jumped {
-                    if let Some(stop) = stop {
-                        self.context.notify_server(Notification::ClockStopped(stop));
-                    }
-                    self.update_wall_clock();
-                }
-                if std::mem::take(&mut self.context.manager.has_clock_waiter) {
-                    self.context.notify_server(Notification::ManagerClockRead);
-                }
+                self.record_manager_answer(message.sender, sent_at, wall_time);
             }
             ManagerReply::StoreInUse { store, address } if store == own_store && !self.is_registered() => {
                 if self.context.manager.record_refusal(self.context.clock.run_time) {
@@ -126,6 +107,31 @@ impl Replicator {
                     self.context.notify_server(Notification::AdminReply { request_id, body: Some(body) });
                 }
             }
+        }
+    }
+
+    /// Records that `sender`, whose clock showed `wall_time`, has answered the heartbeat from `sent_at`.
+    fn record_manager_answer(&mut self, sender: Address, sent_at: Instant, wall_time: WallTime) {
+        let Context { manager, clock, settings, .. } = &mut self.context;
+
+        let mut sample = WallSample::new(wall_time, clock.now - sent_at, clock.now);
+        let has_jumped = manager.wall_sample.is_some_and(|previous| sample.detect_jump(&previous));
+        let stop = manager.wall_sample.replace(sample).and_then(|previous| sample.measure_stop(&previous));
+        let needs_tick = manager.record_answer(sender, clock.now - sent_at, clock.run_time);
+        if let Some(sample) = manager.find_independent_wall_sample(&[&settings.info.peer_address]) {
+            clock.wall.verify_range(sample);
+        }
+        if needs_tick {
+            self.request_immediate_tick(false);
+        }
+        if has_jumped {
+            if let Some(stop) = stop {
+                self.context.notify_server(Notification::ClockStopped(stop));
+            }
+            self.update_wall_clock();
+        }
+        if std::mem::take(&mut self.context.manager.has_clock_waiter) {
+            self.context.notify_server(Notification::ManagerClockRead);
         }
     }
 

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::{Environment, Key, MutationBuffer, Request};
-use rushkv_types::{JobProgress, PartitionId, Random, Version};
+use rushkv_types::{JobProgress, PartitionId, Random, Version, WallTime};
 
 pub use self::backup::{compute_untouched_time, iter_written_keys};
 pub(crate) use self::offload::Execution;
@@ -70,6 +70,23 @@ pub struct Store {
     eviction: maintenance::EvictionState,
     sweep: maintenance::SweepState,
     warm_up: warm_up::WarmUp,
+}
+
+impl Call {
+    #[inline]
+    fn create_environment(self, now: WallTime, partition_time: WallTime, seed: u64) -> Environment {
+        let Self { latest_wall_time, has_clock_disagreement, is_time_unverified, .. } = self;
+        let next_version = self.next_version.unwrap_or(Version::NONE);
+        Environment {
+            now,
+            latest_wall_time,
+            has_clock_disagreement,
+            is_time_unverified,
+            partition_time,
+            next_version,
+            seed,
+        }
+    }
 }
 
 impl Store {
@@ -137,15 +154,7 @@ impl Store {
             let partition_time = partition.cache.state.time;
             let now =
                 call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
-            let environment = Environment {
-                now,
-                latest_wall_time: call.latest_wall_time,
-                has_clock_disagreement: call.has_clock_disagreement,
-                is_time_unverified: call.is_time_unverified,
-                partition_time,
-                next_version: call.next_version.unwrap_or(Version::NONE),
-                seed,
-            };
+            let environment = call.create_environment(now, partition_time, seed);
             let view = CacheView::new(&partition.cache, sees_pending, self.compute_view_limits(waiter));
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);

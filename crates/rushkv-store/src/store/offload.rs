@@ -176,15 +176,14 @@ impl Store {
         let (pending_state, written_version) = (partition.pending_state, partition.written_version);
         let is_demoted = partition.is_demoted.clone();
         let environment = Environment {
-            now: call.wall_time.max(pending_state.time),
-            latest_wall_time: call.latest_wall_time,
-            has_clock_disagreement: call.has_clock_disagreement,
-            is_time_unverified: call.is_time_unverified,
-            partition_time: partition.cache.state.time,
             next_version: call
                 .next_version
                 .map_or(Version::NONE, |version| version + self.settings.fragment_count as u64 - 1),
-            seed,
+            ..call.create_environment(
+                call.wall_time.max(pending_state.time),
+                partition.cache.state.time,
+                seed,
+            )
         };
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
         let grant =
