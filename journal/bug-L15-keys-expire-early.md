@@ -54,6 +54,7 @@ A server that reports a former time sends a frame to every peer in each turn wit
 
 **Mistakes on the way.** The wait for the manager kept only the time from before a suspension, so two clocks that jumped during it expired keys. The server now keeps both
 times (`two_clocks_that_jump_ahead_just_after_a_suspension_expire_no_key`). Reporting a time after a drift was dropped: in a tie it may have followed the wrong clock.
+A confirmation outlived a suspension during a tie, so a failed peer kept expiry late (plan `suspension_during_a_tie_beside_a_failed_peer`). It now ends once every clock has jumped.
 
 **Open.** Without a manager on another host, a majority that drifts or starts wrong reads exactly like one wrong clock
 (`known_issue_most_clocks_that_start_ahead_with_those_of_the_managers_expire_a_key`). Expiring by the earliest of all clocks would let one wrong clock stop all expiry and `TTL`.

@@ -167,6 +167,8 @@ struct AgreedOffset {
     agreed_at: Instant,
     /// A sample from after the jump of the middle clocks has shown `offset`.
     is_confirmed: bool,
+    /// When the latest such sample was received.
+    confirmed_at: Instant,
     /// A middle clock left `offset` at once. After a drift, `offset` may have followed the wrong clock.
     is_abrupt: bool,
     /// The peers are told of `offset`.
@@ -511,9 +513,12 @@ impl WallClock {
         let departed_at = self.stepped_at.max(first_jump.unwrap_or(agreed.agreed_at));
         let manager = (self.manager_sample.as_ref())
             .filter(|sample| sample.requested_at > departed_at || now - departed_at < VOTER_TIMEOUT);
-        let is_confirmed = agreed.is_confirmed
-            || (samples.iter().chain(manager))
-                .any(|sample| sample.requested_at > departed_at && find_steady_offset(sample).is_some());
+        let confirmed_at = (samples.iter().chain(manager))
+            .filter(|sample| sample.requested_at > departed_at && find_steady_offset(sample).is_some())
+            .fold(agreed.confirmed_at, |time, sample| time.max(sample.received_at));
+        // If every clock has jumped since then, that is a suspension, which has moved a silent clock too.
+        let is_confirmed = confirmed_at > Instant::ZERO
+            && voters.clone().any(|clock| clock.get_constant_since() <= confirmed_at);
         let may_have_stayed = self.has_pending_voter || (self.has_missing_voter && is_confirmed);
         let offset = voters.clone().chain(manager).find_map(find_steady_offset);
         let offset = offset.or(may_have_stayed.then_some(agreed.offset))?;
@@ -527,7 +532,7 @@ impl WallClock {
                 true => departed_clocks.any(|clock| clock.first_received_at > agreed.agreed_at),
                 false => is_confirmed,
             };
-        Some(AgreedOffset { offset, is_confirmed, is_abrupt, is_reported, ..agreed })
+        Some(AgreedOffset { offset, is_confirmed, confirmed_at, is_abrupt, is_reported, ..agreed })
     }
 
     fn create_local_sample(&self, now: Instant) -> WallSample {
