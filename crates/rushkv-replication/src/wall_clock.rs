@@ -24,7 +24,6 @@ mod minority;
 use rushkv_types::{Duration, Instant, MAX_CLOCK_SKEW_MS, StoreId, WallTime};
 
 use self::minority::MinorityEvidence;
-use crate::ClockStop;
 
 const MAX_SKEW_MS: i64 = MAX_CLOCK_SKEW_MS as i64;
 /// The error of a difference between two offsets, which are made of readings in whole milliseconds.
@@ -139,11 +138,11 @@ impl WallSample {
         self.jumped_at.max(self.first_received_at)
     }
 
-    /// Returns the stop of the local monotonic clock that would explain a jump ahead since the `previous` sample.
-    pub fn measure_stop(&self, previous: &Self) -> Option<ClockStop> {
+    /// Returns the earliest start and the length of a stop of the local monotonic clock that would explain a jump ahead since the `previous` sample.
+    pub fn measure_stop(&self, previous: &Self) -> Option<(Instant, Duration)> {
         let jump_ms =
             u64::try_from(self.range.earliest - previous.extrapolate_range(self.received_at).latest).ok()?;
-        Some(ClockStop { earliest_start: previous.requested_at, duration: Duration::from_millis(jump_ms) })
+        Some((previous.requested_at, Duration::from_millis(jump_ms)))
     }
 
     pub fn is_requested_after(&self, time: Instant) -> bool {

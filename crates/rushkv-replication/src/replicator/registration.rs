@@ -25,7 +25,7 @@ use crate::protocol::lease::{MAX_LEASE, add_max_drift};
 use crate::protocol::replica::{Replica, Role};
 use crate::storage::catalog::UNKNOWN_INCARNATION;
 use crate::wall_clock::WallSample;
-use crate::{Notification, Replicator};
+use crate::{ClockStop, Notification, Replicator};
 
 impl Replicator {
     /// Returns the cluster that the store has joined.
@@ -125,8 +125,9 @@ impl Replicator {
             self.request_immediate_tick(false);
         }
         if has_jumped {
-            if let Some(stop) = stop {
-                self.context.notify_server(Notification::ClockStopped(stop));
+            if let Some((earliest_start, duration)) = stop {
+                self.context
+                    .notify_server(Notification::ClockStopped(ClockStop { earliest_start, duration }));
             }
             self.update_wall_clock();
         }
