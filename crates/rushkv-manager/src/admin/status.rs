@@ -275,6 +275,14 @@ fn diagnose_partition(
     let member_count =
         configuration.iter_full_members().filter(|member| view.is_working_member(*member)).count();
     if is_serving && member_count >= REPLICA_COUNT {
+        // An unfit member counts as working until the absence timeout.
+        if let Some(member) = configuration.iter_members().find(|member| view.stores[&member.store].is_unfit)
+        {
+            let address = view.state.get_address(member.store);
+            return Some(format!(
+                "degraded: {address} is unfit; read the cause in its log, and stop no other server"
+            ));
+        }
         return describe_broken_link(view, partition)
             .map(|cause| format!("degraded: {cause}; repair the network, and stop no other server"));
     }

@@ -20,12 +20,15 @@ pub(crate) struct DiskMonitor {
     pub window: LatencyWindow,
     synced_at: RunTime,
     busy_since: Option<RunTime>,
+    /// A status request waits for the sync of a log write.
+    pub is_sync_awaited: bool,
 }
 
 impl DiskMonitor {
     pub fn record_latency(&mut self, latency: Duration, now: RunTime) {
         self.window.record_sample(latency, now);
         self.synced_at = now;
+        self.is_sync_awaited = false;
     }
 
     /// Records whether any storage job other than a log write is pending.
@@ -34,11 +37,13 @@ impl DiskMonitor {
         self.busy_since = has_pending_job.then(|| self.busy_since.unwrap_or(now));
     }
 
-    /// Returns whether an idle log should write a probe record: a job is overdue, or the latest write took longer than
-    /// `max_floor`, which further samples must confirm or refute.
+    /// Returns whether an idle log should write a probe record: a sync is awaited, a job is overdue, or the latest write
+    /// took longer than `max_floor`, which further samples must confirm or refute.
     pub fn needs_probe(&self, max_floor: Duration, now: RunTime) -> bool {
         let is_overdue = self.busy_since.is_some_and(|since| now - since >= JOB_TIMEOUT);
-        (is_overdue || self.window.get_latest() > Some(max_floor)) && now - self.synced_at >= PROBE_INTERVAL
+        self.is_sync_awaited
+            || (is_overdue || self.window.get_latest() > Some(max_floor))
+                && now - self.synced_at >= PROBE_INTERVAL
     }
 }
 

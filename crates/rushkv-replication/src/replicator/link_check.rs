@@ -1,6 +1,7 @@
-//! Checks, for a status request, that the other members of every local partition answer.
+//! Checks, for a status request, that the other members of every local partition answer, and that the disk syncs.
 //!
-//! These probes start no failure timeout, so a late answer to one causes no eviction.
+//! The probes of members start no failure timeout, so a late answer to one causes no eviction. The probe of the disk is an
+//! ordinary log write.
 
 use std::collections::BTreeSet;
 
@@ -44,6 +45,7 @@ impl Replicator {
             .collect();
         let now = context.get_run_time();
         (check.id, check.started_at, check.next_probe_at) = (id, (context.clock.now, now), now);
+        context.health.disk.is_sync_awaited = context.health.unfit_since.is_none();
         self.request_immediate_tick(false);
     }
 
@@ -70,7 +72,8 @@ impl Replicator {
             true
         });
         if check.is_running() {
-            if !is_finished {
+            let is_disk_pending = context.health.disk.is_sync_awaited && context.health.unfit_since.is_none();
+            if !is_finished || is_disk_pending {
                 return;
             }
             context.manager.request_contact();

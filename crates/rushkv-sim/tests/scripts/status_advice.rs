@@ -116,3 +116,17 @@ fn idle_cluster_is_not_healthy_while_a_member_receives_nothing_from_the_managers
         assert_problem(&fetch_status(script), "does not answer the managers' link check");
     });
 }
+
+#[test]
+fn idle_cluster_is_not_healthy_while_the_disk_of_a_member_is_stalled() {
+    for member_index in [0, 1] {
+        run_script(|script| {
+            script.run_for(5_000);
+            assert!(fetch_status(script).healthy);
+            script.inject_fault(&[script.get_members()[member_index]], FaultKind::StallDisk, 3_000);
+            assert!(!fetch_status(script).healthy);
+            script.run_for(15_000);
+            assert!(fetch_status(script).healthy);
+        });
+    }
+}
