@@ -12,6 +12,7 @@ use crate::admin::{ClusterStatus, LearnerProgress, PendingRequests, ServiceTimes
 use crate::commit_reports::CommitReports;
 use crate::confirmations::{ConfirmationRequest, Confirmations};
 use crate::consensus::Consensus;
+use crate::follower_checks::FollowerChecks;
 use crate::health_reports::HealthReports;
 use crate::liveness::Liveness;
 use crate::publisher::Publisher;
@@ -55,6 +56,7 @@ pub struct Leader {
     pub term: u64,
     pub address: Address,
     pub liveness: Liveness,
+    pub follower_checks: FollowerChecks,
     pub requests: PendingRequests,
     commit_reports: CommitReports,
     confirmations: Confirmations,
@@ -105,6 +107,7 @@ impl Leader {
             term,
             address: settings.address.clone(),
             liveness: Liveness::new(settings, now),
+            follower_checks: FollowerChecks::default(),
             requests: PendingRequests::default(),
             commit_reports: CommitReports::default(),
             confirmations: Confirmations::default(),
@@ -133,6 +136,8 @@ impl Leader {
         let ToManager { cluster, sender, reply_address, map_revision, request } = message;
         let state = consensus.get_state();
         if let ManagerRequest::Heartbeat(Heartbeat { sent_at, .. }) = request {
+            let mut group = consensus.describe_group(now);
+            group.needs_broadcast |= self.follower_checks.needs_broadcast();
             let reply = ManagerReply::Heartbeat {
                 store: sender.store,
                 sent_at,
@@ -142,7 +147,7 @@ impl Leader {
                     _ => self.liveness.list_suspects(&state.map, now),
                 },
                 wall_time: host.read_wall_clock(),
-                group: consensus.describe_group(now),
+                group,
                 link_check_id: self.liveness.link_checks.latest_id,
             };
             self.send_reply(host, state, &reply_address, reply);
@@ -230,6 +235,7 @@ impl Leader {
         {
             self.next_transfer_at = now + self.absence_timeout;
         }
+        self.follower_checks.update_checks(consensus, &self.liveness, now);
         self.confirmations.start_read(consensus);
         for command in self.commit_reports.take_commands(now) {
             consensus.propose_command(host, &command);
@@ -327,6 +333,7 @@ impl Leader {
             failed_stores: self.liveness.accusations.list_failed_stores(now),
             links: self.liveness.build_link_view(now),
             link_results: self.liveness.link_checks.results.clone(),
+            follower_warnings: self.follower_checks.list_warnings(consensus, now),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
         }

@@ -24,6 +24,7 @@ mod broken_links;
 mod commit_reports;
 mod confirmations;
 mod consensus;
+mod follower_checks;
 mod health_reports;
 mod leader;
 mod link_checks;

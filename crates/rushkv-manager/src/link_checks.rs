@@ -5,7 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::control::LinkReport;
-use rushkv_types::{Random, StoreId};
+use rushkv_types::{Duration, Random, StoreId};
+
+/// A server may have to finish an earlier link check first, and each takes up to a second.
+pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The results of the latest checks.
 #[derive(Clone, Default)]

@@ -97,9 +97,7 @@ impl Manager {
         self.leaderless.observe_message(&self.consensus, &message, now);
         self.update_leadership(host, now);
         if let Some(leader) = &mut self.leader {
-            if let Some(message) =
-                self.probe.hold_request(host, &mut self.consensus, &mut leader.liveness, message, now)
-            {
+            if let Some(message) = self.probe.hold_request(host, &mut self.consensus, leader, message, now) {
                 leader.handle_message(host, &mut self.consensus, message, now);
             }
         } else {
@@ -175,7 +173,7 @@ impl Node for Manager {
         let mut effects = Effects::default();
         self.consensus.run_timers(host, self.reach.measure_reach(now), now);
         if let Some(leader) = &mut self.leader {
-            for message in self.probe.take_ready_requests(&self.consensus, &mut leader.liveness, now) {
+            for message in self.probe.take_ready_requests(&self.consensus, leader, now) {
                 leader.handle_message(host, &mut self.consensus, message, now);
             }
             leader.run_timers(host, &mut self.consensus, now);

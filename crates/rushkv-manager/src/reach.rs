@@ -24,6 +24,11 @@ pub struct Reach {
 }
 
 impl Reach {
+    /// Returns the number of distinct servers.
+    pub fn get_server_count(self) -> usize {
+        self.server_count as usize
+    }
+
     /// Returns whether a follower with this reach should replace a leader with the reach `leader`.
     pub fn is_better_than(self, leader: Self) -> bool {
         let message_limit = u64::from(leader.scaled_message_count) * 5 / 4 + u64::from(4 * MESSAGE_SCALE);

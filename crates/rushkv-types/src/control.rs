@@ -116,7 +116,8 @@ pub struct LogDetails {
     pub has_dropped_tail: bool,
 }
 
-fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+/// Decodes a trailing field, which is absent from the frames of earlier releases.
+pub fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())

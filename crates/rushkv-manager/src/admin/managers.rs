@@ -4,19 +4,18 @@
 //! the next. These requests therefore wait until every manager has answered after their arrival, or its hello expires.
 //! They wait likewise for a heartbeat and a link check of every server, and for every manager's disk to sync a new entry.
 
+use rushkv_types::Instant;
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::Host;
-use rushkv_types::{Duration, Instant};
 
 use super::{AdminReply, AdminRequest, ManagerStatus, parse_request};
 use crate::consensus::Consensus;
-use crate::liveness::Liveness;
+use crate::leader::Leader;
+use crate::link_checks::LINK_CHECK_TIMEOUT;
 use crate::state::{ClusterState, ManagerChange, iter_voters};
 
 /// Further requests are dropped, and retransmitted by their servers.
 const MAX_HELD_REQUEST_COUNT: usize = 16;
-/// A server may have to finish an earlier link check first, and each takes up to a second.
-const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The smallest group that tolerates a failure.
 const MIN_VOTER_COUNT: u32 = 3;
 
@@ -42,7 +41,7 @@ impl ManagerProbe {
         &mut self,
         host: &mut dyn Host,
         consensus: &mut Consensus,
-        liveness: &mut Liveness,
+        leader: &mut Leader,
         message: ToManager,
         now: Instant,
     ) -> Option<ToManager> {
@@ -54,7 +53,8 @@ impl ManagerProbe {
             && self.requests.iter().all(|held| held.request_id != request_id)
         {
             let probe_index = consensus.probe_disks(host);
-            let link_check_id = liveness.link_checks.start_check();
+            let link_check_id = leader.liveness.link_checks.start_check();
+            leader.follower_checks.start_checks(consensus, now);
             self.requests.push(HeldRequest {
                 request_id,
                 arrived_at: now,
@@ -71,7 +71,7 @@ impl ManagerProbe {
     pub fn take_ready_requests(
         &mut self,
         consensus: &Consensus,
-        liveness: &mut Liveness,
+        leader: &mut Leader,
         now: Instant,
     ) -> Vec<ToManager> {
         let map = &consensus.get_state().map;
@@ -79,8 +79,9 @@ impl ManagerProbe {
             let has_timed_out = now - request.arrived_at >= LINK_CHECK_TIMEOUT;
             !consensus.has_hello_before(request.arrived_at, now)
                 && !consensus.has_unsynced_voter(request.probe_index, now)
-                && !liveness.has_heartbeat_before(map, request.arrived_at, now)
-                && liveness.poll_link_check(map, request.link_check_id, has_timed_out, now)
+                && !leader.liveness.has_heartbeat_before(map, request.arrived_at, now)
+                && leader.liveness.poll_link_check(map, request.link_check_id, has_timed_out, now)
+                && !leader.follower_checks.has_pending_check(request.arrived_at, now)
         });
         ready.map(|request| request.message).collect()
     }

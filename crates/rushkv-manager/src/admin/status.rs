@@ -64,11 +64,13 @@ pub fn build_status(
             manager.address
         ));
     }
+    warnings.extend_from_slice(&view.follower_warnings);
     let status = ClusterStatus {
         cluster: state.group.map(|group| group.cluster.to_string()).unwrap_or_default(),
         revision: state.map.revision,
         healthy: !partitions.is_empty()
             && partitions.iter().all(|partition| partition.problem.is_none())
+            && view.follower_warnings.is_empty()
             && is_group_complete(state, &managers),
         pending_moves: (plan.in_progress_count + plan.ready.len() + plan.deferred.len()) as u64,
         is_balance_paused: state.is_balance_paused,

@@ -16,6 +16,7 @@ use super::verification::{Answer, Verification};
 use super::wire::{Body, Envelope, Hello};
 use super::{Consensus, QUARANTINE_TICKS, build_empty_image, get_tick};
 use crate::admin::{AdminReply, ManagerStatus};
+use crate::follower_checks::FollowerLinks;
 use crate::state::{
     ClusterState, Command, GroupId, InitialSize, ManagerChange, ManagerId, Members, is_voter, iter_voters,
 };
@@ -161,6 +162,20 @@ impl Consensus {
         statuses
     }
 
+    /// Describes the links of each other voter that answers.
+    pub fn list_follower_links(&self, now: Instant) -> Vec<FollowerLinks<'_>> {
+        let peers = self.peers.iter_announcements(now);
+        peers
+            .filter(|(_, peer)| is_voter(&self.get_state().managers, peer.id))
+            .map(|(address, peer)| FollowerLinks {
+                id: peer.id,
+                address,
+                server_count: peer.hello.reach.get_server_count(),
+                linked_managers: peer.hello.linked_managers.as_deref(),
+            })
+            .collect()
+    }
+
     fn is_stalled(&self, id: ManagerId) -> bool {
         self.raft.get_matched_index(id) < self.entry_ages.overdue_index
     }
@@ -299,6 +314,7 @@ impl Consensus {
             applied_members: self.get_state().managers.clone(),
             members: self.raft.log.get_members().clone(),
             quorum_round_trip: self.measure_quorum_round_trip(now),
+            linked_managers: Some(self.peers.iter_announcements(now).map(|(_, peer)| peer.id).collect()),
         };
         let mut addresses = self.list_configured_addresses();
         addresses.extend(self.raft.log.get_members().values().map(|record| record.address.clone()));

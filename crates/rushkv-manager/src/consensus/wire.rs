@@ -1,5 +1,6 @@
 //! The frames between managers.
 
+use rushkv_types::control::deserialize_or_default;
 use rushkv_types::{Address, Duration, Instant};
 use serde::{Deserialize, Serialize};
 
@@ -60,4 +61,7 @@ pub struct Hello {
     pub members: Members,
     /// The round trip in which the sender reaches a majority of the voters, if it does.
     pub quorum_round_trip: Option<Duration>,
+    /// The managers of which the sender has a valid hello. Earlier releases end the frame before this field.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub linked_managers: Option<Vec<ManagerId>>,
 }

@@ -1,7 +1,7 @@
 //! The status agrees with what clients experience.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
-use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
@@ -126,6 +126,31 @@ fn idle_cluster_is_not_healthy_while_the_disk_of_a_member_is_stalled() {
             script.inject_fault(&[script.get_members()[member_index]], FaultKind::StallDisk, 3_000);
             assert!(!fetch_status(script).healthy);
             script.run_for(15_000);
+            assert!(fetch_status(script).healthy);
+        });
+    }
+}
+
+/// Returns the manager leader and its followers, once the cluster is idle and healthy.
+fn find_manager_roles(script: &mut Script) -> (Vec<Endpoint>, Vec<Endpoint>) {
+    script.run_for(5_000);
+    let status = fetch_status(script);
+    assert!(status.healthy, "{:?}", status.warnings);
+    let machines = &script.simulation.world.machines;
+    MANAGERS.into_iter().partition(|&manager| machines[manager].peer_address == status.manager_leader)
+}
+
+#[test]
+fn cluster_is_not_healthy_while_a_successor_of_the_manager_leader_lacks_a_link() {
+    for (is_server_link, expected_text) in [(false, "do not reach each other"), (true, "hears only 2 of 3")] {
+        run_script(|script| {
+            let (_, followers) = find_manager_roles(script);
+            let peer = if is_server_link { script.get_primary() } else { followers[1] };
+            script.cut_link(&[followers[0]], &[peer], 6_000);
+            script.run_for(1_500);
+            let ClusterStatus { healthy, warnings, .. } = fetch_status(script);
+            assert!(!healthy && warnings.iter().any(|text| text.contains(expected_text)), "{warnings:?}");
+            script.run_for(8_000);
             assert!(fetch_status(script).healthy);
         });
     }
