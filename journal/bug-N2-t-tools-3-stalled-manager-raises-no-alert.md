@@ -7,7 +7,3 @@
 **Fix.** It counts `stalled` too, at no cost. The tester's script reads 1 in five of five samples with the fix, and 0 without it.
 
 **Test.** `test_manager_with_a_stalled_disk_counts_as_down` in `tests/monitoring`.
-
-**Still open (N2-r-manager-1).** A reviewer (a model) removed the status requests from the script, and the gauge stayed 0 again. The leader detects a stall only from an entry that a manager
-has not stored. A stable cluster appends none, and a scrape, unlike a status request, does not call `probe_disks`. A periodic probe should fix it. It was not attempted, because it changes every
-simulated run and no time remained to check those. `test_stalled_disk_is_counted_without_a_status_request` is expected to fail.

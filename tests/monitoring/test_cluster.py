@@ -121,6 +121,18 @@ class ClusterTest(unittest.TestCase):
             wait_until(lambda: has_manager_counts(1, 1), "a stalled manager in cluster_down_managers")
         wait_until(lambda: has_manager_counts(2, 0), "the return of cluster_down_managers to 0")
 
+    def test_stalled_disk_is_counted_without_a_status_request(self) -> None:
+        cluster = self.enterContext(DevCluster(partition_count=1, options=["--faults", "--managers=3"]))
+        cluster.wait_until_healthy()
+        leader_address = cluster.fetch_status()["manager_leader"]
+        follower = next(manager for manager in cluster.managers if manager.address != leader_address)
+        with follower.keep_fault("stall-disk"):
+            wait_until(
+                lambda: fetch_metrics(*cluster.managers).get("cluster_down_managers") == 1,
+                "a stalled manager in cluster_down_managers",
+                timeout_seconds=10,
+            )
+
     def test_slow_commit_enters_the_slow_log(self) -> None:
         cluster = self.enterContext(DevCluster())
         key, primary_node = "{a}" + "k" * 100, cluster.fetch_primary("a")

@@ -24,6 +24,8 @@ use crate::view::ClusterView;
 pub const HEARTBEAT_WINDOW: Duration = Duration::from_millis(300);
 /// A heartbeat that arrives within this time after a restart may be a delayed one of the stopped process.
 const MAX_HEARTBEAT_DELAY: Duration = Duration::from_secs(5);
+/// The interval of the entries that reveal a manager's stalled disk in a stable cluster.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The bound on the total length of a server's addresses and domain names.
 const MAX_STORE_INFO_BYTES: usize = 2048;
@@ -73,6 +75,7 @@ pub struct Leader {
     absence_timeout: Duration,
     last_turn_at: Instant,
     next_transfer_at: Instant,
+    next_disk_probe_at: Instant,
 }
 
 impl Leader {
@@ -121,6 +124,7 @@ impl Leader {
             absence_timeout: settings.absence_timeout,
             last_turn_at: now,
             next_transfer_at: now,
+            next_disk_probe_at: now + DISK_PROBE_INTERVAL,
         }
     }
 
@@ -240,8 +244,9 @@ impl Leader {
         for command in self.commit_reports.take_commands(now) {
             consensus.propose_command(host, &command);
         }
-        // An idle leader writes nothing, so it would not notice the stalled disk that blocks its jobs.
-        if self.supervisor.poll_overdue_run(now) {
+        // Only a write reveals a stalled disk. An overdue job may be blocked by that of the leader.
+        if self.supervisor.poll_overdue_run(now) || now >= self.next_disk_probe_at {
+            self.next_disk_probe_at = now + DISK_PROBE_INTERVAL;
             consensus.propose_command(host, &Command::ProbeDisk);
         }
     }
