@@ -9,6 +9,7 @@ use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, Store
 
 use crate::ManagerSettings;
 use crate::admin::{ClusterStatus, LearnerProgress, PendingRequests, ServiceTimes, build_status};
+use crate::client_addresses::ClientAddresses;
 use crate::commit_reports::CommitReports;
 use crate::confirmations::{ConfirmationRequest, Confirmations};
 use crate::consensus::Consensus;
@@ -60,6 +61,7 @@ pub struct Leader {
     pub liveness: Liveness,
     pub follower_checks: FollowerChecks,
     pub requests: PendingRequests,
+    client_addresses: ClientAddresses,
     commit_reports: CommitReports,
     confirmations: Confirmations,
     service_times: ServiceTimes,
@@ -112,6 +114,7 @@ impl Leader {
             liveness: Liveness::new(settings, now),
             follower_checks: FollowerChecks::default(),
             requests: PendingRequests::default(),
+            client_addresses: ClientAddresses::default(),
             commit_reports: CommitReports::default(),
             confirmations: Confirmations::default(),
             service_times: ServiceTimes::default(),
@@ -182,6 +185,13 @@ impl Leader {
             ManagerRequest::Register { info, boot_id, previous_incarnation } => {
                 if self.permits_registration(consensus, sender.store, &info, now)
                     && state.is_registration_applicable(sender.store, boot_id, previous_incarnation)
+                    && !self.client_addresses.refuse_duplicate(
+                        state,
+                        &self.liveness,
+                        sender.store,
+                        &info,
+                        now,
+                    )
                 {
                     let peer_address = info.peer_address.clone();
                     let command =
@@ -338,6 +348,7 @@ impl Leader {
             failed_stores: self.liveness.accusations.list_failed_stores(now),
             links: self.liveness.build_link_view(now),
             link_results: self.liveness.link_checks.results.clone(),
+            registration_warnings: self.client_addresses.list_warnings(&state, now),
             follower_warnings: self.follower_checks.list_warnings(consensus, now),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,

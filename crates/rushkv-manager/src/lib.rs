@@ -21,6 +21,7 @@
 mod accusations;
 pub mod admin;
 mod broken_links;
+mod client_addresses;
 mod commit_reports;
 mod confirmations;
 mod consensus;

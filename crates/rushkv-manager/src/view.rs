@@ -38,6 +38,8 @@ pub struct ClusterView {
     pub failed_stores: BTreeMap<PartitionId, Vec<StoreId>>,
     pub links: LinkView,
     pub link_results: LinkResults,
+    /// The registrations that are refused for their client address.
+    pub registration_warnings: Vec<String>,
     /// The broken links that a successor of this leader would need.
     pub follower_warnings: Vec<String>,
     /// The leader has listened long enough for silence to mean absence.

@@ -12,6 +12,7 @@ use super::space::{describe_exhausted_disks, has_full_disk, list_space_warnings}
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
+use crate::client_addresses::list_address_conflicts;
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::liveness::StoreView;
 use crate::recovery::{Assessment, Evidence, assess_partition, check_faulty_stores, plan_data_loss};
@@ -64,13 +65,20 @@ pub fn build_status(
             manager.address
         ));
     }
-    warnings.extend_from_slice(&view.follower_warnings);
+    let address_conflicts = list_address_conflicts(view);
+    warnings.extend(
+        [&view.follower_warnings, &view.registration_warnings, &address_conflicts]
+            .into_iter()
+            .flatten()
+            .cloned(),
+    );
     let status = ClusterStatus {
         cluster: state.group.map(|group| group.cluster.to_string()).unwrap_or_default(),
         revision: state.map.revision,
         healthy: !partitions.is_empty()
             && partitions.iter().all(|partition| partition.problem.is_none())
             && view.follower_warnings.is_empty()
+            && address_conflicts.is_empty()
             && is_group_complete(state, &managers),
         pending_moves: (plan.in_progress_count + plan.ready.len() + plan.deferred.len()) as u64,
         is_balance_paused: state.is_balance_paused,

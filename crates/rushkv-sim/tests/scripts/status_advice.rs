@@ -155,3 +155,22 @@ fn cluster_is_not_healthy_while_a_successor_of_the_manager_leader_lacks_a_link()
         });
     }
 }
+
+#[test]
+fn server_does_not_take_the_client_address_of_a_running_one() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+    let [owner, duplicate, _] = script.get_members();
+    let machines = &mut script.simulation.world.machines;
+    let address = machines[owner].client_address.clone();
+    machines[duplicate].client_address = address.clone();
+    script.inject_fault(&[duplicate], CRASH, 100);
+    script.run_for(5_000);
+    let ClusterStatus { servers, warnings, .. } = fetch_status(&mut script);
+    assert_eq!(servers.iter().filter(|server| server.address == address).count(), 1);
+    assert!(warnings.iter().any(|text| text.contains("cannot join")), "{warnings:?}");
+
+    script.inject_fault(&[owner], CRASH, 3_000);
+    script.run_for(10_000);
+    let ClusterStatus { healthy, warnings, .. } = fetch_status(&mut script);
+    assert!(!healthy && warnings.iter().any(|text| text.contains("both advertise")), "{warnings:?}");
+}
