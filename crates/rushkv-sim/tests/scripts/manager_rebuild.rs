@@ -355,3 +355,29 @@ fn unregistered_process_is_not_the_member_that_a_rebuild_lists_without_an_incarn
         script.simulation.world.network.frame_filter = None;
     });
 }
+
+#[test]
+#[should_panic(expected = "three intact logs do not recover the partition")]
+fn known_issue_backups_that_an_outdated_map_lacks_are_no_witnesses() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 5);
+    let [primary, retired, drained] = script.get_members();
+    let images =
+        MANAGERS.map(|machine| script.simulation.world.machines[machine].device.create_durable_image());
+    for backup in [retired, drained] {
+        let server = script.simulation.world.machines[backup].client_address.clone();
+        script.execute_admin_request(&AdminRequest::Drain { server });
+    }
+    script.run_for(20_000);
+    assert!(script.get_primary() == primary && !script.get_members().contains(&drained));
+    script.inject_fault(&[retired], CRASH, 600_000);
+    swap_manager_disks(&mut script, images);
+    for machine in &MANAGERS[1..] {
+        script.simulation.world.machines[*machine].device = Device::default();
+    }
+    restart_all_servers(&mut script);
+    script.run_for(5_000);
+    let options = RebuildOptions { server_count: Some(5), ..declare_gone(&script, &[retired]) };
+    request_rebuild(&mut script, primary, options).unwrap();
+    script.run_for(10_000);
+    assert!(script.is_serving(), "three intact logs do not recover the partition");
+}
