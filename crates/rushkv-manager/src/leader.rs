@@ -16,6 +16,7 @@ use crate::consensus::Consensus;
 use crate::follower_checks::FollowerChecks;
 use crate::health_reports::HealthReports;
 use crate::liveness::Liveness;
+use crate::lost_replies::LostReplies;
 use crate::publisher::Publisher;
 use crate::state::{ClusterState, Command, Effects, Release};
 use crate::supervisor::{Findings, Supervisor, inspect_cluster};
@@ -67,6 +68,7 @@ pub struct Leader {
     service_times: ServiceTimes,
     learner_progress: LearnerProgress,
     health_reports: HealthReports,
+    lost_replies: LostReplies,
     publisher: Publisher,
     supervisor: Supervisor,
     /// The proposal in the Raft log for each partition: its precondition, and the index of the entry.
@@ -120,6 +122,7 @@ impl Leader {
             service_times: ServiceTimes::default(),
             learner_progress: LearnerProgress::default(),
             health_reports: HealthReports::default(),
+            lost_replies: LostReplies::new(now),
             publisher: Publisher::default(),
             supervisor,
             proposed_epochs: BTreeMap::new(),
@@ -242,10 +245,11 @@ impl Leader {
     /// Checks that this manager is fit to lead, and records the reported commits.
     pub fn run_timers(&mut self, host: &mut dyn Host, consensus: &mut Consensus, now: Instant) {
         self.detect_freeze(now);
+        let has_send_failure = self.lost_replies.detect_send_failure(now);
         // Raft refuses proposals during a transfer, so one that fails is not repeated at once.
         if now >= self.next_transfer_at
             && self.liveness.get_listening_duration(now) >= self.absence_timeout
-            && consensus.transfer_to_reachable_manager(host, now)
+            && consensus.transfer_to_reachable_manager(host, has_send_failure, now)
         {
             self.next_transfer_at = now + self.absence_timeout;
         }
@@ -399,6 +403,7 @@ impl Leader {
         let gap = now - std::mem::replace(&mut self.last_turn_at, now);
         if gap >= self.absence_timeout / 2 {
             self.liveness.excuse_silence(gap, now);
+            self.lost_replies = LostReplies::new(now);
         }
     }
 
@@ -429,6 +434,9 @@ impl Leader {
                 let is_working = |member| self.liveness.is_working(member, now);
                 self.learner_progress.record_report((&state.map, sender), primary, is_working, now);
             }
+        }
+        if let Some(report) = &heartbeat.link_report {
+            self.lost_replies.record_heartbeat(sender.store, report.unanswered_duration);
         }
         self.service_times.record_heartbeat(&state.map, sender, &heartbeat, now);
         if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {

@@ -31,6 +31,7 @@ mod leader;
 mod link_checks;
 mod liveness;
 mod load;
+mod lost_replies;
 mod manager;
 mod primary_limits;
 mod publisher;

@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::storage::DiskSpace;
 use crate::survey::{SurveyReport, SurveyRequest};
 use crate::{
-    Address, ClusterId, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo, WallTime,
+    Address, ClusterId, Duration, EntryId, Epoch, Instant, MapDelta, Member, PartitionId, StoreId, StoreInfo,
+    WallTime,
 };
 
 /// The size of the largest manager group.
@@ -105,6 +106,9 @@ pub struct LinkReport {
     pub check_id: u64,
     /// The other members of the sender's partitions that have answered no probe since the check started.
     pub silent_stores: Vec<StoreId>,
+    /// The age of the sender's first heartbeat since the latest answer of any manager. It is updated between checks too.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub unanswered_duration: Duration,
 }
 
 /// Describes the logs of [`Heartbeat::positions`] further.

@@ -229,13 +229,20 @@ impl Consensus {
     }
 
     /// Passes the leadership to a manager that hears the servers much better, or hears them as well and would commit
-    /// much sooner. If that has failed in this term, it steps down.
-    pub fn transfer_to_reachable_manager(&mut self, host: &mut dyn Host, now: Instant) -> bool {
+    /// much sooner. If this leader `has_send_failure`, hearing them as well suffices. If a transfer has failed in this
+    /// term, it steps down.
+    pub fn transfer_to_reachable_manager(
+        &mut self,
+        host: &mut dyn Host,
+        has_send_failure: bool,
+        now: Instant,
+    ) -> bool {
         // One ranking: the reach decides, and the round trip only between managers whose reach is comparable.
         let round_trip = self.measure_quorum_round_trip(now);
         let successors = self.iter_successors(now).filter(|peer| {
             peer.hello.reach.is_better_than(self.reach)
-                || !self.reach.is_better_than(peer.hello.reach) && self.is_faster(peer, round_trip)
+                || !self.reach.is_better_than(peer.hello.reach)
+                    && (has_send_failure || self.is_faster(peer, round_trip))
         });
         let successor = successors.max_by_key(|peer| peer.hello.reach).map(|peer| peer.id);
         let Some(id) = successor.filter(|_| self.raft.is_leader()) else {

@@ -53,6 +53,7 @@ impl Replicator {
     pub(crate) fn advance_link_check(&mut self) {
         let Self { link_check: check, context, .. } = self;
         let (now, (start_time, start_run_time)) = (context.get_run_time(), check.started_at);
+        check.report.unanswered_duration = context.manager.window.get_pending_duration(now);
         let (is_probe_due, mut is_finished) = (now >= check.next_probe_at, true);
         if is_probe_due {
             check.next_probe_at = now + PROBE_INTERVAL;
@@ -78,8 +79,8 @@ impl Replicator {
             }
             context.manager.request_contact();
         }
-        let silent_stores = check.silent_members.iter().map(|member| member.store).collect();
-        check.report = LinkReport { check_id: check.id, silent_stores };
+        check.report.silent_stores = check.silent_members.iter().map(|member| member.store).collect();
+        check.report.check_id = check.id;
     }
 }
 

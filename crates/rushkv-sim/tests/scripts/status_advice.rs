@@ -174,3 +174,14 @@ fn server_does_not_take_the_client_address_of_a_running_one() {
     let ClusterStatus { healthy, warnings, .. } = fetch_status(&mut script);
     assert!(!healthy && warnings.iter().any(|text| text.contains("both advertise")), "{warnings:?}");
 }
+
+#[test]
+fn manager_leader_that_no_server_hears_is_replaced() {
+    run_script(|script| {
+        let (leader, _) = find_manager_roles(script);
+        script.impair_link(&leader, &script.get_members(), LinkEffect::Drop, 600_000);
+        script.inject_fault(&[script.get_primary()], CRASH, 600_000);
+        script.run_for(2_000);
+        assert_eq!(script.execute_command("SET {s}:a 1"), "OK");
+    });
+}
