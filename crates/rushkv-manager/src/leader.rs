@@ -146,8 +146,6 @@ impl Leader {
         let ToManager { cluster, sender, reply_address, map_revision, request } = message;
         let state = consensus.get_state();
         if let ManagerRequest::Heartbeat(Heartbeat { sent_at, .. }) = request {
-            let mut group = consensus.describe_group(now);
-            group.needs_broadcast |= self.follower_checks.needs_broadcast();
             let reply = ManagerReply::Heartbeat {
                 store: sender.store,
                 sent_at,
@@ -157,7 +155,7 @@ impl Leader {
                     _ => self.liveness.list_suspects(&state.map, now),
                 },
                 wall_time: host.read_wall_clock(),
-                group,
+                group: consensus.describe_group(self.follower_checks.needs_broadcast(), now),
                 link_check_id: self.liveness.link_checks.latest_id,
             };
             self.send_reply(host, state, &reply_address, reply);

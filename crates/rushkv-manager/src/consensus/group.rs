@@ -261,13 +261,14 @@ impl Consensus {
     }
 
     /// Returns what the leader tells the servers. They send to its followers only if it is late, so it asks them to if
-    /// the reach of a faster follower must be known.
-    pub fn describe_group(&self, now: Instant) -> ManagerGroup {
+    /// it `has_follower_check`, or the reach of a faster follower must be known.
+    pub fn describe_group(&self, has_follower_check: bool, now: Instant) -> ManagerGroup {
         let round_trip = self.measure_quorum_round_trip(now);
         ManagerGroup {
             addresses: self.get_state().managers.values().map(|record| record.address.clone()).collect(),
             // On a very slow link, each hello expires before the next one arrives.
             needs_broadcast: round_trip.is_none()
+                || has_follower_check
                 || self.iter_successors(now).any(|peer| self.is_faster(peer, round_trip)),
         }
     }
