@@ -379,5 +379,7 @@ fn known_issue_backups_that_an_outdated_map_lacks_are_no_witnesses() {
     let options = RebuildOptions { server_count: Some(5), ..declare_gone(&script, &[retired]) };
     request_rebuild(&mut script, primary, options).unwrap();
     script.run_for(10_000);
-    assert!(script.is_serving(), "three intact logs do not recover the partition");
+    let reply = script.execute_admin_request(&AdminRequest::Status);
+    let AdminReply::Status(status) = reply else { panic!("unexpected reply {reply:?}") };
+    assert!(status.healthy, "three intact logs do not recover the partition");
 }
