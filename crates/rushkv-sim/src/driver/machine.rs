@@ -81,6 +81,8 @@ pub struct Machine {
     pub clock_freeze: Option<ClockFreeze>,
     /// The source of the machine's latencies and of its nodes' seeds.
     pub random: Random,
+    /// The longest duration of a turn so far.
+    pub longest_turn: Time,
     pub(super) disk_stalled_until: Time,
     pub(super) disk_queue: BandwidthQueue,
     pub(super) process: Option<Process>,
@@ -96,6 +98,7 @@ impl Machine {
             name,
             device: Device::default(),
             is_powered: true,
+            longest_turn: 0,
             disk_delay: (0, 0),
             completion_delay: None,
             engine_stall: None,

@@ -52,7 +52,10 @@ impl Fleet<'_> {
         let goodput =
             self.measure_overload("", peak_rate, self.select_by_size(30, 5), peak_rate / 2, &baseline)?;
         // Three times the peak saturates only the hottest servers. Three times that goodput saturates more.
-        self.measure_overload("second_", goodput, 5, peak_rate / 2, &baseline).map(drop)
+        self.measure_overload("second_", goodput, 5, peak_rate / 2, &baseline)?;
+        let longest_turn = self.simulation.world.machines.iter().map(|machine| machine.longest_turn).max();
+        self.add_figure("longest_turn_ms", longest_turn.unwrap_or(0) as f64 / MILLISECOND as f64, None);
+        Ok(())
     }
 
     /// Offers three times `peak_rate` for `duration_s`, and then `normal_rate`, at which `baseline` was measured.
