@@ -14,5 +14,16 @@ A tester (a model) checked whether the tests that select a 40 ms lease hide a de
 A reviewer (a model) found two of these replacements weaker than the tests of 5d6e683.
 
 - The first frame is tested with 320 ms again, also without a lease.
-- The overload test without a lease had lost its checks of the peak and of the longest pause of reads. It has both again. The pause was 62.5 ms, so the limit of 42 ms
-  for one turn cannot hold for a read that also waits for a turn of a backup. It gets two turns, and the test with a lease keeps the 42 ms.
+- The overload test without a lease had lost its checks of the peak and of the longest turn. The first passes. The second fails, and hid the bug below.
+
+## N3-lead-3: long turns under overload without a lease
+
+**Wrong guess.** The longest pause of reads was 62.5 ms instead of 42. That was blamed on the additional turn of a backup, and the limit was doubled. An unrelated change then gave 138 ms.
+The scenario now reports the longest turn itself: 59 to 117 ms for seeds 1 to 4 without a lease, and 35 to 52 ms with one, on processors that are 20 times slower than real ones.
+So the test with a lease is marginal too: it would fail with seed 3.
+
+**Cause.** Up to 68 ms of such a turn go to writing replies. Writes below `LARGE_OUTPUT_BYTES` count as overhead, which raises the next budget, up to its limit of 32 times.
+
+**Failed attempt.** A threshold of 4 KiB instead of 16 gave 24 to 38 ms with a lease, but 50 to 130 ms without one. It was not kept.
+
+**Open.** No failover followed in any run, and the targets for goodput and recovery were met. `known_issue_overload_without_leases_causes_long_turns` has the original limit.
