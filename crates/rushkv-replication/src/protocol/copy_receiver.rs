@@ -185,6 +185,7 @@ impl Follower {
         context.copies.charge_bandwidth(excess_bytes, copy.offer.is_urgent);
         copy.early_chunks.insert(chunk.index, (chunk.bytes.to_vec(), chunk.checksum, chunk.is_last));
         (copy.received_at, copy.progressed_at) = (context.get_run_time(), context.get_run_time());
+        context.copies.chunk_times.insert(context.peers[self.primary].member.store, copy.received_at);
         if chunk.index > copy.next_index {
             return;
         }

@@ -184,7 +184,13 @@ impl Follower {
     fn review_primary(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
         let (now, health, timeouts) = (context.get_run_time(), &context.health, context.settings.timeouts);
         let peer = &context.peers[self.primary];
-        let is_eligible = health.failure.is_none() && !health.is_stopping;
+        // A primary that delivers requested chunks works in both directions, however late its frames are. A log replica
+        // could only return the role to it, and each change of primary aborts the copy.
+        let is_receiving_chunks = state.is_log_replica()
+            && peer.health == Health::Unreachable
+            && (context.copies.chunk_times.get(&peer.member.store))
+                .is_some_and(|&time| now - time <= timeouts.takeover_delay);
+        let is_eligible = health.failure.is_none() && !health.is_stopping && !is_receiving_chunks;
         let describe_view = |succession_index| BackupView {
             primary_health: peer.health,
             is_primary_stuck: peer.monitor.report.is_unfit || peer.monitor.report.is_isolated,

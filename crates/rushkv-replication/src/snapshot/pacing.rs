@@ -1,7 +1,9 @@
 //! Admission and rate control for the snapshot copies that one server sends and receives.
 
-use rushkv_types::Duration;
+use std::collections::BTreeMap;
+
 use rushkv_types::driver::JobLane;
+use rushkv_types::{Duration, StoreId};
 
 use crate::clock::RunTime;
 use crate::settings::TICK_INTERVAL;
@@ -99,6 +101,8 @@ pub(crate) struct CopyScheduler {
     pub used_receiver_slots: u32,
     pub used_buffer_slots: u32,
     pub last_attempt: u64,
+    /// When each store last delivered a requested chunk, of any partition.
+    pub chunk_times: BTreeMap<StoreId, RunTime>,
     pub replaced_replica_count: u64,
     /// Bytes per second, for both directions together.
     rate: u64,

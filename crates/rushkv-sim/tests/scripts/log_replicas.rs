@@ -1,7 +1,10 @@
 //! Partitions that lose two members, and serve before a copy has finished.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_sim::driver::{Device, Endpoint, SECOND};
+use rushkv_sim::driver::{Device, Endpoint, LinkEffect, SECOND};
 use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
 use rushkv_types::PartitionId;
 use rushkv_types::frame::{FrameKind, split_frame};
@@ -81,6 +84,26 @@ fn log_replica_keeps_its_later_entries_when_its_snapshot_arrives() {
         assert_eq!(script.count_probe("replication_snapshot_attached"), 1);
         script.inject_fault(&[primary, log_replica], POWER_LOSS, 100);
         assert_values(script);
+    });
+}
+
+#[test]
+fn log_replica_does_not_replace_a_late_primary_that_delivers_chunks() {
+    run_adjusted_script(adjust_plan, |script| {
+        for index in 0..200 {
+            script.execute_command(&format!("SET {{s}}:chunk{index} {}", "x".repeat(CHUNK_BYTES)));
+        }
+        let [primary, _, log_replica] = admit_log_replica(script, 15_000);
+        let has_sent_chunk = Rc::new(Cell::new(false));
+        let filter_flag = has_sent_chunk.clone();
+        script.simulation.world.network.frame_filter =
+            Some(Box::new(move |_, frame| filter_flag.set(filter_flag.get() || frame.len() >= CHUNK_BYTES)));
+        script.wait_until(|_| has_sent_chunk.get());
+        script.impair_link(&[primary], &[log_replica], LinkEffect::DelayMs(800), 10_000);
+        script.assert_throughout(3_000, |script| script.get_primary() == primary);
+        assert!(script.get_replica(log_replica).is_log_replica, "the copy ended within 3 s");
+        script.wait_until(|script| !script.get_replica(log_replica).is_log_replica);
+        assert_eq!(script.count_probe("replication_copy_aborted"), 0);
     });
 }
 
