@@ -51,13 +51,21 @@ impl Server {
     #[inline]
     pub(crate) fn start_long_requests(&mut self) {
         let idle_times = std::mem::take(&mut self.long_queue_idle_times);
+        let yield_timeout = self.settings.hold_timeout / YIELD_TIMEOUT_DIVISOR;
         for partition in self.waiting.list_long_queues() {
             if self.store.is_partition_occupied(partition) {
+                // Frozen backups would keep an exclusive write pending, so a read yields to it only for a limited time.
+                if self.store.is_partition_open(partition) {
+                    let is_overdue_read = |request: &ParkedRequest| {
+                        !request.is_write && self.now - request.held_since >= yield_timeout
+                    };
+                    self.waiting.start_long_request(partition, is_overdue_read, self.now);
+                }
                 continue;
             }
             // Later arrivals do not count, so a stream of short requests cannot starve the queue.
             let idle_since = idle_times.get(&partition).copied().unwrap_or(self.now);
-            let is_yielding = self.now - idle_since < self.settings.hold_timeout / YIELD_TIMEOUT_DIVISOR;
+            let is_yielding = self.now - idle_since < yield_timeout;
             let is_blocked = self.waiting.has_held_request(Wait::Confirmation(partition), idle_since)
                 || self.waiting.has_held_read(Wait::Route(partition), idle_since)
                 || is_yielding && self.waiting.has_active_request(partition, idle_since);

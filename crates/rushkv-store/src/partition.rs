@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rushkv_commands::{Change, Keyspace, Mutation, MutationBuffer};
 use rushkv_types::storage::{Engine, StorageResult};
@@ -101,6 +101,8 @@ pub(crate) struct Waiter {
     pub seed: Option<u64>,
     /// The result of the request, if a job has executed it.
     pub execution: Option<Box<Execution>>,
+    /// A committed read had no usable result, so later jobs of the request see pending writes.
+    pub has_failed_committed_read: bool,
 }
 
 /// See the module documentation.
@@ -110,6 +112,8 @@ pub(crate) struct Partition {
     pub is_demoted: Arc<AtomicBool>,
     /// The ticket of the last request that was offloaded, and the flag that cancels its job.
     pub cancellation: Option<(Ticket, Arc<AtomicBool>)>,
+    /// The job that has the cache ignores pending writes.
+    pub has_committed_read: bool,
     /// A placeholder until `is_open`. It has the state with which a job will return the cache, except at a promotion.
     pub cache: Cache,
     pub is_open: bool,
@@ -150,6 +154,7 @@ impl Partition {
             promotion,
             is_demoted: Arc::default(),
             cancellation: None,
+            has_committed_read: false,
             cache: Cache::new(PartitionState::default(), Version::NONE, 0),
             is_open: false,
             offloaded_bytes: 0,
@@ -205,6 +210,19 @@ impl Partition {
     #[inline]
     pub fn iter_pending_writes(&self) -> impl Iterator<Item = &PendingWrite> {
         self.pending_writes.iter()
+    }
+
+    /// Returns [`Version::MAX`] if no write is pending.
+    pub fn get_first_pending_version(&self) -> Version {
+        self.pending_writes.front().map_or(Version::MAX, |write| write.version)
+    }
+
+    /// Cancels the job of a committed read once a write that it ignores has committed.
+    #[inline]
+    pub fn cancel_outdated_read(&self) {
+        if self.has_committed_read && self.get_first_pending_version() <= self.committed_version {
+            self.cancellation.iter().for_each(|(_, flag)| flag.store(true, Ordering::SeqCst));
+        }
     }
 
     /// Returns the state after the committed writes, also while a job has the cache.

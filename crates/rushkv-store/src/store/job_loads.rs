@@ -30,6 +30,7 @@ pub(super) struct JobLoader<'a> {
     pub replica: ReplicaId,
     pub settings: &'a StoreSettings,
     pub ticket: Ticket,
+    /// Set before the engine can contradict the view. For a committed read, it is the flag that cancels the job.
     pub is_demoted: &'a AtomicBool,
     pub reservation: &'a Reservation,
     /// The size of the cache at the start of the job.

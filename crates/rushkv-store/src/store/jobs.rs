@@ -183,13 +183,27 @@ impl Store {
             partition.install_cache(*cache);
             std::mem::take(&mut partition.deferred_loads)
         });
-        if let Some(result) = execution {
-            self.finish_request_job(host, id, *result);
+        let is_committed_read =
+            std::mem::take(&mut get_partition_mut(&mut self.partitions, id).has_committed_read);
+        match execution {
+            Some(result) if is_committed_read => self.finish_committed_read(host, id, *result),
+            Some(result) => self.finish_request_job(host, id, *result),
+            None => {}
         }
         self.commit_version(id, Version::NONE);
         deferred_loads
             .into_iter()
             .for_each(|(load, loaded, _charge)| self.finish_load(promotion, load, loaded));
+    }
+
+    fn finish_committed_read(&mut self, host: &mut dyn Host, id: PartitionId, mut result: RequestResult) {
+        result.execution.take_if(|_| result.reservation.is_cancelled());
+        let waiter = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&result.ticket);
+        waiter.expect("a ticket is live while it waits").has_failed_committed_read =
+            result.execution.is_none();
+        self.finish_request_job(host, id, result);
+        // The reads that the job has blocked must not wait for the commit of an exclusive write.
+        self.wake_blocked_requests(id);
     }
 
     fn finish_request_job(&mut self, host: &mut dyn Host, id: PartitionId, result: RequestResult) {
@@ -198,7 +212,8 @@ impl Store {
         self.eviction.paused_until = Instant::ZERO;
         let partition = get_partition_mut(&mut self.partitions, id);
         let Some(execution) = execution else {
-            if !reservation.is_denied() {
+            // A committed read that lacks memory falls back to the earlier execution.
+            if !reservation.is_denied() || partition.waiters[&ticket].execution.is_some() {
                 return self.finish_wait(id, ticket);
             }
             host.count_event("store_request_waits_for_memory");

@@ -141,6 +141,9 @@ impl Store {
                 if execution.is_write() && call.next_version.is_none() {
                     return Outcome::WriteRefused;
                 }
+                if self.needs_committed_read(call, request, execution) {
+                    return self.start_request_job(call, request, new_seed, false);
+                }
                 match self.take_execution(call, ticket) {
                     Some(execution) => return self.accept_execution(call, execution, reply),
                     None => continue,
@@ -264,11 +267,12 @@ impl Store {
         (self.block_request(call), is_writable.then(|| self.stage_mutations(call, version, false)))
     }
 
-    /// Makes the writes of a promoted partition up to `version` visible to reads.
+    /// Makes the writes of a promoted partition up to `version` visible to reads. Call it before a checkpoint has them.
     pub fn commit_version(&mut self, partition_id: PartitionId, version: Version) {
         let max_work_units = self.settings.max_inline_work;
         let remaining_writes = self.update_partition(partition_id, |partition, workspace| {
             partition.committed_version = partition.committed_version.max(version);
+            partition.cancel_outdated_read();
             partition.apply_committed_writes(workspace, max_work_units)
         });
         if !remaining_writes.is_empty() {
@@ -300,6 +304,12 @@ impl Store {
     pub fn is_partition_occupied(&self, partition_id: PartitionId) -> bool {
         let partition = self.partitions.get(partition_id.to_index()).and_then(Option::as_ref);
         partition.is_some_and(|partition| !partition.is_writable())
+    }
+
+    /// Returns whether the store has a cache of the partition that no job holds.
+    pub fn is_partition_open(&self, partition_id: PartitionId) -> bool {
+        let partition = self.partitions.get(partition_id.to_index()).and_then(Option::as_ref);
+        partition.is_some_and(|partition| partition.is_open)
     }
 
     /// Returns the next event. Events arise in [`Self::handle_job`], [`Self::commit_version`], [`Self::finish_turn`] and
@@ -389,6 +399,7 @@ impl Store {
             attempt_count: 0,
             seed: None,
             execution: None,
+            has_failed_committed_read: false,
         };
         let waiter = partition.waiters.entry(ticket).or_insert(new_waiter);
         waiter.wait_count = wait_count;
@@ -418,11 +429,15 @@ impl Store {
     fn unblock_requests(&mut self, id: PartitionId) {
         let partition = get_partition_mut(&mut self.partitions, id);
         if !partition.blocked_tickets.is_empty() && partition.is_writable() {
-            let mut tickets = std::mem::take(&mut partition.blocked_tickets);
-            // Oldest first. Otherwise each load of a request would put it behind all later arrivals.
-            tickets.sort_unstable();
-            tickets.into_iter().for_each(|ticket| self.finish_wait(id, ticket));
+            self.wake_blocked_requests(id);
         }
+    }
+
+    fn wake_blocked_requests(&mut self, id: PartitionId) {
+        let mut tickets = std::mem::take(&mut get_partition_mut(&mut self.partitions, id).blocked_tickets);
+        // Oldest first. Otherwise each load of a request would put it behind all later arrivals.
+        tickets.sort_unstable();
+        tickets.into_iter().for_each(|ticket| self.finish_wait(id, ticket));
     }
 }
 

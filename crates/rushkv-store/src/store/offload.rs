@@ -3,9 +3,13 @@
 //! The partition closes, and a job takes ownership of its cache. Other partitions and the replication protocol
 //! continue. While the partition is closed, its requests wait, and its commits and finished loads are deferred.
 //!
-//! A request in a job always sees pending writes. A checkpoint may apply those writes to the engine while the job
+//! A request in a job sees pending writes. A checkpoint may apply those writes to the engine while the job
 //! reads from it, and the overlays hide exactly the parts that can change. After a demotion anything can change, so
 //! the job ends before it uses what it has read since.
+//!
+//! A read must not need a commit, which frozen backups prevent. If it has depended on a write that is still pending, or if
+//! a write without overlays is pending, it runs as a *committed read*, which ignores pending writes. The commit of any of
+//! them cancels that job like a demotion and invalidates its result, so the reply is that of the current committed state.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -50,6 +54,7 @@ pub(super) struct OffloadedRequest {
     ticket: Ticket,
     horizon: Horizon,
     written_version: Version,
+    first_ignored_version: Option<Version>,
     is_demoted: Arc<AtomicBool>,
     reservation: Arc<Reservation>,
 }
@@ -71,6 +76,8 @@ pub(crate) struct Execution {
     dependency: Version,
     /// The last write at the time of the execution.
     written_version: Version,
+    /// For a committed read, the version whose commit invalidates the reply.
+    first_ignored_version: Option<Version>,
     /// The version that the execution assumed, and the write, if the request changes something.
     write: Option<(Version, PreparedWrite)>,
 }
@@ -103,13 +110,15 @@ impl OffloadedRequest {
     ) -> StorageResult<Option<Execution>> {
         let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
         let limits = ViewLimits::for_job(JOB_PAGE_FACTOR * settings.page_elements, settings);
+        let first_ignored_version = self.first_ignored_version;
+        let sees_pending = first_ignored_version.is_none();
         let mut loader = JobLoader {
             engine,
             progress,
             replica: promotion.replica,
             settings,
             ticket: self.ticket,
-            is_demoted: &self.is_demoted,
+            is_demoted: if sees_pending { &self.is_demoted } else { &self.reservation.cancellation },
             reservation: &self.reservation,
             initial_bytes: cache.get_byte_count(),
             read_ahead_bytes: 0,
@@ -123,7 +132,7 @@ impl OffloadedRequest {
                 // After an error, the read misses, and `run_loads` repeats it.
                 let read_load = |load: &Load| loader.read_load(load).ok().flatten();
                 let direct_loads = DirectLoads::new(&read_load);
-                let mut view = CacheView::new(cache, true, limits);
+                let mut view = CacheView::new(cache, sees_pending, limits);
                 (view.load_error, view.reservation) = (load_error.as_ref(), Some(&self.reservation));
                 view.direct_loads =
                     (sparse_run_count >= MAX_SPARSE_RUNS && load_error.is_none()).then_some(&direct_loads);
@@ -149,11 +158,22 @@ impl OffloadedRequest {
             Ok(None)
         })?;
         let Some((outcome, dependency)) = result else { return Ok(None) };
+        // The deletion of an expired key must follow the pending writes.
+        if !sees_pending && !mutations.is_empty() {
+            return Ok(None);
+        }
         let state = PartitionState { time: self.environment.now, ..self.pending_state };
         let write = (!mutations.is_empty())
             .then(|| (self.environment.next_version, PreparedWrite::new(cache, state, &mutations)));
         let (reply_version, written_version) = (outcome.version, self.written_version);
-        Ok(Some(Execution { reply, reply_version, dependency, written_version, write }))
+        Ok(Some(Execution {
+            reply,
+            reply_version,
+            dependency,
+            written_version,
+            first_ignored_version,
+            write,
+        }))
     }
 }
 
@@ -170,9 +190,47 @@ impl Store {
             return Outcome::LongRequestRefused;
         }
         let partition = get_partition(&self.partitions, call.partition);
-        if !partition.is_writable() {
+        let sees_pending = partition.is_writable();
+        if !sees_pending && !self.allows_committed_read(call, request) {
             return Outcome::Waiting(self.block_request(call));
         }
+        self.start_request_job(call, request, seed, sees_pending)
+    }
+
+    fn allows_committed_read(&self, call: Call, request: &Request<'_>) -> bool {
+        let waiter = call
+            .ticket
+            .and_then(|ticket| get_partition(&self.partitions, call.partition).waiters.get(&ticket));
+        call.allows_long_request
+            && !call.sees_pending
+            && !request.is_write()
+            && waiter.is_none_or(|waiter| !waiter.has_failed_committed_read)
+    }
+
+    /// Returns whether `request` must run again as a committed read, because `execution` would wait for a commit.
+    #[cold]
+    pub(super) fn needs_committed_read(
+        &self,
+        call: Call,
+        request: &Request<'_>,
+        execution: &Execution,
+    ) -> bool {
+        !execution.is_write()
+            && execution.dependency > get_partition(&self.partitions, call.partition).committed_version
+            && self.allows_committed_read(call, request)
+    }
+
+    /// Closes the partition for the job of `request`. An earlier execution stays in its waiter, in case the job has no result.
+    #[cold]
+    pub(super) fn start_request_job(
+        &mut self,
+        call: Call,
+        request: &Request<'_>,
+        seed: u64,
+        sees_pending: bool,
+    ) -> Outcome<'static> {
+        let partition = get_partition(&self.partitions, call.partition);
+        let first_ignored_version = (!sees_pending).then(|| partition.get_first_pending_version());
         let (pending_state, written_version) = (partition.pending_state, partition.written_version);
         let is_demoted = partition.is_demoted.clone();
         let environment = Environment {
@@ -180,7 +238,11 @@ impl Store {
                 .next_version
                 .map_or(Version::NONE, |version| version + self.settings.fragment_count as u64 - 1),
             ..call.create_environment(
-                call.wall_time.max(pending_state.time),
+                call.wall_time.max(if sees_pending {
+                    pending_state.time
+                } else {
+                    partition.cache.state.time
+                }),
                 partition.cache.state.time,
                 seed,
             )
@@ -193,6 +255,7 @@ impl Store {
         let partition = get_partition_mut(&mut self.partitions, call.partition);
         partition.pinned_loads.remove_request(ticket);
         partition.cancellation = Some((ticket, reservation.cancellation.clone()));
+        partition.has_committed_read = !sees_pending;
         let offloaded = OffloadedRequest {
             request,
             environment,
@@ -200,6 +263,7 @@ impl Store {
             ticket,
             horizon: partition.get_horizon(),
             written_version,
+            first_ignored_version,
             is_demoted,
             reservation,
         };
@@ -266,7 +330,7 @@ impl Store {
         }
     }
 
-    /// Removes the result of a job from `ticket`, and returns it unless the log has grown since the execution.
+    /// Removes the result of a job from `ticket`, and returns it unless the state that it has read has changed.
     #[cold]
     pub(super) fn take_execution(&mut self, call: Call, ticket: Ticket) -> Option<Execution> {
         let partition = get_partition_mut(&mut self.partitions, call.partition);
@@ -275,8 +339,11 @@ impl Store {
             .fragmented_writes
             .get(&call.partition)
             .is_some_and(|write| write.is_continued_by(ticket, call.next_version));
-        (execution.written_version == partition.written_version && (has_fragments || !execution.is_write()))
-            .then_some(execution)
+        let is_current = execution.written_version == partition.written_version
+            && execution
+                .first_ignored_version
+                .is_none_or(|version| !call.sees_pending && partition.committed_version < version);
+        (is_current && (has_fragments || !execution.is_write())).then_some(execution)
     }
 
     /// Turns a valid `execution` into the outcome of its request.

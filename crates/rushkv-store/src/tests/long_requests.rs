@@ -3,9 +3,10 @@
 use rushkv_commands::{Request, RequestBody, ScriptAccess, ScriptEngine, resolve_command};
 use rushkv_resp::Protocol;
 use rushkv_resp::native::Batch;
+use rushkv_types::Version;
 use rushkv_types::driver::JobLane;
 
-use super::harness::{Harness, PARTITION};
+use super::harness::{Harness, PARTITION, with_request};
 use super::host::TestHost;
 use super::scenarios::{attempt_command, open_harness, restart_cold};
 use crate::{KeyScan, Outcome, StoreEvent, StoreSettings};
@@ -159,4 +160,43 @@ fn batch_in_a_job_avoids_the_read_lane_and_ends_after_its_first_long_step() {
     assert_eq!(harness.host.last_lane, Some(JobLane::Script));
     harness.store.execute_request(harness.build_call(Some(ticket)), &request, &mut reply);
     assert_eq!(reply, b"*2\r\n:20000\r\n:19999\r\n");
+}
+
+#[test]
+fn long_read_needs_no_commit() {
+    let members: String = (0..2_000).map(|index| format!(" {index}")).collect();
+    for write in ["ZREM inbox m7".to_owned(), format!("SADD other{members}")] {
+        let mut harness = open_harness(1 << 30);
+        add_members(&mut harness, "ZADD inbox", 20_000);
+        restart_cold(&mut harness);
+        harness.submit_command(&write);
+        assert_eq!(harness.submit_command("ZCOUNT inbox 1 +inf"), (":19999\r\n".into(), Version::NONE));
+    }
+}
+
+#[test]
+fn commit_invalidates_a_long_read_that_ignores_pending_writes() {
+    let members: String = (1..=2_000).map(|index| format!(" m{index}")).collect();
+    let command = "ZCOUNT inbox 1 +inf";
+    for is_job_finished in [false, true] {
+        let mut harness = open_harness(1 << 30);
+        add_members(&mut harness, "ZADD inbox", 30_000);
+        harness.submit_command(&format!("ZREM inbox{members}"));
+        let mut ticket = attempt_command(&mut harness, command, None);
+        let short_ticket = attempt_command(&mut harness, "ZCARD inbox", None);
+        if is_job_finished {
+            assert_eq!(harness.run_turn(), [ticket, short_ticket].map(StoreEvent::Ready));
+        }
+        harness.run_checkpoint();
+        let mut reply = Vec::new();
+        for _ in 0..5 {
+            let call = harness.build_call(Some(ticket));
+            match with_request(command, |request| harness.store.execute_request(call, request, &mut reply)) {
+                Outcome::Waiting(new_ticket) => ticket = new_ticket,
+                _ => break,
+            }
+            harness.run_turn();
+        }
+        assert_eq!(reply, b":27999\r\n");
+    }
 }

@@ -67,6 +67,8 @@ struct JobResult {
     last_version: Version,
     /// The first version that yields the same effects.
     dependency: Version,
+    /// If it is false, the result is valid only while no later write than `dependency` has committed.
+    sees_pending: bool,
 }
 
 struct Simulation {
@@ -240,7 +242,10 @@ impl Simulation {
                 let effects = run_job(last_version);
                 let mut versions = committed_version.iter_through(last_version);
                 let dependency = versions.find(|&version| run_job(version) == effects).unwrap();
-                job_results.push(JobResult { effects, last_version, dependency });
+                job_results.push(JobResult { effects, last_version, dependency, sees_pending: true });
+                let (effects, dependency) = (expected, committed_version);
+                let committed_result = JobResult { effects, last_version, dependency, sees_pending: false };
+                job_results.extend((!is_pending_view).then_some(committed_result));
                 return Some(ticket).inspect(|_| assert!(reply.is_empty()));
             }
             Outcome::Read => (committed_version, None),
@@ -255,13 +260,8 @@ impl Simulation {
         let mutations =
             whole_payload.map(|payload| Payload::decode_payload(&payload).unwrap().mutations.to_vec());
         let actual = (reply, mutations.unwrap_or_default(), self.harness.store.get_reply_version());
-        let is_job_result = job_results.iter().any(|job| {
-            let later_entries = self.harness.log.get(job.last_version.0 as usize..).unwrap_or_default();
-            let is_current = later_entries
-                .iter()
-                .all(|entry| is_continued_payload(entry) || (entry.is_empty() && payload.is_none()));
-            is_current && actual == job.effects && dependency >= job.dependency
-        });
+        let mut results = job_results.iter().filter(|job| self.is_result_current(job, payload.is_some()));
+        let is_job_result = results.any(|job| actual == job.effects && dependency >= job.dependency);
         if !is_job_result {
             assert_eq!(actual, expected, "{request:?}");
             assert_eq!(
@@ -272,6 +272,17 @@ impl Simulation {
         }
         payload.into_iter().for_each(|payload| self.append_payload(payload));
         None
+    }
+
+    /// Returns whether the state that `job` has read is unchanged.
+    fn is_result_current(&self, job: &JobResult, is_write: bool) -> bool {
+        let log = &self.harness.log;
+        let later_entries = log.get(job.last_version.0 as usize..).unwrap_or_default();
+        let later_commits =
+            log.get(job.dependency.0 as usize..self.harness.committed_version.0 as usize).unwrap_or_default();
+        later_entries.iter().all(|entry| is_continued_payload(entry) || (entry.is_empty() && !is_write))
+            && (job.sees_pending
+                || later_commits.iter().all(|entry| is_continued_payload(entry) || entry.is_empty()))
     }
 
     /// Returns the payload that takes effect if `entry` is appended.

@@ -1,0 +1,12 @@
+# N3-t-core-2: a long read waited for a commit
+
+**Found by** a tester (a model), on real processes. With both backups frozen, `HKEYS` of 20,000 fields got `TRYAGAIN` after an `HSET` of that hash, or a large write of any key.
+
+**Cause.** A job always read pending writes. It could not start behind a write without overlays, and its reply waited for the writes that it had read.
+
+**Fix.** In those two cases a plain read runs against the committed state. The commit of any pending write cancels the job before a checkpoint can change what it loads, and
+invalidates a finished result. The reply is thus what a short read would return. A read that finds a key expired still follows the pending writes.
+
+**Tests:** `long_read_needs_no_commit`, `commit_invalidates_a_long_read_that_ignores_pending_writes` and `store_matches_the_model`.
+
+**Cost.** A long read of a key whose write is still pending when the job ends runs twice. Behind a pending long write, it starts after 1 s.
