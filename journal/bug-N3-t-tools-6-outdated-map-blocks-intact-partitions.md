@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model). One manager was down while a server was replaced. Then all nodes stopped, and only that manager kept its disk. After the rebuild, 28 of 128 partitions stayed down. Nothing was lost.
 
-**Cause.** With any `--gone`, `is_evicted` excludes a store that the configuration does not list from the witnesses, unless its log is later than every member's. That includes a store that was admitted after the map.
+**Cause.** With any `--gone`, `is_evicted` excludes a store that the configuration does not list from the witnesses, unless a log shows a later primary. That includes a store that was admitted after the map.
 
 **Rejected fixes**, by reasoning alone:
 

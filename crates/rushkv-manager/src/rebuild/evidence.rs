@@ -100,6 +100,18 @@ impl Evidence {
                  them, or add --accept-data-loss, which loses the writes that only they have"
             ));
         }
+        // Only a recent map shows whether the former store of a server that has lost its disk was a member.
+        let is_empty = |(store, server): &(&StoreId, &ServerReport)| {
+            !self.map.stores.contains_key(store)
+                && server.report.replicas.iter().all(|replica| replica.last_entry == EntryId::default())
+        };
+        let empty_count = self.reports.iter().filter(is_empty).count();
+        if !is_map_recent && gone_count + empty_count >= 2 && !accept_data_loss {
+            return Err(format!(
+                "{gone_count} gone and {empty_count} empty servers may have been the only members of a partition. Start \
+                 one of them with its data, or add --accept-data-loss, which loses any writes that only they had"
+            ));
+        }
         Ok(())
     }
 
@@ -155,21 +167,19 @@ impl Evidence {
         let replica_points = logs.iter().map(|(_, replica)| (replica.recovery_epoch, replica.committed));
         let old_point = old.map(|configuration| (configuration.recovery_epoch, configuration.committed));
         let (recovery_epoch, committed) = replica_points.chain(old_point).max().unwrap_or_default();
-        // If a server is gone, a store that the map shows as evicted must not confirm a member's disk, which may be old.
-        let is_evicted = |store: StoreId, last_entry: EntryId| {
-            !self.options.gone_servers.is_empty()
-                && old.is_some_and(|old| {
-                    let is_as_recent = |(member, replica): &(StoreId, ReplicaSummary)| {
-                        old.contains_store(*member) && replica.last_entry >= last_entry
-                    };
-                    !old.contains_store(store) && !has_later_log(old, logs) && logs.iter().any(is_as_recent)
-                })
+        // If a log may be missing, a store that the map shows as evicted proves nothing. It may be ahead of a member's old disk.
+        let is_evicted = |store: StoreId| {
+            old.is_some_and(|old| {
+                let may_lack_log = !self.options.gone_servers.is_empty()
+                    || old.iter_members().any(|member| !self.reports.contains_key(&member.store));
+                may_lack_log && !old.contains_store(store) && !has_later_log(old, logs)
+            })
         };
         // Recovery accepts any two witnesses, so all but one must equal the latest log. A log that lacks a committed
         // entry was no member's, and incarnation 0 keeps it from being a witness. No process has the incarnation `floor`.
         let create_member = |(rank, &(store, replica)): (usize, &(StoreId, ReplicaSummary))| {
             let is_witness = (rank < 2 || replica.last_entry == logs[0].1.last_entry)
-                && !is_evicted(store, replica.last_entry)
+                && !is_evicted(store)
                 && replica.recovery_epoch == recovery_epoch
                 && replica.last_entry >= committed
                 && replica.last_entry != EntryId::default();

@@ -283,6 +283,8 @@ fn store_that_a_rebuild_has_left_out_does_not_register() {
     restart_all_servers(&mut script);
     let options =
         RebuildOptions { gone_servers: declare_gone(&script, &[gone]).gone_servers, ..declare_size(4, 1) };
+    // The spare server has no log, like one that has lost its disk.
+    let options = RebuildOptions { accept_data_loss: true, ..options };
     let message = request_rebuild(&mut script, gateway, options).unwrap();
     assert!(message.contains("0 of 1 partitions kept their primary"), "{message}");
     let violation = script.simulation.run_until(script.simulation.world.now + 10 * SECOND).unwrap_err();
@@ -382,4 +384,70 @@ fn known_issue_backups_that_an_outdated_map_lacks_are_no_witnesses() {
     let reply = script.execute_admin_request(&AdminRequest::Status);
     let AdminReply::Status(status) = reply else { panic!("unexpected reply {reply:?}") };
     assert!(status.healthy, "three intact logs do not recover the partition");
+}
+
+/// Commits a write after the eviction of both backups, and stops the primary. Returns an evicted backup,
+/// the primary and its new backup.
+fn write_after_evictions(script: &mut Script) -> [Endpoint; 3] {
+    let [primary, first, second] = script.get_members();
+    script.inject_fault(&[first, second], CRASH, 8_000);
+    script.run_for(5_000);
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    let backup = script.list_members()[1];
+    assert!(script.list_members() == [primary, backup] && ![first, second].contains(&backup));
+    script.inject_fault(&[primary], CRASH, 600_000);
+    [first, primary, backup]
+}
+
+fn remove_server(script: &mut Script, machine: Endpoint) {
+    script.inject_fault(&[machine], CRASH, 600_000);
+    script.run_for(5_000);
+    let server = script.simulation.world.machines[machine].client_address.clone();
+    let reply = script.execute_admin_request(&AdminRequest::Remove { server });
+    assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
+    script.run_for(1_000);
+}
+
+#[test]
+fn evicted_backups_are_no_witnesses_after_a_rebuild_without_any_member() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let [evicted, primary, backup] = write_after_evictions(&mut script);
+    remove_server(&mut script, backup);
+    erase_managers(&mut script);
+    let options = declare_gone(&script, &[primary]);
+    request_rebuild(&mut script, evicted, options).unwrap();
+    let problem = expect_refusal(&mut script);
+    assert!(problem.contains("--accept-data-loss"), "{problem}");
+}
+
+#[test]
+fn empty_server_counts_as_gone_in_a_rebuild_without_a_map() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let [evicted, primary, backup] = write_after_evictions(&mut script);
+    script.inject_fault(&[backup], POWER_LOSS, 50);
+    script.simulation.world.machines[backup].device = Device::default();
+    script.run_for(5_000);
+    erase_managers(&mut script);
+    let servers: Vec<_> =
+        script.simulation.cluster.get_servers().filter(|&server| server != primary).collect();
+    script.inject_fault(&servers, CRASH, 50);
+    script.run_for(300);
+    let options =
+        RebuildOptions { gone_servers: declare_gone(&script, &[primary]).gone_servers, ..declare_size(4, 1) };
+    assert_refused(&mut script, evicted, options, "may have been the only members");
+}
+
+#[test]
+#[should_panic(expected = "is committed, but the synced bytes")]
+fn known_issue_rebuild_without_a_map_overlooks_a_removed_member() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let [_, first, second] = script.get_members();
+    let [evicted, primary, backup] = write_after_evictions(&mut script);
+    remove_server(&mut script, backup);
+    erase_managers(&mut script);
+    script.inject_fault(&[first, second], CRASH, 50);
+    script.run_for(300);
+    let options =
+        RebuildOptions { gone_servers: declare_gone(&script, &[primary]).gone_servers, ..declare_size(3, 1) };
+    assert!(request_rebuild(&mut script, evicted, options).is_err(), "evicted backups are witnesses");
 }
