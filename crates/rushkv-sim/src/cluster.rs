@@ -42,7 +42,8 @@ pub struct Cluster {
     /// The latest map that any manager has applied.
     pub map: ClusterMap,
     topology: Topology,
-    tuning: Tuning,
+    /// The settings of each node that starts from now on.
+    pub tuning: Tuning,
     /// Present in a fleet scenario, which uses the default settings instead of `tuning`.
     padding: Option<Padding>,
 }

@@ -138,6 +138,38 @@ impl Progress {
             _ => self.acknowledged.log_start.is_some(),
         }
     }
+
+    /// Tells this learner where to start a log, if it cannot get level otherwise: it needs a snapshot, or its log is full.
+    fn request_log_start(&mut self, state: &ReplicaState, context: &mut Context) {
+        let (now, matched_version) = (context.get_run_time(), self.acknowledged.matched_version);
+        let version = if self.stream == Stream::Disconnected {
+            if now - self.active_at < context.health.common_timeout / 2 {
+                return;
+            }
+            self.active_at = now;
+            // The snapshot must reach the first entry. One that is opened later has at least the applied version.
+            // A learner could not get level with a log that exceeds its bound, so the copy of so old a snapshot starts again.
+            let max_bytes = context.settings.get_max_log_replica_bytes() * 3 / 4;
+            (self.copy.as_ref().and_then(|copy| copy.get_snapshot_version()))
+                .filter(|&version| {
+                    state.log.get_id(version).is_some() && state.log.get_bytes_after(version) <= max_bytes
+                })
+                .unwrap_or(state.applied_version)
+        } else if self.acknowledged.free_log_bytes != Some(0) {
+            return;
+        } else if state.applied_version > matched_version {
+            context.count_event("replication_full_log_restart_requested");
+            state.applied_version
+        } else {
+            // The unapplied entries alone exceed the bound of the learner, whose server may have less memory.
+            context.checkpoint.is_requested |= state.applying_version <= matched_version
+                && state.find_last_complete_version() > matched_version;
+            return;
+        };
+        if let Some(base) = state.log.get_id(version) {
+            state.send_message(context, self.peer, Message::StartLog { base });
+        }
+    }
 }
 
 impl Primary {
@@ -197,25 +229,8 @@ impl Primary {
             });
         let needs_target = is_blocked
             && best_learner.as_ref().is_none_or(|learner| !learner.get_health(context).is_working());
-        if let Some(learner) =
-            best_learner.filter(|learner| learner.stream == Stream::Disconnected && !state.is_log_replica())
-            && now - learner.active_at >= context.health.common_timeout / 2
-        {
-            learner.active_at = now;
-            // The snapshot must reach the first entry. One that is opened later has at least the applied version.
-            // A learner could not get level with a log that exceeds its bound, so the copy of so old a snapshot starts again.
-            let max_bytes = context.settings.get_max_log_replica_bytes() * 3 / 4;
-            let version = learner
-                .copy
-                .as_ref()
-                .and_then(|copy| copy.get_snapshot_version())
-                .filter(|&version| {
-                    state.log.get_id(version).is_some() && state.log.get_bytes_after(version) <= max_bytes
-                })
-                .unwrap_or(state.applied_version);
-            if let Some(base) = state.log.get_id(version) {
-                state.send_message(context, learner.peer, Message::StartLog { base });
-            }
+        if let Some(learner) = best_learner.filter(|_| !state.is_log_replica()) {
+            learner.request_log_start(state, context);
         }
         if needs_target {
             context.health.needed_manager_at = Some(now);

@@ -199,6 +199,10 @@ impl Progress {
         if self.stream != Stream::Replicating && received.matched_version >= state.log.get_base().version {
             (self.stream, self.next_version) = (Stream::Replicating, known.matched_version + 1);
         }
+        // A log that has started again needs none of the skipped entries.
+        if self.stream == Stream::Replicating && known.log_start >= Some(self.next_version) {
+            self.next_version = self.next_version.max(known.matched_version + 1);
+        }
         if self.copy.is_some() && !self.needs_snapshot() {
             self.release_copy(context);
         }

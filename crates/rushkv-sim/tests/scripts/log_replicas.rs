@@ -414,3 +414,29 @@ fn log_replica_reaches_a_full_copy_through_a_third_server() {
         );
     });
 }
+
+#[test]
+fn server_with_less_memory_than_the_unapplied_log_becomes_a_log_replica() {
+    let defer_checkpoints = |plan: &mut Plan| {
+        adjust_plan(plan);
+        (plan.tuning.checkpoint_interval_ms, plan.tuning.checkpoint_bytes) = (1_000, 4 << 20);
+    };
+    run_adjusted_script(defer_checkpoints, |script| {
+        let members @ [_, first, second] = script.get_members();
+        let spare = script.simulation.cluster.get_servers().find(|server| !members.contains(server)).unwrap();
+        script.simulation.cluster.tuning.checkpoint_bytes = 16 << 10;
+        script.inject_fault(&[spare], CRASH, 100);
+        withhold_snapshots(script);
+        for _ in 0..100 {
+            script.execute_command(&format!("SET {{s}}:unapplied {}", "x".repeat(7 * CHUNK_BYTES)));
+        }
+        script.inject_fault(&[first, second], CRASH, 3_000);
+        let write = script.submit_command("SET {s}:new 2");
+        script.run_for(1_000);
+        assert!(script.is_finished(write), "the write has waited for 1 s");
+        assert!(script.get_replica(spare).is_log_replica);
+        release_snapshots(script);
+        script.wait_until(|script| !script.get_replica(spare).is_log_replica);
+        assert_values(script);
+    });
+}

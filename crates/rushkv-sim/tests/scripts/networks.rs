@@ -308,3 +308,21 @@ fn network_that_is_slow_everywhere_causes_no_repeated_failover() {
         script.assert_throughout(9_000, |script| script.get_configuration().primary_epoch == primary_epoch);
     });
 }
+
+#[test]
+#[should_panic(expected = "the partition is down after 10 s")]
+fn known_issue_only_backup_cannot_take_over_while_it_reaches_no_manager() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            let [primary, backup, evicted] = script.get_members();
+            let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+            script.evict_backup(evicted, 1_000);
+            script.cut_link(&[backup], &MANAGERS, 12_000);
+            script.cut_link(&[primary], &servers, 12_000);
+            let write = script.submit_command("SET {s}:a 1");
+            script.run_load(10_000);
+            assert!(script.is_serving() && script.is_finished(write), "the partition is down after 10 s");
+        },
+    );
+}
