@@ -9,3 +9,5 @@
 - **Cost:** a new kind of frame, which earlier releases ignore. The pair's control frames are sent twice until 2 to 4 s after the handover, and the broken link counts as working meanwhile. Snapshots are not forwarded.
 - **Not covered:** a route that needs two forwarders.
 - **Test:** `log_replica_reaches_a_full_copy_through_a_third_server`.
+- **Review** (by a model): the oracle is stricter. No machine is cut from itself, so `has_route` holds wherever `are_connected` did. The former expected failure keeps its assertion, and fails without the fix.
+  Real servers of 5d6e683 drop the new frames and count them as `replication_invalid_frame`, so a route needs three upgraded servers.

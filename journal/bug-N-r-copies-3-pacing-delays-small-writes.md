@@ -5,3 +5,4 @@
 - **Fix:** each of seven size classes has its own delay and queue. The busy classes share the rate equally.
 - **Tests:** `small_write_passes_writes_that_are_paced_for_a_learner`, which was an expected failure, and `small_write_does_not_wait_for_the_delay_of_a_long_write_beside_a_learner`.
 - **Cost:** the minimum of one write per 2 s now applies to each class. A short request with a large output, such as `COPY`, delays the class of its own size.
+- **Review** (by a model): the former expected failure is unchanged, and both tests fail with a single class. On real servers, paced pipelines of mixed sizes kept their order, and small writes took at most 0.12 s.

@@ -16,3 +16,5 @@ and the manager, and that of the linked and probed servers alone. The second als
 wherever the manager leader is; before, it did so only if the leader was close to the backups.
 
 **Tests.** The plan `slow_primary_and_slow_manager` failed 191 of 200 latency seeds, and now passes 400 of 400. `network_that_is_slow_everywhere_causes_no_repeated_failover` checks the opposite case.
+
+**Review** (by a model). The plan of the expected failure is unchanged, and now runs 16 seeds instead of 8. All 16 fail without the fix.

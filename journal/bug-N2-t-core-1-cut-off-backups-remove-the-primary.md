@@ -12,3 +12,5 @@
 - **Failed attempts:** keeping all members without the other rules let the working server and a cut-off backup alternate too fast for an admission.
   Forbidding every failover without a working link left a dead primary in the map if the last member was alone, and `admin recover` then offered nothing.
 - **Test:** `backups_that_reach_only_the_managers_do_not_remove_the_working_primary`.
+- **Review** (by a model): the test is stricter than the expected failure that it replaces, and fails without the fix. The wait of 24 s ends as soon as any server answers. On real servers,
+  the last running member, after 14 s of alternating failovers, served within 0.2 s of the return of a second server (3 of 3 runs).
