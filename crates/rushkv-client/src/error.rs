@@ -28,6 +28,9 @@ pub enum Cause {
     /// A server refused the credentials or the call. The text is its error reply.
     #[error("{0}")]
     Refused(String),
+    /// A server refused a batch of the pipeline after an unanswered attempt. The text is its error reply, which may concern another step.
+    #[error("a batch of the pipeline was refused: {0}")]
+    BatchRefused(String),
 }
 
 /// A call that ended without a reply.

@@ -6,9 +6,9 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
-use rushkv_commands::{Command, SharedBuffer, resolve_command};
+use rushkv_commands::{Command, SharedBuffer, is_transaction_delimiter, resolve_command};
 use rushkv_resp::native::{self, ClientFrame};
-use rushkv_resp::{ParsedRequest, Protocol, split_arguments};
+use rushkv_resp::{ParsedRequest, Protocol, encode_request, split_arguments};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, Version};
 
@@ -359,7 +359,18 @@ impl Server {
             )?;
         }
         let slot = match operation {
-            Operation::Batch(_) => Some(self.validate_batch(identity, commands)?),
+            Operation::Batch(_) => match self.validate_batch(identity, commands) {
+                // A refusal would leave the outcome of the permitted steps unknown if an earlier attempt is unanswered.
+                Err(_) if let prefix @ [_, ..] = self.find_permitted_prefix(identity, commands) => {
+                    let mut frames = Vec::new();
+                    prefix.iter().for_each(|command| encode_request(&mut frames, command.arguments));
+                    let call = native::Call { commands: &frames, ..*call };
+                    return visit_commands(&frames, |prefix| {
+                        self.execute_call(host, identity, origin, &call, prefix)
+                    })?;
+                }
+                result => Some(result?),
+            },
             _ => self.validate_commands(identity, call.watches, commands)?,
         };
         let submission = Submission {
@@ -372,6 +383,27 @@ impl Server {
             commands,
         };
         self.submit_commands(host, slot, submission)
+    }
+
+    /// Returns the steps of a batch before the first one that `identity` may not run. It is empty if there is no such step.
+    #[cold]
+    fn find_permitted_prefix<'a, 'c>(
+        &self,
+        identity: Identity,
+        commands: &'a [Command<'c>],
+    ) -> &'a [Command<'c>] {
+        let (mut step_start, mut is_in_transaction) = (0, false);
+        for (index, &command) in commands.iter().enumerate() {
+            if !is_in_transaction {
+                step_start = index;
+            }
+            if is_transaction_delimiter(&command) {
+                is_in_transaction = !is_in_transaction;
+            } else if self.check_command(identity, command).is_err() {
+                return &commands[..step_start];
+            }
+        }
+        &[]
     }
 
     /// Reports input that cannot be framed, and closes the connection after its earlier replies.

@@ -210,7 +210,10 @@ impl SlotQueue {
         batch: &SentBatch,
         error: &CallError,
     ) {
-        let (CallError::NotApplied(cause) | CallError::Uncertain(cause)) = error;
+        let cause = match error {
+            CallError::Uncertain(Cause::Refused(text)) => &Cause::BatchRefused(text.clone()),
+            CallError::NotApplied(cause) | CallError::Uncertain(cause) => cause,
+        };
         let create_error = |is_sent_write| match is_sent_write {
             true => error.clone(),
             false => CallError::NotApplied(cause.clone()),

@@ -5,6 +5,7 @@ mod blocking;
 mod common;
 mod flush;
 mod mock_server;
+mod permissions;
 mod pipelines;
 mod resources;
 mod scans;
