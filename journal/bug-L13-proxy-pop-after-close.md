@@ -36,3 +36,7 @@ Beside a bulk load, 100 consumers left during freezes of each of 50, 300 and 600
 - **Rejected:** a new frame kind, at which older servers would close the connection. Urgent TCP data as a probe for a reset, because a middlebox can turn it into a byte of the reply.
 - **What remains:** a pop that has executed before the notice arrives. The close of a remote client is the same FIN as a half-close, so its pop may start for 100 ms after the request
   (`known_issue_pop_takes_no_item_for_a_remote_client_that_closes_at_once`).
+
+**Review,** by a second model: the replacements of the two expected failures are at least as strict. Both former tests pass unchanged without their marks. The new ones also check every reply, the
+number of items and the peak memory, and none passes with the earlier executable. They accept `TRYAGAIN` for a pop without memory, where the former test read no reply. No item was lost with TLS,
+IPv6 or clients in another network namespace (90 pops each). With a proxy or servers of 0.2.0, pops work, but such items are still lost.

@@ -7,6 +7,8 @@
 //!
 //! A notice precedes the confirmation of its `WATCH` on the same lane, and is repeated in case it was lost.
 
+mod proxy;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -23,9 +25,9 @@ use crate::waiting::Wait;
 
 const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time that a client is assumed to need from the loss of its watch to `EXEC`.
-const NOTICE_LIFETIME: Duration = Duration::from_secs(60);
+pub const NOTICE_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a transaction waits for a withdrawal that may be in flight.
-const WITHDRAWAL_TIMEOUT: Duration = Duration::from_millis(100);
+pub const WITHDRAWAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The longest time that a library is assumed to need from its connect until it uses the connection. redis-rs opens two at once
 /// after a redirect, and keeps the one that is ready last.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +60,8 @@ struct Notice {
 
 pub(crate) struct WatchNotices {
     open_watches: BTreeMap<(ConnectionId, Slot), OpenWatch>,
+    /// The open watches of proxies with their native connections, keyed like `notices`.
+    proxy_watches: BTreeMap<(Slot, u64), (ConnectionId, OpenWatch)>,
     /// The notices by their slot and the random id of their watch.
     notices: BTreeMap<(Slot, u64), Notice>,
     next_repetition_at: Instant,
@@ -68,6 +72,7 @@ impl WatchNotices {
     pub(crate) fn new(random: Random) -> Self {
         Self {
             open_watches: BTreeMap::new(),
+            proxy_watches: BTreeMap::new(),
             notices: BTreeMap::new(),
             next_repetition_at: Instant::ZERO,
             random,
@@ -76,7 +81,16 @@ impl WatchNotices {
 
     /// Returns the time by which [`Server::update_watch_notices`] must be called again.
     pub(crate) fn get_deadline(&self) -> Instant {
-        if self.open_watches.is_empty() { Instant::NEVER } else { self.next_repetition_at }
+        if self.open_watches.is_empty() && self.proxy_watches.is_empty() {
+            Instant::NEVER
+        } else {
+            self.next_repetition_at
+        }
+    }
+
+    fn remove_notice(&mut self, key: (Slot, u64)) {
+        self.proxy_watches.remove(&key);
+        self.notices.remove(&key);
     }
 
     fn store_notice(&mut self, key: (Slot, u64), min_connected_at: Instant, now: Instant) {
@@ -90,12 +104,13 @@ impl WatchNotices {
     }
 }
 
-/// Returns whether `connection` names a library, other than one that is known to fail a transaction whose connection has ended.
+/// Returns whether `library_name` names a library, other than one that is known to fail a transaction whose connection has ended.
+pub fn can_library_lose_watches(library_name: &str) -> bool {
+    !library_name.is_empty() && !matches_library(library_name, &["redis-py", "valkey-py"])
+}
+
 fn can_lose_watches(connection: &Connection) -> bool {
-    let library_name = &connection.description.library_name;
-    !connection.is_native
-        && !library_name.is_empty()
-        && !matches_library(library_name, &["redis-py", "valkey-py"])
+    !connection.is_native && can_library_lose_watches(&connection.description.library_name)
 }
 
 impl Server {
@@ -137,7 +152,7 @@ impl Server {
             Ok(Message { slot, watch_id, is_open: true, .. }) => {
                 self.watch_notices.store_notice((slot, watch_id), Instant::ZERO, self.now)
             }
-            Ok(Message { slot, watch_id, .. }) => _ = self.watch_notices.notices.remove(&(slot, watch_id)),
+            Ok(Message { slot, watch_id, .. }) => self.watch_notices.remove_notice((slot, watch_id)),
             Err(_) => host.count_event("server_invalid_frame"),
         }
     }
@@ -158,6 +173,7 @@ impl Server {
         for (id, _) in self.watch_notices.open_watches.keys().copied().collect::<Vec<_>>() {
             self.end_watches(host, id);
         }
+        self.repeat_proxy_notices(host);
         // A library that has followed a new primary never ends its watch here.
         for (&(_, slot), &watch) in &self.watch_notices.open_watches {
             if self.promoted_partitions.contains(&watch.partition) {

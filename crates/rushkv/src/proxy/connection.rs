@@ -148,6 +148,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.release_failed_slots()?;
             let stop = self.execute_input(limits);
             self.session.requests.metrics.finish_pass();
+            // A library that has not received the reply repeats its transaction without the watch.
+            if self.session.has_finished_watch() && !self.socket.tcp_state.has_input_ended()? {
+                self.session.watch_guard.withdraw_watch();
+            }
             if let Stop::Exclusive(request) = stop {
                 // Boxing the rare path keeps the future of an idle connection small.
                 Box::pin(self.execute_exclusive_request(&request)).await?;
@@ -315,7 +319,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             result.map(io::Result::Ok)
         })
         .await?;
-        self.socket.output.adopt_reply(reply);
+        if !reply.is_empty() {
+            self.socket.output.adopt_reply(reply);
+        }
         drop(monitor);
         // The writes behind a wait that has timed out must not run if the client has left during it.
         if matches!(

@@ -67,6 +67,10 @@ impl Session {
         match (command.spec.name, &subcommand[..], command.arguments) {
             ("client", b"id", [_, _]) => writer.write_unsigned(id),
             ("client", b"getname", [_, _]) => writer.write_optional_bulk((!name.is_empty()).then_some(&name)),
+            ("client", b"setinfo", [_, _, attribute, name]) if attribute.eq_ignore_ascii_case(b"lib-name") => {
+                writer.write_ok();
+                self.watch_guard.set_library_name(name);
+            }
             ("client", b"setinfo", [_, _, _, _]) => writer.write_ok(),
             ("client", b"setname", [_, _, name]) => {
                 self.set_name(name)?;

@@ -16,6 +16,7 @@ mod key_counts;
 mod keyspace;
 mod local;
 mod local_peer;
+mod lost_watches;
 mod metrics;
 mod multi_key;
 mod requests;

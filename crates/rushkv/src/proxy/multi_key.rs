@@ -67,6 +67,10 @@ impl SplitRequest {
         self.groups.values().any(|group| group.is_write)
     }
 
+    pub fn has_watches(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
     /// Returns whether the request cannot be part of a batch, because it has watches, or needs a server but has no slot.
     pub fn is_exclusive(&self) -> bool {
         !self.watches.is_empty() || (self.has_time && self.groups.is_empty())

@@ -18,6 +18,7 @@ use super::backends::Backends;
 use super::blocking::{BlockedCommand, BlockingPhase, INPUT_ENDED_ERROR, InputState};
 use super::key_counts::{WINDOW_KEY_COUNT, execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
+use super::lost_watches::WatchGuard;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::requests::Requests;
@@ -45,6 +46,7 @@ pub struct Session {
     pub(super) backends: Rc<Backends>,
     /// `None` until the connection is authenticated.
     pub(super) client: Option<Client>,
+    pub(super) watch_guard: WatchGuard,
     allows_non_atomic: bool,
     /// The reply to the current request, if the proxy composes it.
     reply: Vec<u8>,
@@ -73,6 +75,7 @@ impl Session {
             protocol: Protocol::Resp2,
             client: backends.get_default_client(),
             backends,
+            watch_guard: WatchGuard::default(),
             allows_non_atomic,
             reply: Vec::new(),
             transaction: SplitRequest::default(),
@@ -84,6 +87,23 @@ impl Session {
 
     pub fn is_authenticated(&self) -> bool {
         self.client.is_some()
+    }
+
+    /// Returns whether a command of the client has ended its registered watch.
+    pub fn has_finished_watch(&self) -> bool {
+        self.watch_guard.is_registered() && !self.transaction.has_watches()
+    }
+
+    /// Returns whether the transaction must wait for [`WatchGuard::check_slots`].
+    fn needs_watch_check(&self) -> bool {
+        let Some(client) = &self.client else { return false };
+        self.watch_guard.is_active()
+            && self.transaction.is_write()
+            && self
+                .transaction
+                .list_slots()
+                .into_iter()
+                .any(|slot| self.watch_guard.needs_check(client, slot))
     }
 
     pub fn get_transaction_bytes(&self) -> usize {
@@ -203,7 +223,11 @@ impl Session {
         }
         match command.spec.name {
             "reset" => true,
-            "exec" => self.is_queueing && !self.is_aborted && self.transaction.is_exclusive(),
+            "exec" => {
+                self.is_queueing
+                    && !self.is_aborted
+                    && (self.transaction.is_exclusive() || self.needs_watch_check())
+            }
             "auth" | "hello" => !self.is_queueing,
             "watch" | "scan" | "keys" | "randomkey" | "dbsize" | "flushall" | "flushdb" => {
                 !self.is_queueing && self.is_authenticated()
@@ -221,7 +245,10 @@ impl Session {
             return self.start_executable_command(command, frame);
         }
         match command.spec.name {
-            "quit" => self.is_closing = true,
+            "quit" => {
+                self.watch_guard.withdraw_watch();
+                self.is_closing = true;
+            }
             _ if !self.is_authenticated() => return Err("NOAUTH Authentication required.".into()),
             _ if self.is_queueing => return self.continue_transaction(command),
             "multi" => self.is_queueing = true,
@@ -275,6 +302,7 @@ impl Session {
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
     /// reply, which starts at `reply_offset`. A command that blocks sets `phase`, and ends when `input_state` changes.
+    /// The reply is empty if the request has joined the pipeline after its check for lost watches.
     pub async fn execute_exclusive_request(
         &mut self,
         frame: &[u8],
@@ -286,7 +314,8 @@ impl Session {
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
         let metrics = self.requests.metrics.clone();
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
-        let timing = metrics.begin_request(command.spec, is_write);
+        let joins_pipeline = command.spec.name == "exec" && !self.transaction.is_exclusive();
+        let timing = if joins_pipeline { None } else { metrics.begin_request(command.spec, is_write) };
         metrics.finish_pass();
         let slots = self.list_slots(command);
         let result = self.execute_exclusive_command(command, frame, input_state, phase).await;
@@ -313,6 +342,7 @@ impl Session {
             ("reset", _) => {
                 let (refuses_writes, failed_slots) =
                     (self.refuses_writes, std::mem::take(&mut self.requests.failed_slots));
+                let watch_guard = std::mem::take(&mut self.watch_guard);
                 *self = Self::new(
                     self.id,
                     self.backends.clone(),
@@ -320,12 +350,19 @@ impl Session {
                     self.allows_non_atomic,
                 );
                 (self.refuses_writes, self.requests.failed_slots) = (refuses_writes, failed_slots);
+                self.watch_guard = watch_guard;
                 self.create_writer().write_simple("RESET");
             }
             ("auth", _) => self.execute_auth(command.arguments).await?,
             ("hello", _) => self.execute_hello(command.arguments).await?,
             (name, None) => unreachable!("'{name}' is exclusive only after authentication"),
             ("watch", Some(client)) => self.watch_keys(&client, command).await?,
+            ("exec", Some(client)) if !self.transaction.is_exclusive() => {
+                self.is_queueing = false;
+                let transaction = std::mem::take(&mut self.transaction);
+                self.watch_guard.check_slots(&client, transaction.list_slots()).await?;
+                self.requests.push_split_request(transaction, command.spec, self.protocol);
+            }
             ("exec", Some(client)) => {
                 self.is_queueing = false;
                 self.reply =
@@ -377,7 +414,11 @@ impl Session {
         let mut commands = Vec::new();
         keys.iter().for_each(|key| encode_request(&mut commands, &[b"RKV.VERSION", *key, b"WATCH"]));
         let request = Request { slot, is_transaction: true, commands: &commands, ..Request::default() };
-        let reply = fetch_reply(client, request).await?;
+        let reply = fetch_reply(client, request);
+        if !self.transaction.has_watches() {
+            self.watch_guard.register_watch(client, slot).await?;
+        }
+        let reply = reply.await?;
         let versions =
             reply.as_array().filter(|versions| versions.len() == keys.len()).ok_or(UNEXPECTED_REPLY)?;
         let partition_version = partition_version.await?;

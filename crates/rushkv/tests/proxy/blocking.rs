@@ -246,7 +246,7 @@ fn client_that_ends_its_input_under_backpressure_takes_no_item() {
 }
 
 /// Starts a cluster whose primary keeps its role during a freeze.
-fn start_cluster_without_failover(late_write_timeout_ms: u32) -> TestCluster {
+pub fn start_cluster_without_failover(late_write_timeout_ms: u32) -> TestCluster {
     let extra_arguments =
         [("min-eviction", 60_000), ("max-eviction", 60_000), ("late-write", late_write_timeout_ms)]
             .map(|(name, value)| format!("--server-option={name}-timeout={value}"))

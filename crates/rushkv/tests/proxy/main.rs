@@ -4,6 +4,7 @@ mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
 mod flush;
+mod lost_watches;
 mod mock_server;
 mod permissions;
 mod pipelines;

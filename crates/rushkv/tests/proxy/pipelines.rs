@@ -195,15 +195,3 @@ fn transaction_counts_the_source_of_a_repeated_script_once() {
     let commands = [&["MULTI"][..], &[&*increment; 2000], &[&*decrement; 2], &[&increment, "EXEC", "GET n"]];
     assert_eq!(client.execute_pipeline(&commands.concat()).last().unwrap(), "1999");
 }
-
-#[test]
-#[should_panic(expected = "the update is lost")]
-fn known_issue_transaction_of_ioredis_fails_after_a_restart_of_the_proxy_has_ended_its_watch() {
-    let cluster = TestCluster::start(3);
-    let handshake = ("CLIENT SETINFO LIB-NAME ioredis", "OK");
-    Proxy::start(&cluster, &[]).connect().assert_replies(&[handshake, ("WATCH n", "OK"), ("GET n", "nil")]);
-    let proxy = Proxy::start(&cluster, &[]);
-    proxy.connect().assert_replies(&[("INCRBY n 100", "100")]);
-    proxy.connect().execute_pipeline(&[handshake.0, "MULTI", "SET n 1", "EXEC"]);
-    assert!(proxy.connect().execute_command("GET n") != "1", "the update is lost");
-}

@@ -1,0 +1,116 @@
+//! The watches of the proxy's clients, which must outlast a restart of the proxy.
+//!
+//! The proxy registers each watch with `RKV.PARTITION N WATCHES`. It becomes a notice if its client or the native connection ends
+//! before its withdrawal. The proxy reads the slots that have notices, and refuses the transactions itself.
+
+use std::collections::BTreeSet;
+
+use rushkv_commands::SYNTAX_ERROR;
+use rushkv_replication::Route;
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{PartitionId, Slot, Version, get_slot_range};
+
+use super::{MAX_NOTICE_COUNT, OpenWatch};
+use crate::Server;
+use crate::local::{CommandResult, parse_integer_argument};
+use crate::request::Origin;
+
+impl Server {
+    /// Executes `WATCHES [OPEN|CLOSE|LOSE slot id]`. Without arguments, the reply lists the slots of `partition` that have a notice.
+    pub(crate) fn execute_watches_command(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        let slots = get_slot_range(partition, self.get_partition_count()?);
+        match self.replicator.get_route(partition, self.replicator.get_arrival(self.now), false) {
+            Route::Serve | Route::AwaitConfirmation => {}
+            Route::Hold => {
+                self.refuse_request(host, origin, partition, "has no active primary");
+                return Ok(());
+            }
+            Route::Redirect(_) => {
+                self.redirect_request(host, origin, partition, slots.start);
+                return Ok(());
+            }
+        }
+        let mut reply = Vec::new();
+        let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
+        match *arguments {
+            [] => {
+                let keys = (slots.start, 0)..(slots.end, 0);
+                let notices = self.watch_notices.notices.range(keys.clone());
+                let watches = self.watch_notices.proxy_watches.range(keys);
+                let lost_slots: BTreeSet<_> = notices
+                    .filter(|(_, notice)| self.now < notice.expires_at)
+                    .map(|(key, _)| key.0)
+                    .chain(watches.filter(|(_, (id, _))| self.has_proxy_left(*id)).map(|(key, _)| key.0))
+                    .collect();
+                writer.write_array_header(lost_slots.len());
+                lost_slots.into_iter().for_each(|slot| writer.write_integer(slot.into()));
+            }
+            [action, slot, id] => {
+                let slot =
+                    Slot::try_from(parse_integer_argument(slot)?).ok().filter(|slot| slots.contains(slot));
+                let slot = slot.ok_or_else(|| format!("ERR the slot is not in partition {partition}"))?;
+                let watch =
+                    OpenWatch { id: parse_integer_argument(id)? as u64, partition, started_at: self.now };
+                self.update_proxy_watch(host, origin.connection, action, slot, watch)?;
+                writer.write_ok();
+            }
+            _ => return Err(SYNTAX_ERROR.into()),
+        }
+        self.send_reply(host, origin, Version::NONE, &reply);
+        Ok(())
+    }
+
+    fn update_proxy_watch(
+        &mut self,
+        host: &mut dyn Host,
+        id: ConnectionId,
+        action: &[u8],
+        slot: Slot,
+        watch: OpenWatch,
+    ) -> CommandResult {
+        let (state, key) = (&mut self.watch_notices, (slot, watch.id));
+        match &action.to_ascii_lowercase()[..] {
+            b"open" if state.proxy_watches.len() >= MAX_NOTICE_COUNT => {}
+            b"open" => {
+                state.proxy_watches.insert(key, (id, watch));
+                self.send_watch_notice(host, slot, watch, true);
+            }
+            b"close" => {
+                state.remove_notice(key);
+                self.send_watch_notice(host, slot, watch, false);
+            }
+            b"lose" => {
+                state.proxy_watches.remove(&key);
+                state.store_notice(key, self.now, self.now);
+                self.send_watch_notice(host, slot, watch, true);
+            }
+            _ => return Err(SYNTAX_ERROR.into()),
+        }
+        Ok(())
+    }
+
+    fn has_proxy_left(&self, id: ConnectionId) -> bool {
+        self.clients.get_connection(id).is_none_or(|connection| connection.has_input_ended)
+    }
+
+    /// Repeats the notices of the registered watches, or stores those whose connection or primary has changed.
+    pub(super) fn repeat_proxy_notices(&mut self, host: &mut dyn Host) {
+        let mut watches = std::mem::take(&mut self.watch_notices.proxy_watches);
+        watches.retain(|&key, &mut (id, watch)| {
+            let is_open = !self.has_proxy_left(id) && self.promoted_partitions.contains(&watch.partition);
+            match is_open {
+                true => self.send_watch_notice(host, key.0, watch, true),
+                false => self.watch_notices.store_notice(key, watch.started_at, self.now),
+            }
+            is_open
+        });
+        self.watch_notices.proxy_watches = watches;
+    }
+}

@@ -1,0 +1,149 @@
+//! Transactions that may have lost their `WATCH`, because the library has reconnected before `MULTI`.
+//!
+//! The watches of such libraries are registered at the servers, which keep those that end without a withdrawal. A loss precedes the
+//! reconnect, so a new connection reads each partition's losses once, before its first write transaction without a watch there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Instant;
+
+use rushkv_client::Client;
+use rushkv_resp::Reply;
+use rushkv_runtime::generate_random_bytes;
+use rushkv_server::{WATCH_NOTICE_LIFETIME, WATCH_WITHDRAWAL_TIMEOUT, can_library_lose_watches};
+use rushkv_types::{PartitionId, Slot, get_partition};
+
+use super::CommandResult;
+use super::keyspace::Keyspace;
+
+/// The latest loss of each slot in this process. Its report to the server may still be in flight on another thread's connection.
+static LOSS_TIMES: Mutex<BTreeMap<Slot, Instant>> = Mutex::new(BTreeMap::new());
+
+fn lock_loss_times() -> MutexGuard<'static, BTreeMap<Slot, Instant>> {
+    LOSS_TIMES.lock().expect("no thread panics while it holds the lock")
+}
+
+/// The registration of a connection's watches, which are in one slot.
+struct Registration {
+    client: Client,
+    slot: Slot,
+    id: i64,
+}
+
+impl Registration {
+    /// Starts the call at once, if the client knows the partition count. Dropping the future does not cancel it.
+    fn send_action(
+        &self,
+        action: &str,
+    ) -> Option<impl Future<Output = CommandResult<Reply<'static>>> + use<>> {
+        let arguments = [action, &self.slot.to_string(), &self.id.to_string()];
+        Some(Keyspace::try_open(&self.client)?.call_watches(self.slot, &arguments.map(str::as_bytes)))
+    }
+}
+
+/// The state of one connection. Dropping it reports a registered watch as lost.
+pub struct WatchGuard {
+    can_lose_watches: bool,
+    connected_at: Instant,
+    registration: Option<Box<Registration>>,
+    checked_partitions: BTreeSet<PartitionId>,
+    /// The slots that had a notice when their partition was checked. They are checked again, because it may have been withdrawn.
+    suspect_slots: BTreeSet<Slot>,
+}
+
+impl Drop for WatchGuard {
+    fn drop(&mut self) {
+        if let Some(registration) = &self.registration {
+            lock_loss_times().insert(registration.slot, Instant::now());
+            registration.send_action("LOSE");
+        }
+    }
+}
+
+impl Default for WatchGuard {
+    fn default() -> Self {
+        let (can_lose_watches, registration, checked_partitions, suspect_slots) = Default::default();
+        Self {
+            can_lose_watches,
+            connected_at: Instant::now(),
+            registration,
+            checked_partitions,
+            suspect_slots,
+        }
+    }
+}
+
+impl WatchGuard {
+    pub fn set_library_name(&mut self, name: &[u8]) {
+        self.can_lose_watches = can_library_lose_watches(&String::from_utf8_lossy(name));
+    }
+
+    pub fn is_registered(&self) -> bool {
+        self.registration.is_some()
+    }
+
+    /// Registers the first watch of a transaction, if the library can lose it.
+    pub async fn register_watch(&mut self, client: &Client, slot: Slot) -> CommandResult {
+        self.withdraw_watch();
+        if self.can_lose_watches {
+            let id = i64::from_le_bytes(generate_random_bytes()) & i64::MAX;
+            let registration =
+                self.registration.insert(Box::new(Registration { client: client.clone(), slot, id }));
+            registration.send_action("OPEN").expect("the caller has opened the keyspace").await?;
+        }
+        Ok(())
+    }
+
+    pub fn withdraw_watch(&mut self) {
+        if let Some(registration) = self.registration.take() {
+            registration.send_action("CLOSE");
+        }
+    }
+
+    /// Returns whether the connection can have replaced one with a watch whose notice has not expired.
+    pub fn is_active(&self) -> bool {
+        self.can_lose_watches && self.connected_at.elapsed() < WATCH_NOTICE_LIFETIME
+    }
+
+    /// Returns whether a write transaction without a watch in `slot` must pass [`Self::check_slots`].
+    pub fn needs_check(&self, client: &Client, slot: Slot) -> bool {
+        let is_checked = |count| self.checked_partitions.contains(&get_partition(slot, count));
+        self.suspect_slots.contains(&slot) || !client.get_partition_count().is_some_and(is_checked)
+    }
+
+    /// Fails once for each of `slots` in which a watch has been lost.
+    pub async fn check_slots(&mut self, client: &Client, slots: Vec<Slot>) -> CommandResult {
+        let keyspace = Keyspace::open(client).await?;
+        for slot in slots {
+            if !self.needs_check(client, slot) {
+                continue;
+            }
+            let mut lost_slots = fetch_lost_slots(&keyspace, slot).await?;
+            if lost_slots.contains(&slot) {
+                // A new primary also lists the open watches, until their withdrawal.
+                tokio::time::sleep(WATCH_WITHDRAWAL_TIMEOUT).await;
+                lost_slots = fetch_lost_slots(&keyspace, slot).await?;
+            }
+            if self.checked_partitions.insert(keyspace.locate_slot(slot).0) {
+                self.suspect_slots.extend(&lost_slots);
+            }
+            if self.suspect_slots.remove(&slot) && lost_slots.contains(&slot) {
+                // The library may be repeating a transaction that its former connection has applied.
+                return Err(format!(
+                    "UNCERTAIN the transaction may have lost a WATCH of slot {slot} to a reconnect; this attempt was not applied"
+                )
+                .into());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the slots with a lost watch in the partition of `slot`.
+async fn fetch_lost_slots(keyspace: &Keyspace<'_>, slot: Slot) -> CommandResult<BTreeSet<Slot>> {
+    let (reply, loss_times) = (keyspace.call_watches(slot, &[]).await?, lock_loss_times());
+    let listed_slots = reply.as_array().unwrap_or_default().iter().filter_map(Reply::as_integer);
+    let local_slots = (loss_times.range(keyspace.locate_slot(slot).1))
+        .filter_map(|(&slot, time)| (time.elapsed() < WATCH_NOTICE_LIFETIME).then_some(slot));
+    Ok(listed_slots.map(|slot| slot as Slot).chain(local_slots).collect())
+}

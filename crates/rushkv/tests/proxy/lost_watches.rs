@@ -1,0 +1,89 @@
+//! Transactions of libraries that reconnect between `WATCH` and `MULTI`.
+
+use crate::blocking::start_cluster_without_failover;
+use crate::common::{PlainClient, TestCluster};
+use crate::support::Proxy;
+
+const REFUSAL: &str = "-UNCERTAIN the transaction may have lost a WATCH";
+
+fn connect_library(proxy: &Proxy, library_name: &str) -> PlainClient {
+    let mut client = proxy.connect();
+    client.assert_replies(&[(&format!("CLIENT SETINFO LIB-NAME {library_name}"), "OK")]);
+    client
+}
+
+fn assert_transaction_reply(client: &mut PlainClient, key: &str, expected: &str) {
+    client.assert_replies(&[("MULTI", "OK"), (&format!("SET {key} 1"), "QUEUED"), ("EXEC", expected)]);
+}
+
+#[test]
+fn transaction_of_ioredis_fails_after_a_restart_of_the_proxy_has_ended_its_watch() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = connect_library(&proxy, "ioredis");
+    client.assert_replies(&[("WATCH n", "OK"), ("GET n", "nil")]);
+    drop(proxy);
+    let proxy = Proxy::start(&cluster, &[]);
+    proxy.connect().assert_replies(&[("INCRBY n 100", "100")]);
+    let mut client = connect_library(&proxy, "ioredis");
+    (0..50).for_each(|index| assert_transaction_reply(&mut client, &format!("other{index}"), "[OK]"));
+    assert_transaction_reply(&mut client, "n", REFUSAL);
+    client.assert_replies(&[("GET n", "100")]);
+    assert_transaction_reply(&mut client, "n", "[OK]");
+    assert_transaction_reply(&mut connect_library(&proxy, "redis-py"), "n", "[OK]");
+}
+
+#[test]
+fn transaction_of_ioredis_fails_after_its_watching_connection_has_ended() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &["--allow-non-atomic"]);
+    let mut client = connect_library(&proxy, "ioredis");
+    client.assert_replies(&[("WATCH other", "OK"), ("UNWATCH", "OK"), ("WATCH n", "OK")]);
+    client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(client.read_reply(), None);
+    let mut client = connect_library(&proxy, "ioredis");
+    client.assert_replies(&[("MULTI", "OK"), ("MSET other 1 n 1", "QUEUED"), ("EXEC", REFUSAL)]);
+    client.assert_replies(&[("MGET other n", "[nil nil]")]);
+    assert_transaction_reply(&mut client, "other", "[OK]");
+}
+
+#[test]
+fn lost_watches_outlast_the_proxy_and_their_primary() {
+    let mut cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut clients: Vec<_> =
+        (0..30).map(|index| (format!("n{index}"), connect_library(&proxy, "ioredis"))).collect();
+    for (key, client) in &mut clients {
+        client.assert_replies(&[(&format!("WATCH {key}"), "OK"), (&format!("INCR {key}"), "1")]);
+    }
+    cluster.kill_nodes(&["server-1"]).unwrap();
+    drop(proxy);
+    let proxy = Proxy::start(&cluster, &[]);
+    for (key, _) in &clients {
+        assert_transaction_reply(&mut connect_library(&proxy, "ioredis"), key, REFUSAL);
+    }
+}
+
+#[test]
+fn open_and_finished_watches_cause_no_refusal() {
+    // A new primary would count the open watch as lost.
+    let cluster = start_cluster_without_failover(60_000);
+    let proxies = [(); 2].map(|()| Proxy::start(&cluster, &["--threads", "1"]));
+    let mut watching_client = connect_library(&proxies[0], "ioredis");
+    watching_client.assert_replies(&[("WATCH n", "OK")]);
+    for commands in [
+        &["UNWATCH"][..],
+        &["MULTI", "DISCARD"],
+        &["MULTI", "INCR n", "EXEC"],
+        &["INCR n", "MULTI", "INCR n", "EXEC"],
+        &["MULTI", "UNKNOWN", "EXEC"],
+        &["RESET"],
+        &["QUIT"],
+    ] {
+        connect_library(&proxies[0], "ioredis")
+            .execute_pipeline(&[&["WATCH n", "WATCH {n}2"], commands].concat());
+        for proxy in &proxies {
+            assert_transaction_reply(&mut connect_library(proxy, "ioredis"), "n", "[OK]");
+        }
+    }
+}
