@@ -29,7 +29,6 @@ These replace the two expected failures, and `excessive_input_behind_a_blocked_c
 | Full connections that woke together exceeded the budget, and were closed | One at a time reads its input, below high pressure | `full_pipelines_that_wake_together_get_their_items`, `full_pipelines_that_wake_together_and_block_again_stay_open` |
 
 Beside a bulk load, 100 consumers left during freezes of each of 50, 300 and 600 ms. All 300 items were lost before the fix, and none after it.
-`half_closed_pipeline_of_pops_that_never_block_gets_all_items` again ends its input before the first pop is sent.
 
 - **Cost:** a second set of connections once a proxy thread pops, and a copy and a system call per pop at the server. A half-closed client gets an error if its pop has not started after 100 ms, instead of 700 ms.
   A woken pop gets `TRYAGAIN` after 15 s if other blocked connections keep the memory.
@@ -40,3 +39,9 @@ Beside a bulk load, 100 consumers left during freezes of each of 50, 300 and 600
 **Review,** by a second model: the replacements of the two expected failures are at least as strict. Both former tests pass unchanged without their marks. The new ones also check every reply, the
 number of items and the peak memory, and none passes with the earlier executable. They accept `TRYAGAIN` for a pop without memory, where the former test read no reply. No item was lost with TLS,
 IPv6 or clients in another network namespace (90 pops each). With a proxy or servers of 0.2.0, pops work, but such items are still lost.
+
+`half_closed_pipeline_of_pops_that_never_block_gets_all_items` failed once at a load average of 95, with a refusal of its first pop. It required a new proxy to connect to the server within the 100 ms.
+One earlier pop now opens that connection, and the test still requires all ten items. A longer period for local clients was rejected: a local TCP relay forwards a close as a half-close, so its
+clients would lose items during each outage. The cost stays: a half-closed client's pop is refused if it must first open a connection, and that takes over 100 ms.
+
+With separate connections for pops, the pop of `pop_that_a_frozen_server_holds_takes_no_item_after_its_client_has_left` no longer reached the server. That test now opens the connection first, too.

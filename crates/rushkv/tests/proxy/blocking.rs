@@ -179,6 +179,8 @@ fn half_closed_pipeline_of_pops_that_never_block_gets_all_items() {
         Some(POP_REPLY.to_vec())
     });
     let mut client = proxy.connect();
+    // The first pop opens the connection to the server, which can take longer than the period for a half-close.
+    client.assert_replies(&[("BLPOP jobs 1", "[jobs a]")]);
     client.stream.write_all("BLPOP jobs 1\r\n".repeat(10).as_bytes()).unwrap();
     client.stream.shutdown(std::net::Shutdown::Write).unwrap();
     let replies: Vec<_> = std::iter::from_fn(|| client.read_reply()).collect();
@@ -264,7 +266,8 @@ fn pop_that_a_frozen_server_holds_takes_no_item_after_its_client_has_left() {
     let cluster = start_cluster_without_failover(300);
     let proxy = Proxy::start(&cluster, &["--threads", "1"]);
     let mut closed = proxy.connect();
-    closed.assert_replies(&[("RPUSH jobs a", "1")]);
+    // The first pop opens the connection on which the second one reaches the frozen server.
+    closed.assert_replies(&[("RPUSH jobs a a", "2"), ("BLPOP jobs 0", "[jobs a]")]);
     let name = cluster.find_node(&find_primary(&cluster)).unwrap();
     cluster.freeze_node(&name).unwrap();
     // The signal stops the threads asynchronously.
