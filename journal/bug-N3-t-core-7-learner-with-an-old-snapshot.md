@@ -14,4 +14,4 @@
   1.3 to 1.8 s in three runs, and after 1.5 s with equal memory.
 - **Cost:** one early checkpoint, and the copy starts again.
 - **Not checked:** a learner that gets level with almost no free space. It is admitted, and limits writes like any full log replica.
-- **Test:** `server_with_less_memory_than_the_unapplied_log_becomes_a_log_replica`.
+- **Tests:** `server_with_less_memory_than_the_unapplied_log_becomes_a_log_replica`, `power_loss_while_a_full_log_starts_again_loses_no_write`.

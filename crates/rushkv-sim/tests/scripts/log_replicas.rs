@@ -415,28 +415,59 @@ fn log_replica_reaches_a_full_copy_through_a_third_server() {
     });
 }
 
+fn defer_checkpoints(plan: &mut Plan) {
+    adjust_plan(plan);
+    (plan.tuning.checkpoint_interval_ms, plan.tuning.checkpoint_bytes) = (20_000, 8 << 20);
+}
+
+/// Stops both backups while the unapplied log exceeds the bound of the spare server, which it returns.
+fn stop_backups_beside_small_server(script: &mut Script) -> Endpoint {
+    let members @ [primary, first, second] = script.get_members();
+    let spare = script.simulation.cluster.get_servers().find(|server| !members.contains(server)).unwrap();
+    script.simulation.cluster.tuning.checkpoint_bytes = 16 << 10;
+    script.inject_fault(&[spare], CRASH, 100);
+    withhold_snapshots(script);
+    let command = format!("SET {{s}}:unapplied {}", "x".repeat(7 * CHUNK_BYTES));
+    let applied_version = script.get_replica(primary).applied_version;
+    while script.get_replica(primary).applied_version == applied_version {
+        script.execute_command(&command);
+    }
+    // These writes follow a checkpoint, and are too few to cause the next one.
+    (0..100).for_each(|_| drop(script.execute_command(&command)));
+    script.execute_command("SET {s}:new 2");
+    script.inject_fault(&[first, second], CRASH, 3_000);
+    spare
+}
+
 #[test]
 fn server_with_less_memory_than_the_unapplied_log_becomes_a_log_replica() {
-    let defer_checkpoints = |plan: &mut Plan| {
-        adjust_plan(plan);
-        (plan.tuning.checkpoint_interval_ms, plan.tuning.checkpoint_bytes) = (1_000, 4 << 20);
-    };
     run_adjusted_script(defer_checkpoints, |script| {
-        let members @ [_, first, second] = script.get_members();
-        let spare = script.simulation.cluster.get_servers().find(|server| !members.contains(server)).unwrap();
-        script.simulation.cluster.tuning.checkpoint_bytes = 16 << 10;
-        script.inject_fault(&[spare], CRASH, 100);
-        withhold_snapshots(script);
-        for _ in 0..100 {
-            script.execute_command(&format!("SET {{s}}:unapplied {}", "x".repeat(7 * CHUNK_BYTES)));
-        }
-        script.inject_fault(&[first, second], CRASH, 3_000);
-        let write = script.submit_command("SET {s}:new 2");
+        let spare = stop_backups_beside_small_server(script);
+        let write = script.submit_command("SET {s}:latest 3");
         script.run_for(1_000);
         assert!(script.is_finished(write), "the write has waited for 1 s");
         assert!(script.get_replica(spare).is_log_replica);
         release_snapshots(script);
         script.wait_until(|script| !script.get_replica(spare).is_log_replica);
         assert_values(script);
+        assert_eq!(script.execute_command("GET {s}:latest"), "3");
     });
+}
+
+#[test]
+fn power_loss_while_a_full_log_starts_again_loses_no_write() {
+    for delay_ms in [0, 1, 3, 20] {
+        for is_primary_stopped in [false, true] {
+            run_adjusted_script(defer_checkpoints, |script| {
+                let (primary, spare) = (script.get_primary(), stop_backups_beside_small_server(script));
+                script.set_load_enabled(true);
+                script.wait_for_probe("replication_full_log_restart_requested");
+                script.run_for(delay_ms);
+                script.inject_fault(&[if is_primary_stopped { primary } else { spare }], POWER_LOSS, 300);
+                release_snapshots(script);
+                script.run_for(3_000);
+                assert_values(script);
+            });
+        }
+    }
 }
