@@ -454,6 +454,11 @@ fn backup_whose_clock_jumped_ahead_with_that_of_its_primary_reports_no_ttl() {
     });
 }
 
+#[test]
+fn clocks_of_all_servers_that_jump_ahead_expire_no_key_if_those_of_the_managers_stay() {
+    assert_key_survives(3, |script, members| move_clocks_ahead(script, &members));
+}
+
 /// The readings equal those of two correct servers and correct managers beside one clock that is behind.
 #[test]
 #[should_panic(expected = "the key expired early")]
@@ -663,6 +668,46 @@ fn ttl_is_reported_with_skew_or_one_wrong_clock_of_three_on_fast_and_slow_links(
             }
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "PTTL is TRYAGAIN")]
+fn known_issue_constant_skew_of_150_ms_in_half_of_the_clocks_fails_pttl() {
+    run_unchecked_script(|script| {
+        script.execute_command("SET {s}:k v PX 600000");
+        for machine in [&MANAGERS, &script.get_members()[2..]].concat() {
+            set_wall_clock_error(script, machine, -150);
+        }
+        script.run_load(11_000);
+        assert_exact_ttl(script, 400);
+    });
+}
+
+/// Stops one server for `downtime_ms`, steps all clocks ahead by 2 s one after another, and requires a TTL 11 s later.
+fn assert_ttl_after_consecutive_steps(downtime_ms: u64) {
+    run_unchecked_script(|script| {
+        let members = script.get_members();
+        script.execute_command("SET {s}:k v PX 600000");
+        script.inject_fault(&members[2..], CRASH, downtime_ms);
+        for machine in [members, MANAGERS].concat() {
+            script.run_load(1_000);
+            set_wall_clock_error(script, machine, 2_000);
+        }
+        script.run_load(11_000);
+        assert_exact_ttl(script, 60);
+    });
+}
+
+#[test]
+fn ttl_is_reported_after_consecutive_steps_of_all_clocks_once_a_failed_server_has_returned() {
+    assert_ttl_after_consecutive_steps(10_000);
+}
+
+/// The readings equal those of wrong clocks beside a failed server that has the only correct one.
+#[test]
+#[should_panic(expected = "PTTL is TRYAGAIN")]
+fn known_issue_consecutive_steps_of_all_clocks_fail_pttl_while_a_server_is_down() {
+    assert_ttl_after_consecutive_steps(60_000);
 }
 
 #[test]
