@@ -59,3 +59,12 @@ A confirmation outlived a suspension during a tie, so a failed peer kept expiry 
 **Open.** Without a manager on another host, a majority that drifts or starts wrong reads exactly like one wrong clock
 (`known_issue_most_clocks_that_start_ahead_with_those_of_the_managers_expire_a_key`). Expiring by the earliest of all clocks would let one wrong clock stop all expiry and `TTL`.
 If the correct server is down and all other clocks jump at the same moment, the readings equal those of a suspension.
+
+**Review of the changed tests,** by a second model. Both changes stand.
+
+- `majority_outvotes_one_wrong_clock` is stricter for one wrong clock. If the manager shares that error, it now expects an exact tie instead of the majority's time.
+  That is a real cost: expiry is late by the error, and `PTTL` fails. It follows from the fix, because the readings equal those of two wrong servers.
+- `known_issue_all_clocks_that_jump_ahead_expire_a_key` now moves the managers' clocks too. Its former case is fixed, but had no test:
+  see `clocks_of_all_servers_that_jump_ahead_expire_no_key_if_those_of_the_managers_stay`.
+
+The six tests of the table fail without the fix. In a rolling upgrade on real processes, 0.2.0 ignored the new message and kept serving.

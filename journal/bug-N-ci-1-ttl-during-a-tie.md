@@ -50,3 +50,6 @@ On real processes, with two clocks 60 s apart, `TTL` returned 539 instead of 599
 
 **Cost.** These commands fail for as long as the clocks disagree, which includes two hosts that are over 100 ms apart without a manager on a third. The replies behind one on its connection wait
 for up to 3 s. The proxy retries for 15 s, and then also fails the commands that were pipelined behind it in its slot.
+
+**Review,** by a second model. The history checker is identical to its version before the exemption. The three new simulator tests of the refusal fail without the fix.
+See [the measured cost](bug-N3-r-clocks-ttl-fails-under-skew.md).
