@@ -52,10 +52,19 @@ end
 
 -- Errors ---------------------------------------------------------------------------------------------------------
 
--- A missing member is nil, so that a script can test for it. A later error about a nil value counts as its use.
-local function describe_error(value)
+-- A missing member is nil, so that a script can test for it. A later error counts as its use if it calls a nil value or
+-- names the member. An uncaught error counts if it mentions nil at all, because that script fails anyway.
+local function is_missing_member_error(message, is_uncaught)
+  -- The search is not charged, so its length is bounded.
+  message = message:sub(-256)
+  if not find(message, " nil", 1, true) then return false end
+  return is_uncaught or find(message, "attempt to call ", 1, true)
+    or find(message, "'" .. match(missing_member, "%.(.*)") .. "'", 1, true)
+end
+
+local function describe_error(value, is_uncaught)
   local message, has_code = native.describe_error(value)
-  if missing_member and type(message) == "string" and find(message, " nil", 1, true) then
+  if missing_member and type(message) == "string" and is_missing_member_error(message, is_uncaught) then
     refuse_script("'" .. missing_member .. "' is not supported")
   end
   return message, has_code
@@ -81,7 +90,7 @@ local function record_error_line(value)
 end
 
 local function format_error(value)
-  local message, has_code = describe_error(value)
+  local message, has_code = describe_error(value, true)
   if type(message) == "table" then
     message = rawget(message, "err")
     if type(message) ~= "string" then message = "ERR unknown error" end

@@ -280,7 +280,6 @@ fn check_reply(arguments: &[&[u8]], actual: &[u8], expected: &[u8]) -> Result<()
     ))
 }
 
-/// Runs each line of `scripts.lua` in both protocol versions, twice, so that it also meets its own writes.
 #[test]
 fn valkey_executes_exactly_the_statements_that_refuse_a_script() {
     let Some(mut valkey) = Valkey::start_server() else {
@@ -296,6 +295,7 @@ fn valkey_executes_exactly_the_statements_that_refuse_a_script() {
     }
 }
 
+/// Runs each line of `scripts.lua` in both protocol versions, twice, so that it also meets its own writes.
 #[test]
 fn scripts_match_valkey() {
     let Some(mut valkey) = Valkey::start_server() else {

@@ -34,6 +34,9 @@ pub const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "pcall(function() return loadstring end)",
     "cmsgpack.unpack_one('a')",
     "pcall(cjson.new)",
+    "local create = cjson.new pcall(function() create() end)",
+    "pcall(function() return 'v' .. cjson._VERSION end)",
+    "return redis.VALKEY_VERSION_NUM > 0",
     "table.foreach({}, type)",
     "for _ in ('a'):gfind('a') do end",
     "pairs(redis)",
@@ -101,6 +104,14 @@ fn script_keeps_its_writes_only_after_an_error_that_redis_raises_too() {
     }
     failures.dedup();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn script_that_tests_for_a_missing_member_catches_unrelated_errors() {
+    for arguments in ["cjson.decode, nil", "function() return ({}).a.b end", "error, 'value is nil'"] {
+        let source = format!("local name = redis.SERVER_NAME or 'redis' pcall({arguments}) return name");
+        assert_eq!(run_script(&mut Partition::default(), &source), "$5 redis", "{arguments}");
+    }
 }
 
 #[test]
