@@ -23,3 +23,9 @@
 
 The same comparison made a healthy primary lose its role, three times of three: seven `SETRANGE key 8000000 v` in one transaction ran for 66 ms on the event loop, because
 neither their arguments nor stored values were large. `SETRANGE` and `APPEND` now charge for the size of their result. Test: `long_padding_moves_a_request_to_a_job`.
+
+## Review
+
+A reviewer (a model) found `no_argument_makes_a_function_panic_or_depend_on_the_inline_limits` as strict as before: it still requires that the version is unchanged exactly
+if the reply reports a refusal, and the reply to a panic does not count as one. The tests of refusals and of padding fail without their fixes.
+The review found [one regression](bug-N3-r-commands-1-feature-test-refuses-script.md), and a cost: `cjson.encode` of a cycle through 20,000 tables now reaches the instruction limit, which `pcall` cannot catch.

@@ -7,4 +7,9 @@
 - **Test:** `scripts_match_valkey`.
 - **Cost:** a handler that takes such an error for a string must read its field `err`.
 - **Unchanged:** what Lua or C leaves unspecified is listed in docs/scripts.md: the random sequence, the order of keys, and the conversion of NaN and huge numbers.
-  `EXEC` with an argument leaves the transaction open, and the proxy accepts `WAIT a b`.
+  `EXEC` with an argument leaves the transaction open, and the proxy accepts `WAIT a b`. docs/commands.md lists both.
+
+## Review (N3-r-commands-2)
+
+A reviewer (a model) compared scripts on 0.2.0, this build and Valkey. An FNV hash through `bit.band` has another result than on 0.2.0, and `cjson.decode` accepts
+text that the manual of 0.2.0 excluded. Both match Valkey, and now have upgrade steps. `scripts_match_valkey` fails with the old conversion of `bit`.

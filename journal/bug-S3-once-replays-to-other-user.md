@@ -34,3 +34,7 @@ A reviewer (a model) found three defects. None applied a write twice.
   `once_repeats_the_reply_of_a_script_only_to_a_caller_with_the_same_key_prefixes` expects the new error.
 - **Cost:** one more hidden key per script or command with a second key, and one more lookup per retry. An earlier build ignores guards and writes none, so
   the protection is complete 10 minutes after the last server has been upgraded.
+
+A second reviewer (a model) found both changed tests as strict as before. The replacement has the same four commands and checks the stored key. The other still requires a refusal
+for the same caller. Both fail if no guard is written. On real processes, 300 requests got their first replies again through a rolling upgrade from 0.2.0 with a failover,
+and through one from a build with long digests. Guards appeared in no backup, `SCAN`, `KEYS`, `RANDOMKEY` or `DBSIZE`, and an id was free again after 10 minutes.
