@@ -291,6 +291,21 @@ fn store_that_a_rebuild_has_left_out_does_not_register() {
     assert!(violation.to_string().contains("in which it took no part"), "{violation}");
 }
 
+#[test]
+fn rebuild_without_a_map_needs_no_acceptance_of_data_loss_for_one_gone_server() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [gone, gateway, _] = script.get_members();
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    erase_managers(&mut script);
+    script.inject_fault(&[gone], POWER_LOSS, 600_000);
+    restart_all_servers(&mut script);
+    let options =
+        RebuildOptions { gone_servers: declare_gone(&script, &[gone]).gone_servers, ..declare_size(3, 1) };
+    request_rebuild(&mut script, gateway, options).unwrap();
+    script.run_for(5_000);
+    assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+}
+
 /// Draws a fault that ends within 1.5 s.
 fn inject_random_fault(script: &mut Script, random: &mut Random) {
     let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
