@@ -83,6 +83,9 @@ class ClusterTest(unittest.TestCase):
         address, started_at = frozen.address, time.strftime("%Y-%m-%d %H:%M:%S")
         connection = self.enterContext(connect_server(address)).connection_pool.get_connection()
         outage_count = 'reconfiguration_outage_seconds_count{change="primary"}'
+        # A pause does not count for a connection that had input in the paused turn, because the reply may have
+        # followed the pause. A later turn builds these metrics, so the turn of the handshake has ended.
+        self.assertEqual(fetch_metrics(frozen)['slow_requests_total{cause="pause"}'], 0)
         with frozen.keep_frozen():
             wait_until(lambda: fetch_metrics(*others)[outage_count] > 0, "a measured failover")
             connection.send_command("GET", "key")

@@ -110,6 +110,16 @@ impl Monitor {
         self.backlog_ends_at = Instant::NEVER;
     }
 
+    /// Sets `backlog_ends_at` at the end of the turn after a pause. A late turn may have polled its sockets before the
+    /// pause, so the backlog includes the next turn if its `deadline` has passed, as after every freeze.
+    fn update_backlog_end(&mut self, started_at: Instant, now: Instant, deadline: Instant) {
+        if self.backlog_ends_at == Instant::NEVER
+            && (deadline > now || self.pause_detector.begin_turn(started_at).is_none())
+        {
+            self.backlog_ends_at = now + PAUSE_BACKLOG_PERIOD;
+        }
+    }
+
     /// Returns when input that is read at `now` arrived, given the connection's previous arrival.
     #[inline]
     pub(crate) fn estimate_arrival(&self, previous_arrival: Instant, now: Instant) -> Instant {
@@ -173,9 +183,7 @@ impl Server {
         }
         let started_at = self.monitor.turn_started_at.take().unwrap_or(now);
         self.monitor.busy_duration += now - started_at;
-        if self.monitor.backlog_ends_at == Instant::NEVER {
-            self.monitor.backlog_ends_at = now + PAUSE_BACKLOG_PERIOD;
-        }
+        self.monitor.update_backlog_end(started_at, now, deadline);
         if let Some(pause) = self.monitor.pause_detector.begin_turn(started_at) {
             self.record_incident(
                 "was paused: frozen, swapped out or without a core",
@@ -284,4 +292,24 @@ pub(crate) fn run_history(server: &mut Server, call: &mut Invocation<'_>) -> Com
     let history = server.monitor.history.query_history(start_ms, end_ms, step_ms);
     call.writer.write_bulk(serde_json::to_string(&history).expect("a history has only string keys"));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn input_of_the_second_turn_after_a_freeze_counts_from_its_start() {
+        let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
+        for (deadline_ms, expected_arrival_ms) in [(1001, 10), (1005, 1011)] {
+            let mut monitor = Monitor::default();
+            monitor.pause_detector.finish_turn(get_time(1), get_time(2), get_time(10));
+            monitor.begin_turn(get_time(1000));
+            monitor.update_backlog_end(get_time(1000), get_time(1001), get_time(deadline_ms));
+            monitor.pause_detector.finish_turn(get_time(1000), get_time(1001), get_time(deadline_ms));
+            assert_eq!(monitor.estimate_arrival(get_time(1), get_time(1011)), get_time(expected_arrival_ms));
+            monitor.update_backlog_end(get_time(1002), get_time(1012), get_time(1012));
+            assert_eq!(monitor.estimate_arrival(get_time(1), get_time(1020)), get_time(1020));
+        }
+    }
 }

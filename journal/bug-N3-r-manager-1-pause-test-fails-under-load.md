@@ -1,0 +1,13 @@
+# N3-r-manager-1: the test of a measured pause fails under load
+
+**Found by** a developer (a model). On a loaded machine, `test_pause_and_failover_are_logged_measured_and_explained` counted no slow request with the cause `pause` in 2 of 30 runs.
+
+**Cause.** The test sent SIGSTOP as soon as it had the reply to its handshake. In 64 traced runs, the two that failed were the only ones whose server had stopped in `sendto`.
+A pause deliberately does not count for a connection that had input in the paused turn: the client may have received its reply, and sent the next request, only afterwards.
+
+**Fix.** Before the signal, the test asserts that the counter is 0. A later turn builds those metrics. Its other assertions and timeouts are unchanged.
+
+**A second cause**, found by reading. A server that stops just after its poll reads the waiting input only in its second turn. If that read came over 5 ms after the first turn, the latency omitted the pause.
+The backlog now includes a second turn that is due at once. Only metrics, the slow log and the time of a connection's last input change.
+
+**Tests.** That test then passed 150 of 150 runs at a load average of 60 on 32 cores. `input_of_the_second_turn_after_a_freeze_counts_from_its_start` covers the second cause.
