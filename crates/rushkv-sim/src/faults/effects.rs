@@ -90,9 +90,13 @@ impl Injector {
             }
             FaultKind::Freeze => scope.world.freeze_process(machine, end_time),
             FaultKind::Suspend => {
-                state.clock_stop += end_time - now;
-                self.clock_stops.record_stop(state.clock_stop, end_time);
-                scope.world.suspend_machine(machine, end_time);
+                if state.suspension.end_time <= now {
+                    let clock = &scope.world.clocks[machine];
+                    state.suspension.start_wall_time = clock.read_wall(now);
+                    state.suspension.start_wall_offset_ms = clock.wall_offset_ms;
+                }
+                self.suspend_machine(scope.world, machine, now, end_time);
+                self.extend_undetectable_suspension(scope.world, machine);
             }
             FaultKind::FreezeAtClockRead { skip_count, requires_client_data, is_after_reading } => {
                 let (duration, end_limit) = (end_time - now, self.end_time);
@@ -154,6 +158,22 @@ impl Injector {
             self.forward_jumps.push((end_time, Duration::from_millis(shift_ms.unsigned_abs())));
         }
         self.set_timer(world, end_time, Timer::RevertWallClock(machine, shift_ms));
+        self.extend_undetectable_suspension(world, machine);
+    }
+
+    /// Suspends `machine` until `end_time`. The period before `start_time` has been counted already.
+    pub(super) fn suspend_machine(
+        &mut self,
+        world: &mut World,
+        machine: Endpoint,
+        start_time: Time,
+        end_time: Time,
+    ) {
+        let state = &mut self.machines[machine];
+        state.clock_stop += end_time - start_time;
+        state.suspension.end_time = state.suspension.end_time.max(end_time);
+        self.clock_stops.record_stop(state.clock_stop, end_time);
+        world.suspend_machine(machine, end_time);
     }
 
     fn stop_wall_clock(&mut self, world: &mut World, machine: Endpoint, end_time: Time) {

@@ -11,7 +11,7 @@ mod targets;
 use std::collections::BTreeSet;
 
 pub use policy::MAX_WALL_CLOCK_SKEW_MS;
-use rushkv_types::{Configuration, Duration, Random, StoreId};
+use rushkv_types::{Configuration, Duration, Random, StoreId, WallTime};
 
 use crate::clients::{Clients, Operator, Polling};
 use crate::cluster::Cluster;
@@ -66,11 +66,20 @@ impl ClockStops {
     }
 }
 
+/// The latest period in which a machine is suspended without interruption.
+#[derive(Default)]
+struct Suspension {
+    start_wall_time: WallTime,
+    start_wall_offset_ms: i64,
+    end_time: Time,
+}
+
 /// The injector's state of one machine.
 #[derive(Default)]
 struct MachineState {
     /// The total time for which the monotonic clock has stopped.
     clock_stop: Time,
+    suspension: Suspension,
     /// The supervisor does not start the node before this time.
     down_until: Time,
     disk_full_until: Time,
@@ -97,6 +106,7 @@ pub struct Injector {
     /// The configurations at the latest `FaultKind::SaveRoles`.
     saved_configurations: Vec<Configuration>,
     random: Random,
+    has_leases: bool,
     /// The time from which no wall clock is far from true time.
     wall_clock_jump_end: Time,
     /// The end of the fault phase.
@@ -127,6 +137,7 @@ impl Injector {
             machines: (0..machine_count).map(|_| MachineState::default()).collect(),
             saved_configurations: Vec::new(),
             random,
+            has_leases: plan.tuning.lease_period_ms > 0,
             wall_clock_jump_end: 0,
             end_time: 0,
             unavailable_machines: Vec::new(),
@@ -202,7 +213,8 @@ impl Injector {
                     .set(now < self.machines[machine].disk_full_until);
             }
             Timer::RevertWallClock(endpoint, shift_ms) => {
-                scope.world.clocks[endpoint].wall_offset_ms -= shift_ms
+                scope.world.clocks[endpoint].wall_offset_ms -= shift_ms;
+                self.extend_undetectable_suspension(scope.world, endpoint);
             }
             Timer::ResumeWallClock(machine) => scope.world.clocks[machine].wall_stop_time = None,
             Timer::ActivateServer(server) => self.send_drain_request(scope, server, false),

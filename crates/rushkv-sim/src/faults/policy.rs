@@ -10,15 +10,19 @@
 //!   member, or else a member with the old disk, whose log the managers must refuse.
 //! - **Only one manager** lacks synced data at a time, and never the only manager.
 //! - **Only one wall clock** is far from true time, because servers trust the median.
+//! - **With leases, no step of a wall clock cancels a suspension**, which would equal a stop of both clocks.
 
 use rushkv_types::{Configuration, PartitionId, StoreId, StoreState};
 
-use super::{Injector, Scope};
-use crate::driver::{Endpoint, Time};
+use super::{Injector, Scope, Suspension};
+use crate::driver::{Endpoint, MILLISECOND, Time, World};
 use crate::plan::DataLoss;
 
 /// The largest wall clock error that every server may have at once.
 pub const MAX_WALL_CLOCK_SKEW_MS: u64 = 50;
+
+/// The largest step that a server may attribute to rounding and drift during the longest lease, of 600 ms.
+const MAX_UNDETECTED_STEP_MS: u64 = 70;
 
 /// Synced data that a disk has lost.
 #[derive(Clone, Copy)]
@@ -108,6 +112,24 @@ impl Injector {
             self.wall_clock_jump_end = end_time + 1;
         }
         is_permitted
+    }
+
+    /// Extends the suspension of `machine` if a step back has left its wall clock with the same reading at both ends.
+    pub(super) fn extend_undetectable_suspension(&mut self, world: &mut World, machine: Endpoint) {
+        let Suspension { start_wall_time, start_wall_offset_ms, end_time } =
+            self.machines[machine].suspension;
+        let clock = &world.clocks[machine];
+        let end_wall_time = clock.read_wall(end_time);
+        if self.has_leases
+            && world.now <= end_time
+            && clock.wall_offset_ms + (MAX_WALL_CLOCK_SKEW_MS as i64) < start_wall_offset_ms
+            && end_wall_time.abs_diff(start_wall_time) <= MAX_UNDETECTED_STEP_MS
+        {
+            let extension_ms = start_wall_time + MAX_UNDETECTED_STEP_MS + 1 - end_wall_time;
+            let text = format_args!("the suspension is extended by {extension_ms} ms");
+            world.trace.add_note(world.now, Some(machine), None, text);
+            self.suspend_machine(world, machine, end_time, end_time + extension_ms * MILLISECOND);
+        }
     }
 
     /// A restarted manager needs a leader or a majority of the others before it votes, so a manager may be
