@@ -20,6 +20,7 @@ const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// From this lag on, the stage of a follower is outdated, and is not reported.
 const MAX_READY_LAG: Duration = Duration::from_secs(10);
 const TOPOLOGY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const TOPOLOGY_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a follower has reached.
 #[derive(Clone, Copy)]
@@ -124,16 +125,14 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
         config.load_credentials(directory)?;
     }
     let config = &*config;
-    let discover_stable_shards = |address: &str| {
-        let shards = Shard::discover_all(address, config).with_context(|| format!("source {address}"))?;
-        for shard in &shards {
-            shard.require_stable_slots(config).with_context(|| format!("source {}", shard.address))?;
-        }
-        anyhow::Ok(shards)
+    let shards = Shard::discover_all(address, config).with_context(|| format!("source {address}"))?;
+    // An isolated primary does not know of its own failover, so every primary is asked about all slots.
+    let require_stable_shards = || {
+        shards.iter().try_for_each(|shard| {
+            shard.require_stable_slots(&shards, config).with_context(|| format!("source {}", shard.address))
+        })
     };
-    let shards = discover_stable_shards(address)?;
-    // The named node may be a replica, without which the import can finish.
-    let address = &shards[0].address;
+    require_stable_shards()?;
     let receive_snapshot = move |shard: Shard| {
         let open_shard = || {
             let source = Source::connect(&shard.address, config, import.get_database())?;
@@ -161,10 +160,6 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
     import
         .run_counted_stage("loading", inventory.key_count, parts, |part| part.load_keys().map(drop))
         .context(INCOMPLETE)?;
-    let check_topology = |current_shards| {
-        ensure!(current_shards == shards, "the source has been resharded or has failed over");
-        Ok(())
-    };
     let mut checked_at = Instant::now();
     let poll_topology = |is_final: bool| {
         if !is_final && checked_at.elapsed() < TOPOLOGY_CHECK_INTERVAL {
@@ -172,10 +167,11 @@ pub fn import_source(import: &'static Import, address: &str) -> anyhow::Result<(
         }
         checked_at = Instant::now();
         if is_final {
-            return check_topology(retry_connection(|| discover_stable_shards(address))?);
+            retry_connection(require_stable_shards)?;
         }
-        // The followers decide whether an unreachable source is fatal.
-        Shard::discover_all(address, config).map_or(Ok(()), check_topology)
+        // The followers decide whether an unreachable node is fatal. The named one may be a replica.
+        Shard::discover_with_timeout(address, config, TOPOLOGY_CHECK_TIMEOUT)
+            .map_or(Ok(()), |current_shards| Shard::require_same_owners(&shards, &current_shards))
     };
     follow_shards(import, followers, &links, poll_topology)
 }

@@ -28,49 +28,76 @@ const TRANSIENT_ERROR_CODES: [&[u8]; 3] = [b"BUSY ", b"LOADING ", b"OOM "];
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
 /// One primary of the source.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Shard {
     pub address: String,
+    /// Empty outside a cluster. Unlike `address`, it is the same in the view of every node.
+    node_id: Vec<u8>,
     slot_ranges: Vec<RangeInclusive<Slot>>,
 }
 
 impl Shard {
     /// Returns the primaries of the source that has a node at `address`.
     pub fn discover_all(address: &str, config: &ClientConfig) -> anyhow::Result<Vec<Self>> {
-        let mut connection = Connection::open(address, config)?;
+        Self::discover_with_timeout(address, config, SILENCE_TIMEOUT)
+    }
+
+    /// Like [`Self::discover_all`], but fails if the node is silent for `timeout`.
+    pub fn discover_with_timeout(
+        address: &str,
+        config: &ClientConfig,
+        timeout: Duration,
+    ) -> anyhow::Result<Vec<Self>> {
+        let mut connection = Connection::open_with_timeout(address, config, timeout)?;
         if !connection.is_cluster_enabled()? {
             return Ok(vec![Self {
                 address: address.to_owned(),
+                node_id: Vec::new(),
                 slot_ranges: vec![0..=(SLOT_COUNT - 1) as Slot],
             }]);
         }
         let reply = connection.execute_command(&["CLUSTER", "SLOTS"])?;
         let parse_range = |range: &Reply<'_>| {
             let [first, last, primary, ..] = range.as_array()? else { return None };
-            let [host, port, ..] = primary.as_array()? else { return None };
+            let [host, port, node_id, ..] = primary.as_array()? else { return None };
             let host = str::from_utf8(host.as_bytes().unwrap_or_default()).ok()?;
             let host = if host.is_empty() { get_host(address) } else { host };
             let slots =
                 Slot::try_from(first.as_integer()?).ok()?..=Slot::try_from(last.as_integer()?).ok()?;
-            Some((format_address(host, port.as_integer()?), slots))
+            Some(((format_address(host, port.as_integer()?), node_id.as_bytes()?.to_vec()), slots))
         };
         let (mut ranges, mut slot_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for range in reply.as_array().unwrap_or_default() {
-            let (address, slots) = parse_range(range).context("the reply of CLUSTER SLOTS is malformed")?;
+            let (primary, slots) = parse_range(range).context("the reply of CLUSTER SLOTS is malformed")?;
             slot_count += slots.len();
-            ranges.entry(address).or_default().push(slots);
+            ranges.entry(primary).or_default().push(slots);
         }
         ensure!(slot_count == SLOT_COUNT as usize, "the source serves {slot_count} of {SLOT_COUNT} slots");
-        let create_shard = |(address, mut slot_ranges): (_, Vec<RangeInclusive<Slot>>)| {
+        let create_shard = |((address, node_id), mut slot_ranges): (_, Vec<RangeInclusive<Slot>>)| {
             slot_ranges.sort_by_key(|slots| *slots.start());
-            Self { address, slot_ranges }
+            Self { address, node_id, slot_ranges }
         };
         Ok(ranges.into_iter().map(create_shard).collect())
     }
 
-    /// Fails if this primary's own view shows that a slot is moving or has moved. `MIGRATE` appears in the stream as a
-    /// deletion, and `CLUSTER SLOTS` omits a recipient that has no slots yet.
-    pub fn require_stable_slots(&self, config: &ClientConfig) -> anyhow::Result<()> {
+    /// Fails unless every slot has the same primary in `expected_shards` and in `shards`.
+    pub fn require_same_owners(expected_shards: &[Self], shards: &[Self]) -> anyhow::Result<()> {
+        let is_unchanged = |expected: &Self| {
+            shards
+                .iter()
+                .any(|shard| shard.node_id == expected.node_id && shard.slot_ranges == expected.slot_ranges)
+        };
+        ensure!(expected_shards.iter().all(is_unchanged), "the source has been resharded or has failed over");
+        Ok(())
+    }
+
+    /// Fails if this primary's own view differs from `expected_shards`, or shows that a slot is moving. `MIGRATE` appears
+    /// in the stream as a deletion, and `CLUSTER SLOTS` omits a recipient that has no slots yet.
+    pub fn require_stable_slots(
+        &self,
+        expected_shards: &[Self],
+        config: &ClientConfig,
+    ) -> anyhow::Result<()> {
         let mut connection = Connection::open(&self.address, config)?;
         if !connection.is_cluster_enabled()? {
             return Ok(());
@@ -83,13 +110,7 @@ impl Shard {
         {
             bail!("the source is being resharded: {} has the open slot {field}", self.address);
         }
-        let shards = Self::discover_all(&self.address, config)?;
-        ensure!(
-            shards.iter().any(|shard| shard.slot_ranges == self.slot_ranges),
-            "the source is being resharded: the slots of {} have changed",
-            self.address
-        );
-        Ok(())
+        Self::require_same_owners(expected_shards, &Self::discover_all(&self.address, config)?)
     }
 
     pub fn owns_key(&self, key: &[u8]) -> bool {

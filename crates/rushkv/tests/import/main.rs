@@ -252,8 +252,9 @@ fn cut_over_fails_on_differences_and_on_unsupported_data() {
 /// Starts a Redis Cluster of two primaries. The first has the slots below `boundary_slot`, and the second has the rest.
 fn start_source_cluster(boundary_slot: usize) -> [Valkey; 2] {
     let bus_ports = [find_free_port(), find_free_port()];
-    let sources =
-        bus_ports.map(|port| Valkey::start(&format!("--cluster-enabled yes --cluster-port {port}")));
+    let sources = bus_ports.map(|port| {
+        Valkey::start(&format!("--cluster-enabled yes --cluster-port {port} --enable-debug-command yes"))
+    });
     sources[0].run_script(&format!("CLUSTER ADDSLOTSRANGE 0 {}", boundary_slot - 1));
     if boundary_slot < 16384 {
         sources[1].run_script(&format!("CLUSTER ADDSLOTSRANGE {boundary_slot} 16383"));
@@ -296,6 +297,54 @@ fn import_outlives_the_named_node_if_it_has_no_slots() {
     drop(named_node);
     importer.send_signal(SIGINT);
     importer.assert_exit(0, &["a source of 1 keys"]);
+}
+
+#[test]
+fn import_accepts_nodes_that_report_different_addresses_of_a_primary() {
+    let (cluster, [owner, named_node]) = (TestCluster::start(3), start_source_cluster(16384));
+    owner.run_script(
+        "SET key 1
+         CONFIG SET cluster-announce-hostname localhost cluster-preferred-endpoint-type hostname",
+    );
+    let importer = Importer::start(&cluster, &["--source", &named_node.get_address()]);
+    importer.wait_for_output(READY);
+    importer.send_signal(SIGINT);
+    importer.assert_exit(0, &["a source of 1 keys"]);
+}
+
+#[test]
+fn import_fails_after_a_failover_that_only_another_primary_reports() {
+    let (cluster, mut sources) = (TestCluster::start(3), start_source_cluster(8192));
+    sources.sort_by_key(Valkey::get_address);
+    let ([isolated, witness], bus_port) = (sources, find_free_port());
+    // The announced port is that of its primary, so the import cannot ask the replica.
+    let replica = Valkey::start(&format!(
+        "--cluster-enabled yes --cluster-port {bus_port} --replica-announce-port {}",
+        isolated.port
+    ));
+    isolated.run_script("CONFIG SET cluster-node-timeout 600000");
+    for source in [&isolated, &witness] {
+        source.run_script(&format!("CLUSTER MEET 127.0.0.1 {} {bus_port}", replica.port));
+    }
+    let [isolated_id, replica_id] =
+        [&isolated, &replica].map(|source| source.connect().execute_command("CLUSTER MYID"));
+    wait_for_condition(|| {
+        replica.connect().execute_command(&format!("CLUSTER REPLICATE {isolated_id}")).contains("OK")
+    });
+    wait_for_condition(|| replica.connect().execute_command("INFO replication").contains("link_status:up"));
+    wait_for_condition(|| witness.connect().execute_command("CLUSTER NODES").contains("slave"));
+    let importer =
+        Importer::start(&cluster, &["--source", &isolated.get_address(), "--ignore-unreachable-replicas"]);
+    importer.wait_for_output(READY);
+    isolated.run_script("DEBUG DROP-CLUSTER-PACKET-FILTER -2");
+    replica.run_script("CLUSTER FAILOVER TAKEOVER");
+    wait_for_condition(|| {
+        let slots = witness.connect().execute_command("CLUSTER SLOTS");
+        let find_index = |node_id: &str| slots.find(node_id.trim_matches('"')).unwrap_or(usize::MAX);
+        find_index(&replica_id) < find_index(&isolated_id)
+    });
+    importer.send_signal(SIGINT);
+    importer.assert_exit(1, &["has been resharded or has failed over"]);
 }
 
 #[test]
