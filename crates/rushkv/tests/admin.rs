@@ -3,7 +3,9 @@
 mod common;
 
 use anyhow::ensure;
-use common::{KEY_COUNT, TIMEOUT, TestCluster, count_keys, wait_until, write_keys};
+use common::{
+    ClusterSettings, KEY_COUNT, TIMEOUT, TestCluster, count_keys, execute_on_primary, wait_until, write_keys,
+};
 use rushkv_manager::admin::ServerStatus;
 
 fn find_server(cluster: &TestCluster, address: &str) -> Option<ServerStatus> {
@@ -47,6 +49,29 @@ fn drain_rebalance_and_removal_keep_the_data() {
     cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.run_admin(&["verify"]).unwrap();
     assert_eq!(count_keys(&address), KEY_COUNT);
+}
+
+#[test]
+fn drain_of_a_stopped_server_waits_for_the_copies() {
+    let extra_arguments =
+        ["min", "max"].map(|bound| format!("--server-option={bound}-copy-rate=1MiB")).to_vec();
+    let settings = ClusterSettings { server_count: 4, extra_arguments, ..ClusterSettings::default() };
+    let mut cluster = TestCluster::start_with_settings(settings);
+    let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
+    let value_bytes = (8 << 20) / KEY_COUNT;
+    for index in 0..KEY_COUNT {
+        execute_on_primary(&address, &format!("SETRANGE key{index} {value_bytes} x"));
+    }
+    cluster.kill_nodes(&["server-3"]).unwrap();
+    let require_absence = || {
+        ensure!(find_server(&cluster, &drained).unwrap().state == "down");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_absence).unwrap();
+    cluster.run_admin(&["drain", &drained]).unwrap();
+    for partition in cluster.fetch_status().unwrap().partitions {
+        assert_eq!(partition.backups.len(), 2, "{partition:?}");
+    }
 }
 
 #[test]

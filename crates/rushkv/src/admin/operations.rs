@@ -7,6 +7,7 @@ use anyhow::{bail, ensure};
 use rushkv_manager::admin::{
     AdminReply, AdminRequest, ClusterStatus, CopyTotals, PartitionRecovery, PlannedMove,
 };
+use rushkv_types::REPLICA_COUNT;
 
 use super::status::format_bytes;
 use super::{AdminClient, write_output};
@@ -81,14 +82,18 @@ pub async fn initialize_cluster(
     print_reply(&reply, is_json)
 }
 
-/// Starts a drain, and waits until the server holds no replica.
+/// Starts a drain, and waits until other servers hold the replicas.
 pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -> anyhow::Result<()> {
     client.execute_request(&AdminRequest::Drain { server: server.clone() }).await?;
     wait_for_status(client, |status| {
         let mut records = status.servers.iter().filter(|record| record.state != "replaced");
         let record =
             records.find(|record| [&record.address, &record.peer_address, &record.store].contains(&&server));
-        let Some(record) = record.filter(|record| record.state != "drained") else { return Ok(None) };
+        // Only a running server reports its free space. A stopped one is evicted before its replicas have been copied.
+        let is_running = record.is_some_and(|record| record.free_bytes.is_some());
+        let Some(record) = record.filter(|record| record.state != "drained") else {
+            return Ok(describe_missing_copies(status).filter(|_| !is_running));
+        };
         ensure!(record.state != "up", "the drain of {server} was cancelled");
         let (primary_count, replica_count) = (record.primary_count, record.replica_count);
         let copies = describe_copies(status);
@@ -99,6 +104,14 @@ pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -
         &AdminReply::Done { message: format!("server {server} is drained and can be removed") },
         is_json,
     )
+}
+
+/// Returns a progress line if a partition has fewer than [`REPLICA_COUNT`] full copies.
+fn describe_missing_copies(status: &ClusterStatus) -> Option<String> {
+    let partition_count =
+        status.partitions.iter().filter(|partition| partition.full_copy_count < REPLICA_COUNT).count();
+    (partition_count > 0)
+        .then(|| format!("{partition_count} partitions lack a copy{}", describe_copies(status)))
 }
 
 /// Waits until no move has been pending or postponed for a few seconds.
