@@ -16,3 +16,8 @@
 
 A tester (a model) followed the advice with a truncated table. RocksDB refused to open the store, and the status repeated the advice. The document and the advice were wrong,
 and now say that such a file must be put back. Opening the store without it was rejected: older tables would then show overwritten and deleted values, without any error.
+
+## Review of the simulated operator
+
+Another model accepted the change. The deadline, the choice of partitions and `check_accepted_loss` are as strict as before. The operator obeys every such refusal,
+however, so the simulator detects neither a needless refusal nor a missing one. The two tests above cover the latter.

@@ -5,3 +5,4 @@
   Turns are reused, and each kept its own copy of the hardware, so that had no effect.
 - **Fix:** each turn takes the current size. No deadline changed.
 - **Test:** the plan `final_reads_use_the_enlarged_socket_buffer`.
+- **Review** by another model: accepted. Only `read_all_keys` changes the size during a run, to what the replies need within half of the deadline. The fault phase and the checks are unchanged.

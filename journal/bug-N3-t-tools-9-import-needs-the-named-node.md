@@ -5,3 +5,4 @@
 - **Fix:** after the first discovery, the checks ask a primary, which the import needs anyway.
 - **Test:** `import_outlives_the_named_node_if_it_has_no_slots`, which failed without the fix.
 - **Cost:** none.
+- **Review** by another model: this fix caused [N3-r-tools-1](bug-N3-r-tools-1-import-trusts-one-primary.md), whose fix replaces it.
