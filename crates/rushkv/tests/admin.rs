@@ -58,16 +58,18 @@ fn drain_of_a_stopped_server_waits_for_the_copies() {
     let settings = ClusterSettings { server_count: 4, extra_arguments, ..ClusterSettings::default() };
     let mut cluster = TestCluster::start_with_settings(settings);
     let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
+    cluster.stop_node("server-3").unwrap();
+    let require_absence = || {
+        let server = find_server(&cluster, &drained).unwrap();
+        ensure!(server.state == "down" && server.primary_count == 0, "{server:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_absence).unwrap();
+    // The writes cause the evictions, and make the copies last for seconds.
     let value_bytes = (8 << 20) / KEY_COUNT;
     for index in 0..KEY_COUNT {
         execute_on_primary(&address, &format!("SETRANGE key{index} {value_bytes} x"));
     }
-    cluster.kill_nodes(&["server-3"]).unwrap();
-    let require_absence = || {
-        ensure!(find_server(&cluster, &drained).unwrap().state == "down");
-        Ok(())
-    };
-    wait_until(TIMEOUT, require_absence).unwrap();
     cluster.run_admin(&["drain", &drained]).unwrap();
     for partition in cluster.fetch_status().unwrap().partitions {
         assert_eq!(partition.backups.len(), 2, "{partition:?}");
