@@ -89,15 +89,7 @@ impl Injector {
                 scope.world.request_shutdown(machine);
             }
             FaultKind::Freeze => scope.world.freeze_process(machine, end_time),
-            FaultKind::Suspend => {
-                if state.suspension.end_time <= now {
-                    let clock = &scope.world.clocks[machine];
-                    state.suspension.start_wall_time = clock.read_wall(now);
-                    state.suspension.start_wall_offset_ms = clock.wall_offset_ms;
-                }
-                self.suspend_machine(scope.world, machine, now, end_time);
-                self.extend_undetectable_suspension(scope.world, machine);
-            }
+            FaultKind::Suspend => self.begin_suspension(scope.world, machine, end_time),
             FaultKind::FreezeAtClockRead { skip_count, requires_client_data, is_after_reading } => {
                 let (duration, end_limit) = (end_time - now, self.end_time);
                 hardware.clock_freeze = Some(ClockFreeze {
@@ -158,6 +150,17 @@ impl Injector {
             self.forward_jumps.push((end_time, Duration::from_millis(shift_ms.unsigned_abs())));
         }
         self.set_timer(world, end_time, Timer::RevertWallClock(machine, shift_ms));
+        self.extend_undetectable_suspension(world, machine);
+    }
+
+    fn begin_suspension(&mut self, world: &mut World, machine: Endpoint, end_time: Time) {
+        let (now, state) = (world.now, &mut self.machines[machine]);
+        if state.suspension.end_time <= now {
+            let clock = &world.clocks[machine];
+            state.suspension.start_wall_time = clock.read_wall(now);
+            state.suspension.start_wall_offset_ms = clock.wall_offset_ms;
+        }
+        self.suspend_machine(world, machine, now, end_time);
         self.extend_undetectable_suspension(world, machine);
     }
 
