@@ -4,6 +4,6 @@
 - **Symptom:** the drained server was killed, and `admin drain` exited 0 while 10 of 16 partitions had two copies.
 - **Cause:** the command waited until the server was no member, which an eviction also achieves.
 - **Fix:** if that server does not run, the command also waits until every partition has three full copies.
-- **Test:** `drain_of_a_stopped_server_waits_for_the_copies`, which failed without the fix.
+- **Test:** `drain_of_a_stopped_server_waits_for_the_copies`, which failed in 2 of 3 runs without the fix.
 - **Cost:** such a drain also waits for unrelated repairs.
 - **Not checked:** a server that is evicted during its drain but keeps running. The command does not wait for its copies.

@@ -54,8 +54,13 @@ fn drain_rebalance_and_removal_keep_the_data() {
 #[test]
 fn drain_of_a_stopped_server_waits_for_the_copies() {
     let extra_arguments =
-        ["min", "max"].map(|bound| format!("--server-option={bound}-copy-rate=1MiB")).to_vec();
-    let settings = ClusterSettings { server_count: 4, extra_arguments, ..ClusterSettings::default() };
+        ["min", "max"].map(|bound| format!("--server-option={bound}-copy-rate=8MiB")).to_vec();
+    let settings = ClusterSettings {
+        server_count: 4,
+        partition_count: 4,
+        extra_arguments,
+        ..ClusterSettings::default()
+    };
     let mut cluster = TestCluster::start_with_settings(settings);
     let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
     cluster.stop_node("server-3").unwrap();
@@ -66,9 +71,9 @@ fn drain_of_a_stopped_server_waits_for_the_copies() {
     };
     wait_until(TIMEOUT, require_absence).unwrap();
     // The writes cause the evictions, and make the copies last for seconds.
-    let value_bytes = (8 << 20) / KEY_COUNT;
-    for index in 0..KEY_COUNT {
-        execute_on_primary(&address, &format!("SETRANGE key{index} {value_bytes} x"));
+    let value = "x".repeat(60_000);
+    for index in 0..1_600 {
+        execute_on_primary(&address, &format!("SET key{index} {value}"));
     }
     cluster.run_admin(&["drain", &drained]).unwrap();
     for partition in cluster.fetch_status().unwrap().partitions {
