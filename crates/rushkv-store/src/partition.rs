@@ -135,8 +135,10 @@ pub(crate) struct Partition {
     /// The first fragments of a write are being logged. Later writes wait for it.
     pub is_fragmenting: bool,
     pub waiters: BTreeMap<Ticket, Waiter>,
-    /// The requests that wait for the partition to open, or for an exclusive write to commit.
+    /// The requests that wait for [`Self::is_writable`].
     pub blocked_tickets: Vec<Ticket>,
+    /// The reads of committed state that wait for `is_open`.
+    pub blocked_read_tickets: Vec<Ticket>,
     /// The loads in flight, and the requests that wait for each.
     pub loads: BTreeMap<Load, SmallVec<[Ticket; 2]>>,
     /// The position at which the sweep continues, by keyspace.
@@ -170,6 +172,7 @@ impl Partition {
             is_fragmenting: false,
             waiters: BTreeMap::new(),
             blocked_tickets: Vec::new(),
+            blocked_read_tickets: Vec::new(),
             loads: BTreeMap::new(),
             sweep_cursors: [0; 2],
             expired_keys: Vec::new(),

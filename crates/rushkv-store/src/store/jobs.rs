@@ -202,8 +202,6 @@ impl Store {
         waiter.expect("a ticket is live while it waits").has_failed_committed_read =
             result.execution.is_none();
         self.finish_request_job(host, id, result);
-        // The reads that the job has blocked must not wait for the commit of an exclusive write.
-        self.wake_blocked_requests(id);
     }
 
     fn finish_request_job(&mut self, host: &mut dyn Host, id: PartitionId, result: RequestResult) {

@@ -130,8 +130,11 @@ impl Store {
         let mut sees_pending = call.sees_pending || request.is_write();
         loop {
             let partition = get_partition(&self.partitions, call.partition);
-            if !partition.is_open || (sees_pending && !partition.is_writable()) {
+            if sees_pending && !partition.is_writable() {
                 return Outcome::Waiting(self.block_request(call));
+            }
+            if !partition.is_open {
+                return Outcome::Waiting(self.block_read(call));
             }
             let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
             if let Some((ticket, execution)) =
@@ -419,22 +422,34 @@ impl Store {
 
     #[cold]
     fn block_request(&mut self, call: Call) -> Ticket {
+        self.enqueue_ticket(call, |partition| &mut partition.blocked_tickets)
+    }
+
+    #[cold]
+    fn block_read(&mut self, call: Call) -> Ticket {
+        self.enqueue_ticket(call, |partition| &mut partition.blocked_read_tickets)
+    }
+
+    fn enqueue_ticket(&mut self, call: Call, get_queue: fn(&mut Partition) -> &mut Vec<Ticket>) -> Ticket {
         let ticket = self.begin_wait(call.partition, call.ticket, 1);
         let partition = get_partition_mut(&mut self.partitions, call.partition);
         partition.pinned_loads.remove_request(ticket);
-        partition.blocked_tickets.push(ticket);
+        get_queue(partition).push(ticket);
         ticket
     }
 
     fn unblock_requests(&mut self, id: PartitionId) {
         let partition = get_partition_mut(&mut self.partitions, id);
-        if !partition.blocked_tickets.is_empty() && partition.is_writable() {
-            self.wake_blocked_requests(id);
+        if !partition.is_open
+            || (partition.blocked_tickets.is_empty() && partition.blocked_read_tickets.is_empty())
+        {
+            return;
         }
-    }
-
-    fn wake_blocked_requests(&mut self, id: PartitionId) {
-        let mut tickets = std::mem::take(&mut get_partition_mut(&mut self.partitions, id).blocked_tickets);
+        // A read must not wait for the commit of an exclusive write, which frozen backups prevent.
+        let mut tickets = std::mem::take(&mut partition.blocked_read_tickets);
+        if partition.is_writable() {
+            tickets.extend(std::mem::take(&mut partition.blocked_tickets));
+        }
         // Oldest first. Otherwise each load of a request would put it behind all later arrivals.
         tickets.sort_unstable();
         tickets.into_iter().for_each(|ticket| self.finish_wait(id, ticket));

@@ -9,7 +9,7 @@ use rushkv_types::driver::JobLane;
 use super::harness::{Harness, PARTITION, with_request};
 use super::host::TestHost;
 use super::scenarios::{attempt_command, open_harness, restart_cold};
-use crate::{KeyScan, Outcome, StoreEvent, StoreSettings};
+use crate::{Call, KeyScan, Outcome, StoreEvent, StoreSettings};
 
 fn add_members(harness: &mut Harness, command: &str, member_count: usize) {
     for start in (0..member_count).step_by(100) {
@@ -199,4 +199,65 @@ fn commit_invalidates_a_long_read_that_ignores_pending_writes() {
         }
         assert_eq!(reply, b":27999\r\n");
     }
+}
+
+#[test]
+fn commit_cancels_the_loads_of_a_long_read_that_ignores_pending_writes() {
+    let members: String = (0..2_000).map(|index| format!(" {index}")).collect();
+    let keys: String = (0..20_000).map(|index| format!(" {{t}}{index}")).collect();
+    let mut harness = open_harness(1 << 30);
+    // The cache of an empty partition needs no loads.
+    harness.run_command("SET other 1");
+    restart_cold(&mut harness);
+    harness.submit_command(&format!("SADD {{t}}0{members}"));
+    attempt_command(&mut harness, &format!("EXISTS{keys}"), None);
+    assert!(!harness.store.is_partition_open(PARTITION));
+    harness.run_checkpoint();
+    (0..2).for_each(|_| drop(harness.run_turn()));
+    assert_eq!(harness.store.get_statistics().object_count, 1, "the job loaded keys after the checkpoint");
+}
+
+#[test]
+fn long_read_with_sees_pending_returns_the_pending_write() {
+    for removed_count in [1, 2_000] {
+        let members: String = (1..=removed_count).map(|index| format!(" m{index}")).collect();
+        let mut harness = open_harness(1 << 30);
+        add_members(&mut harness, "ZADD inbox", 30_000);
+        let (_, version) = harness.submit_command(&format!("ZREM inbox{members}"));
+        let (mut ticket, mut reply) = (None, Vec::new());
+        for _ in 0..5 {
+            let call = Call { sees_pending: true, ..harness.build_call(ticket) };
+            let outcome = with_request("ZCOUNT inbox 1 +inf", |request| {
+                harness.store.execute_request(call, request, &mut reply)
+            });
+            let Outcome::Waiting(new_ticket) = outcome else { break };
+            ticket = Some(new_ticket);
+            if harness.run_turn().is_empty() {
+                harness.commit_version(version);
+                harness.run_turn();
+            }
+        }
+        assert_eq!(reply, format!(":{}\r\n", 29_999 - removed_count).as_bytes());
+    }
+}
+
+#[test]
+fn read_behind_the_job_of_a_write_needs_no_commit() {
+    let mut harness = open_harness(1 << 30);
+    add_members(&mut harness, "ZADD inbox", 20_000);
+    attempt_command(&mut harness, "RENAME inbox archive", None);
+    attempt_command(&mut harness, "ZADD inbox 1 new", None);
+    let ticket = attempt_command(&mut harness, "ZCARD inbox", None);
+    harness.finish_turn();
+    while !harness.host.jobs.is_empty() {
+        let output = harness.run_job(0);
+        harness.deliver_output(output);
+    }
+    let events: Vec<_> = std::iter::from_fn(|| harness.store.poll_event()).collect();
+    assert_eq!(events, [StoreEvent::Ready(ticket)]);
+    let (call, mut reply) = (harness.build_call(Some(ticket)), Vec::new());
+    let outcome =
+        with_request("ZCARD inbox", |request| harness.store.execute_request(call, request, &mut reply));
+    assert!(matches!(outcome, Outcome::Read));
+    assert_eq!(reply, b":20000\r\n");
 }
