@@ -27,3 +27,12 @@ So the test with a lease is marginal too: it would fail with seed 3.
 **Failed attempt.** A threshold of 4 KiB instead of 16 gave 24 to 38 ms with a lease, but 50 to 130 ms without one. It was not kept.
 
 **Open.** No failover followed in any run, and the targets for goodput and recovery were met. `known_issue_overload_without_leases_causes_long_turns` has the original limit.
+
+## Review of the restored checks
+
+Another model read these changes.
+
+- The first frame is as strict as in 5d6e683, and covers both settings of the lease. The overload test with a lease is unchanged.
+- `longest_turn_ms` only observes, and changes no schedule.
+- The expected failure keeps 42 ms, but applies it to the longest turn of any machine instead of the longest pause of reads. A violation of the scenario cannot satisfy it.
+- One gap: without a lease, `tests/fleet.rs` no longer limits the pause of reads, so it would not detect a longer one.

@@ -10,3 +10,8 @@ invalidates a finished result. The reply is thus what a short read would return.
 **Tests:** `long_read_needs_no_commit`, `commit_invalidates_a_long_read_that_ignores_pending_writes` and `store_matches_the_model`.
 
 **Cost.** A long read of a key whose write is still pending when the job ends runs twice. Behind a pending long write, it starts after 1 s.
+
+**Review** by another model. The extended oracle of `store_matches_the_model` is as strict: it accepts the committed result only for a plain read, and only until a later write commits.
+It fails if a commit does not invalidate the result, or if the job returns pending data. No store test of long reads failed without the cancellation, or if `Call::sees_pending` was ignored.
+`commit_cancels_the_loads_of_a_long_read_that_ignores_pending_writes` and `long_read_with_sees_pending_returns_the_pending_write` now do.
+On real processes with frozen backups and killed primaries, none of 4,152 long reads was stale, torn, uncommitted or out of pipeline order.
