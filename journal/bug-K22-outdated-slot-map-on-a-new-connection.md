@@ -7,5 +7,14 @@
 - **Tests:** `new_connection_of_a_library_gets_all_keys_or_an_error_...`, `count_with_an_outdated_slot_map_...`, `count_of_glide_...`, `test_key_count_after_a_reconnect_...`.
 - **Cost:** a new client sends the same bytes as one that has reconnected, so N-r-stock-4 has no time limit any more for named libraries, and also follows restarts. Their scans keep returning duplicates.
 - **Rejected:** covering `KEYS` like `SCAN`, because it would return most keys twice for ever. Asking the added server whether the same host has just sent the same command, because a second client of that host would hide an outdated one.
-- **Still open:** clients without a name keep the limit of 10 minutes (`known_issue_count_of_an_unnamed_client_...`). They cannot be told from `valkey-cli`, whose every `DBSIZE` would otherwise fail for ever.
+- **Still open:** clients without a name keep the limit of 10 minutes. They cannot be told from `valkey-cli`, whose every `DBSIZE` would otherwise fail for ever.
   So does `SCAN` at a server with a replaced disk, which would otherwise scan the whole cluster for ever.
+
+## Review
+
+A second model restored the limit of 10 minutes for all clients: see `bug-N3-r-stock-1-counts-fail-without-a-time-limit.md`.
+
+- `count_and_flush_fail_if_...` is as strict. It names redis-py, the only library that still gets `CLUSTERDOWN`, and its pauses of 250 ms end the repeated warning within the 2 s that it checks.
+- `server/scans.rs` is stricter, because it now compares the message as well as the code.
+- The longer eviction timeouts of `ValkeyToolTest` are removed. They hid a cost of this fix: `--bigkeys` fails after a failover. The test now accepts only the documented error, and only if the managers
+  have counted a failover. `test_bigkeys_after_a_restart` shows that cost, and is expected to fail.

@@ -30,3 +30,8 @@ several such writes of one slot now redirects only the first (`only_the_first_of
 
 So the attempt fails for few writes, and with many servers: no server sees two of them, and the one that reaches the primary first looks like any other write. Refusing all writes of these libraries after a change of primary
 would need to last as long as their slot maps are outdated, which has no bound.
+
+## Review
+
+By a second model. `ioredis-order.mjs` now ignores failed writes, which would otherwise end the program. It is as strict about the order, because it still checks every applied write.
+With three servers, 3.9% of GLIDE's batches of 50 are still silently reordered under graceful restarts. `bug-N3-r-stock-2-*` and `bug-N3-r-stock-3-*` have the regressions.

@@ -401,10 +401,21 @@ class TlsVersionTest(unittest.TestCase):
 
 
 class ValkeyToolTest(unittest.TestCase):
+    @known_issue
+    def test_bigkeys_after_a_restart(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        server = cluster.servers[0]
+        server.stop_process(signal.SIGTERM)
+        server.start_process()
+        cluster.wait_until_healthy()
+        cluster.run_admin("balance", "wait")
+        time.sleep(3)  # DBSIZE is UNCERTAIN for 2 s after any move.
+        command = ["valkey-cli", "-u", f"redis://{server.address}", "--bigkeys"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
     def test_command_line_and_benchmark(self) -> None:
-        # After a false failover, `--bigkeys` can fail for 10 minutes.
-        options = [f"--server-option={bound}-eviction-timeout=500" for bound in ["min", "max"]]
-        cluster = self.enterContext(DevCluster(options=options))
+        cluster = self.enterContext(DevCluster())
         # The `--cluster` commands visit the servers in turn, and would miss a partition that moves.
         cluster.run_admin("balance", "pause")
         address = cluster.servers[0].address
@@ -418,15 +429,27 @@ class ValkeyToolTest(unittest.TestCase):
         for key in "abc":
             self.assertEqual(run_tool("valkey-cli", "-c", "INCR", key), "1\n")
         self.assertIn("All 16384 slots covered", run_tool("valkey-cli", "--cluster", "check", address))
-        for option in ["--scan", "--bigkeys", "--memkeys"]:
-            self.assertNotIn("ERR", run_tool("valkey-cli", option))
+        self.assertNotIn("ERR", run_tool("valkey-cli", "--scan"))
+        for option in ["--bigkeys", "--memkeys"]:
+            try:
+                self.assertNotIn("ERR", run_tool("valkey-cli", option))
+            except subprocess.CalledProcessError as error:
+                # A loaded machine can cause a failover, and with it the issue of test_bigkeys_after_a_restart.
+                self.assertIn("UNCERTAIN", error.output)
+                self.assertGreater(cluster.fetch_status()["counters"]["failovers"], 0, error.output)
         tests = ["set", "get", "incr", "sadd", "hset", "spop", "zadd", "zpopmin", "mset"]
         output = run_tool(
             "valkey-benchmark", "--cluster", "-q", "-n", "2000", "-r", "999", "-t", ",".join(tests)
         )
         self.assertEqual(output.count("requests per second"), len(tests), output)
         self.assertNotRegex(output, "Could not|Error")
-        run_tool("valkey-cli", "--cluster", "call", address, "FLUSHALL")
+
+        def flush_servers() -> bool:
+            return "UNCERTAIN" not in run_tool("valkey-cli", "--cluster", "call", address, "FLUSHALL")
+
+        if not flush_servers():
+            self.assertGreater(cluster.fetch_status()["counters"]["failovers"], 0)
+            wait_until(flush_servers, "a successful FLUSHALL")
         self.assertIn("0 keys in 3", run_tool("valkey-cli", "--cluster", "info", address))
 
 

@@ -45,6 +45,8 @@ pub(crate) struct Pipelines {
     /// The slots of the misrouted writes since `misrouted_at`.
     misrouted_slots: BTreeSet<Slot>,
     misrouted_at: Instant,
+    /// The revision of the map at the latest refusal of a misrouted write.
+    refusal_revision: u64,
 }
 
 impl Pipelines {
@@ -100,17 +102,28 @@ impl Server {
         partition: PartitionId,
         slot: Slot,
     ) -> bool {
-        let is_misrouted = matches!(origin.pipeline_role, PipelineRole::SeparateWrite)
-            && self.scan_coverage.is_foreign_orphan(partition, self.now);
-        let Some(connection) = self.clients.modify_connection(origin.connection).filter(|_| is_misrouted)
-        else {
+        let (PipelineRole::SeparateWrite, Some(departure_revision), Some(connection)) = (
+            origin.pipeline_role,
+            self.scan_coverage.find_foreign_departure(partition, self.now),
+            self.clients.modify_connection(origin.connection),
+        ) else {
             return false;
         };
-        let Pipelines { misrouted_slots, misrouted_at, .. } = &mut connection.pipelines;
+        let Pipelines { misrouted_slots, misrouted_at, refusal_revision, .. } = &mut connection.pipelines;
         if self.now - *misrouted_at >= MISROUTING_WINDOW {
+            // ioredis reloads its slot map after a pipeline only if all errors are equal, so each further pipeline would fail too.
+            if *refusal_revision >= departure_revision
+                && !matches_library(&connection.description.library_name, &["Glide"])
+            {
+                return false;
+            }
             (*misrouted_slots, *misrouted_at) = (BTreeSet::new(), self.now);
         }
-        !misrouted_slots.insert(slot)
+        let is_scattered = !misrouted_slots.insert(slot);
+        if is_scattered {
+            *refusal_revision = self.replicator.get_map().revision;
+        }
+        is_scattered
     }
 
     /// Returns whether a retryable error for the request of `origin` could make its library repeat a write of `partition`.

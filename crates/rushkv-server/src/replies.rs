@@ -137,8 +137,9 @@ impl Server {
     ) {
         if self.detect_scattered_write(origin, partition, slot) {
             self.counters.refusals += 1;
+            // The library may be repeating a write that the former primary has applied.
             let message = format!(
-                "TIMEDOUT partition {partition} changed its primary, and a redirect could reorder the writes; the request was not applied"
+                "UNCERTAIN partition {partition} changed its primary, and a redirect could reorder the writes; this attempt was not applied"
             );
             return self.send_error(host, origin, message);
         }

@@ -10,7 +10,7 @@
 //! which servers have left, so all partitions count as orphaned at its start.
 //!
 //! A client keeps its slot map while it replaces its connections. So the map of a connection that has not requested one
-//! can be older than that connection, by any time if the client is a library.
+//! can be older than that connection.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,13 +63,12 @@ impl ClientRevisions {
 
 /// Returns whether the client of `connection` may have loaded its slot map before `change`.
 ///
-/// A client without a library name is assumed to have done so within [`SCAN_WINDOW`] before it connected. Otherwise `valkey-cli`,
-/// which has no map and opens a connection per call, could never run `DBSIZE` again.
+/// It is assumed to have loaded the map at most [`SCAN_WINDOW`] before it connected. A new client sends the same bytes as one that
+/// has reconnected, so without that limit a short-lived client could never run `DBSIZE` again.
 fn may_predate_change(connection: &Connection, change: Change) -> bool {
     let Connection { revisions, description, .. } = connection;
     change.revision > revisions.topology
-        || !revisions.has_requested_topology
-            && (!description.library_name.is_empty() || description.connected_at < change.time + SCAN_WINDOW)
+        || !revisions.has_requested_topology && description.connected_at < change.time + SCAN_WINDOW
 }
 
 #[derive(Clone, Copy)]
@@ -197,15 +196,11 @@ impl ScanCoverage {
         &self,
         connection: &Connection,
         has_pages: bool,
-        ever_led_partitions: &BTreeSet<PartitionId>,
         now: Instant,
     ) -> impl Iterator<Item = PartitionId> {
-        let losses = self.losses.iter().filter(move |&(&partition, &loss)| {
-            // A store on a replaced disk inherits all partitions, and must not scan the whole cluster for ever.
-            let is_plausible = ever_led_partitions.contains(&partition)
-                || connection.description.connected_at < loss.time + SCAN_WINDOW;
+        let losses = self.losses.iter().filter(move |&(&partition, _)| {
             self.is_always_covered(connection, partition, now)
-                || has_pages && is_plausible && self.is_lost_to_unknown_server(connection, partition, 0)
+                || has_pages && self.is_lost_to_unknown_server(connection, partition, 0)
         });
         self.led_partitions.iter().chain(losses.map(|(partition, _)| partition)).copied()
     }
@@ -225,12 +220,11 @@ impl ScanCoverage {
             .fold(scan_revision.min(self.compute_departure_revision()), u64::min)
     }
 
-    /// Returns whether `partition` was orphaned within [`ORPHAN_WINDOW`], and this server has not lost it since.
-    pub(crate) fn is_foreign_orphan(&self, partition: PartitionId, now: Instant) -> bool {
-        self.orphans.get(&partition).is_some_and(|departure| {
-            now - departure.time < ORPHAN_WINDOW
-                && self.losses.get(&partition).is_none_or(|loss| loss.revision < departure.revision)
-        })
+    /// Returns the revision at which `partition` was orphaned, if that was within [`ORPHAN_WINDOW`] and this server has not lost it since.
+    pub(crate) fn find_foreign_departure(&self, partition: PartitionId, now: Instant) -> Option<u64> {
+        let departure = self.orphans.get(&partition)?;
+        let is_foreign = self.losses.get(&partition).is_none_or(|loss| loss.revision < departure.revision);
+        (is_foreign && now - departure.time < ORPHAN_WINDOW).then_some(departure.revision)
     }
 
     /// Returns the revision at which a partition was last orphaned, or 0.

@@ -214,14 +214,7 @@ fn choose_scan_plan(
         )
     } else {
         let orphans = coverage.iter_recent_orphans(server.now).filter(|_| has_pages);
-        let partitions = coverage
-            .iter_expected_partitions(
-                connection,
-                has_pages,
-                &server.recent_primaries.ever_led_partitions,
-                server.now,
-            )
-            .chain(orphans);
+        let partitions = coverage.iter_expected_partitions(connection, has_pages, server.now).chain(orphans);
         ScanPlan::new(partitions, has_pages.then(|| coverage.compute_departure_revision()))
     })
 }

@@ -1,5 +1,6 @@
 //! Pipelines that a stock library would repeat wrongly after a redirect.
 
+use rushkv_sim::driver::Endpoint;
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
 
@@ -37,17 +38,21 @@ fn partly_applied_pipeline_of_redis_rs_gets_no_redirect() {
     }
 }
 
+fn crash_primary_and_find_backup(script: &mut Script) -> Endpoint {
+    let [former_primary, first, second] = script.get_members();
+    script.inject_fault(&[former_primary], CRASH, 3_000);
+    script.run_for(2_000);
+    if script.get_primary() == first { second } else { first }
+}
+
 #[test]
 fn only_the_first_of_several_writes_at_a_random_server_is_redirected() {
     run_script(|script| {
-        let [former_primary, first, second] = script.get_members();
-        script.inject_fault(&[former_primary], CRASH, 3_000);
-        script.run_for(2_000);
-        let backup = if script.get_primary() == first { second } else { first };
+        let backup = crash_primary_and_find_backup(script);
         for (library_name, expected_codes) in [
             ("redis-py", &["MOVED"][..]),
-            ("ioredis", &["MOVED", "TIMEDOUT"]),
-            ("GlidePy", &["MOVED", "TIMEDOUT"]),
+            ("ioredis", &["MOVED", "UNCERTAIN"]),
+            ("GlidePy", &["MOVED", "UNCERTAIN"]),
         ] {
             let session = script.open_library_session(backup, library_name);
             assert_eq!(execute_pipeline(script, session, "SET {p} 1", 3), expected_codes);
@@ -56,4 +61,36 @@ fn only_the_first_of_several_writes_at_a_random_server_is_redirected() {
             assert_eq!(script.execute_in_session(session, "SET {p} 1"), "MOVED");
         }
     });
+}
+
+#[test]
+fn repeated_pipeline_of_ioredis_gets_equal_redirects() {
+    run_script(|script| {
+        let backup = crash_primary_and_find_backup(script);
+        for (library_name, expected_code_count) in [("ioredis", 1), ("GlidePy", 2)] {
+            let session = script.open_library_session(backup, library_name);
+            execute_pipeline(script, session, "SET {p} 1", 3);
+            script.run_for(100);
+            let codes = execute_pipeline(script, session, "SET {p} 1", 3);
+            assert_eq!(
+                (&*codes[0], codes.len()),
+                ("MOVED", expected_code_count),
+                "{library_name} got {codes:?}"
+            );
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a batch that followed its slot map was refused")]
+fn known_issue_batch_of_glide_fails_at_a_former_primary_after_its_successor_has_left() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 5);
+    let session = script.open_library_session(script.get_primary(), "GlidePy");
+    for _ in 0..2 {
+        script.inject_fault(&[script.get_primary()], FaultKind::Drain, 20_000);
+        script.run_for(3_000);
+    }
+    let codes = execute_pipeline(&mut script, session, "SET {p} 1", 3);
+    assert_eq!(codes[0], "MOVED");
+    assert_eq!(codes, ["MOVED"], "a batch that followed its slot map was refused");
 }

@@ -152,6 +152,19 @@ fn transaction_that_follows_a_new_primary_without_its_watch_is_refused_once() {
 }
 
 #[test]
+#[should_panic(expected = "the transaction of an unrelated client failed")]
+fn known_issue_client_that_exits_with_an_open_watch_fails_a_transaction_of_another_client() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let closed = open_library_session(&mut script, "ioredis");
+    assert_eq!(script.execute_in_session(closed, "WATCH {w}"), "OK");
+    script.simulation.world.close_client_end(closed);
+    script.run_for(1_000);
+    let session = open_library_session(&mut script, "ioredis");
+    let reply = execute_transaction(&mut script, session);
+    assert_eq!(reply, r#"["OK"]"#, "the transaction of an unrelated client failed");
+}
+
+#[test]
 fn transaction_that_follows_a_reconnect_without_its_watch_is_refused_for_a_minute() {
     let mut script = Script::start_cluster(1, |_| {});
     let older = open_library_session(&mut script, "ioredis");
