@@ -10,4 +10,8 @@ A pause deliberately does not count for a connection that had input in the pause
 **A second cause**, found by reading. A server that stops just after its poll reads the waiting input only in its second turn. If that read came over 5 ms after the first turn, the latency omitted the pause.
 The backlog now includes a second turn that is due at once. Only metrics, the slow log and the time of a connection's last input change.
 
-**Tests.** That test then passed 150 of 150 runs at a load average of 60 on 32 cores. `input_of_the_second_turn_after_a_freeze_counts_from_its_start` covers the second cause.
+**A third cause.** The test then still failed in 1 of 151 runs, and 2 of 573 freezes of servers with a low priority were not counted. In both, a shorter pause had occurred during the handshake.
+The server combined the two pauses, and so treated the handshake as input during the freeze. A connection that was read before the last of the combined pauses now counts that one.
+
+**Tests.** With all three fixes, 2,279 of 2,279 such freezes were counted, and the test passed 81 of 81 runs on a loaded machine.
+`input_of_the_second_turn_after_a_freeze_counts_from_its_start` and `connection_that_was_read_between_two_consecutive_pauses_counts_the_second` cover the second and the third cause.

@@ -175,6 +175,7 @@ impl Clients {
         (connection.revisions.topology, connection.revisions.scan) = (map_revision, map_revision);
         connection.description.address = address.to_owned();
         (connection.description.connected_at, connection.description.last_input_at) = (now, now);
+        connection.description.last_read_at = now;
         self.connections.insert(id, connection);
         self.set_identity(id, identity, now);
     }

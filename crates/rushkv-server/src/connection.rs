@@ -75,7 +75,9 @@ pub(crate) struct ClientDescription {
     pub library_name: String,
     pub library_version: String,
     pub connected_at: Instant,
+    /// The estimated arrival of the latest input, and the time at which it was read.
     pub last_input_at: Instant,
+    pub last_read_at: Instant,
 }
 
 /// One client connection. An idle one holds no buffers.

@@ -66,8 +66,8 @@ impl Server {
             (self.arrival_clock.record_input(self.now), self.arrival_clock.adjust_time(self.now));
         let is_first_in_line = !self.clients.has_scheduled();
         let Some(connection) = self.clients.modify_connection(id) else { return };
-        connection.description.last_input_at =
-            self.monitor.estimate_arrival(connection.description.last_input_at, self.now);
+        let previous_read_at = std::mem::replace(&mut connection.description.last_read_at, self.now);
+        connection.description.last_input_at = self.monitor.estimate_arrival(previous_read_at, self.now);
         if connection.barrier == Barrier::Closing {
             return;
         }

@@ -45,6 +45,8 @@ pub(crate) struct Monitor {
     slow_counts: [u64; DelayCause::ALL.len()],
     pause_detector: PauseDetector,
     latest_pause: Pause,
+    /// The start of the last of the consecutive pauses that `latest_pause` combines.
+    last_pause_started_at: Instant,
     /// Input that is read earlier may have waited during `latest_pause`.
     backlog_ends_at: Instant,
     turn_started_at: Option<Instant>,
@@ -78,6 +80,7 @@ impl Default for Monitor {
             slow_counts: Default::default(),
             pause_detector: PauseDetector::default(),
             latest_pause: Pause::default(),
+            last_pause_started_at: Instant::ZERO,
             backlog_ends_at: Instant::ZERO,
             turn_started_at: None,
             history: HistoryRecorder::default(),
@@ -104,6 +107,7 @@ impl Monitor {
     /// A pause that starts before the input of the previous one has been read continues that one.
     fn record_pause(&mut self, Pause { started_at, duration }: Pause) {
         let ended_at = started_at + duration;
+        self.last_pause_started_at = started_at;
         let started_at =
             if started_at < self.backlog_ends_at { self.latest_pause.started_at } else { started_at };
         self.latest_pause = Pause { started_at, duration: ended_at - started_at };
@@ -120,11 +124,14 @@ impl Monitor {
         }
     }
 
-    /// Returns when input that is read at `now` arrived, given the connection's previous arrival.
+    /// Returns when input that is read at `now` arrived, given the connection's previous read.
     #[inline]
-    pub(crate) fn estimate_arrival(&self, previous_arrival: Instant, now: Instant) -> Instant {
-        let started_at = self.latest_pause.started_at;
-        if now < self.backlog_ends_at && previous_arrival < started_at { started_at } else { now }
+    pub(crate) fn estimate_arrival(&self, previous_read_at: Instant, now: Instant) -> Instant {
+        if now >= self.backlog_ends_at {
+            return now;
+        }
+        let start_times = [self.latest_pause.started_at, self.last_pause_started_at];
+        start_times.into_iter().find(|&started_at| previous_read_at < started_at).unwrap_or(now)
     }
 
     /// Starts to time a request of the current input, unless it is part of a task or may block on purpose.
@@ -298,9 +305,21 @@ pub(crate) fn run_history(server: &mut Server, call: &mut Invocation<'_>) -> Com
 mod tests {
     use super::*;
 
+    fn get_time(milliseconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_millis(milliseconds)
+    }
+
+    #[test]
+    fn connection_that_was_read_between_two_consecutive_pauses_counts_the_second() {
+        let mut monitor = Monitor::default();
+        monitor.record_pause(Pause { started_at: get_time(10), duration: Duration::from_millis(30) });
+        monitor.record_pause(Pause { started_at: get_time(42), duration: Duration::from_millis(958) });
+        let arrivals = [5, 41, 43].map(|read_ms| monitor.estimate_arrival(get_time(read_ms), get_time(1001)));
+        assert_eq!(arrivals, [10, 42, 1001].map(get_time));
+    }
+
     #[test]
     fn input_of_the_second_turn_after_a_freeze_counts_from_its_start() {
-        let get_time = |milliseconds| Instant::ZERO + Duration::from_millis(milliseconds);
         for (deadline_ms, expected_arrival_ms) in [(1001, 10), (1005, 1011)] {
             let mut monitor = Monitor::default();
             monitor.pause_detector.finish_turn(get_time(1), get_time(2), get_time(10));
