@@ -9,3 +9,5 @@
 **Test.** `manager_leader_that_no_server_hears_is_replaced`.
 
 **Cost.** One trailing field in the heartbeat, which earlier releases ignore. While most servers receive from no manager, the leadership moves every 2 s.
+
+**Review** by another model. The test fails without the fix. Sixteen freezes or isolations of all servers, of 2 to 4 s each, caused no transfer.

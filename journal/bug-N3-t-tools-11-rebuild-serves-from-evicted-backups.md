@@ -14,3 +14,8 @@ Without a recent map, a server that the map lacks and that has no entry counts a
 
 **Still open.** Without a recent map, nothing shows a removed member, or an emptied one that has received other replicas since. A fix needs the configuration on the servers' disks, which was not attempted.
 `known_issue_rebuild_without_a_map_overlooks_a_removed_member` is expected to fail.
+
+**Review** by another model. Both new tests fail without the fix. `empty_server_counts_as_gone_in_a_rebuild_without_a_map` asserts the text of the new refusal.
+`store_that_a_rebuild_has_left_out_does_not_register` is as strict about the registration, because the option only skips refusals and does not change the map.
+It no longer showed that one gone server needs no `--accept-data-loss` without a map. `rebuild_without_a_map_needs_no_acceptance_of_data_loss_for_one_gone_server` now does.
+A further cost: the option also skips the refusal of too high a `--partition-count`.

@@ -12,3 +12,6 @@ A missing link clears `healthy`, and adds a warning.
 **Cost.** One trailing field in the hello, which earlier releases ignore. A status request waits for about one more hello (100 ms). While a follower misses a server, all servers send to all managers.
 
 **Limits.** The evidence can be 1 s old. It is a count, so an unregistered server can hide one that is missing. Frames from a follower to a server are not tested.
+
+**Review** by another model. The test fails without the fix. Rolling upgrades under load, from 5d6e683 and from the build before this fix, were healthy within 1.3 s of each restart.
+With 60 servers and 5 managers, none of 76 status requests had a warning about a link, and the leader did not change.

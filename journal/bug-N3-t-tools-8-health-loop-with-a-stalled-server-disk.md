@@ -9,3 +9,5 @@
 **Test.** `idle_cluster_is_not_healthy_while_the_disk_of_a_member_is_stalled`.
 
 **Cost.** One sync per idle server and status request. If that sync is slow, the server loses its roles, as it would after a client's write.
+
+**Review** by another model. The test fails without the fix. A delay of 150 ms on all disks changes no role. With 40 ms on one idle server's disk, or 600 ms on all, status requests alone make a server unfit.
