@@ -340,6 +340,26 @@ fn known_issue_pop_takes_no_item_for_a_remote_client_that_closes_at_once() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the half-closed client got -")]
+fn known_issue_half_closed_client_gets_its_item_from_a_slow_server() {
+    let cluster = start_cluster_without_failover(60_000);
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    let mut client = proxy.connect();
+    client.assert_replies(&[("RPUSH jobs a", "1")]);
+    let name = cluster.find_node(&find_primary(&cluster)).unwrap();
+    cluster.freeze_node(&name).unwrap();
+    wait_until_stopped(cluster.get_node(&name).pid);
+    client.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
+    client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    // The freeze ends at the refusal, or after the read timeout.
+    client.stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    _ = client.stream.peek(&mut [0]);
+    cluster.resume_node(&name).unwrap();
+    let reply = client.read_reply().unwrap();
+    assert!(reply == "[jobs a]", "the half-closed client got {reply}");
+}
+
 const WOKEN_CLIENT_COUNT: usize = 20;
 
 /// Blocks clients with `commands`, sends 30 MB behind each, and wakes all at once. `check_replies` reads the replies to `commands`.

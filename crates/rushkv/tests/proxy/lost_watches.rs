@@ -87,3 +87,17 @@ fn open_and_finished_watches_cause_no_refusal() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the retry got -UNCERTAIN")]
+fn known_issue_retry_on_a_new_connection_succeeds_after_another_client_has_closed_with_a_watch() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = connect_library(&proxy, "jedis");
+    client.assert_replies(&[("WATCH n", "OK")]);
+    client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(client.read_reply(), None);
+    let [_, replies] =
+        [(); 2].map(|()| connect_library(&proxy, "jedis").execute_pipeline(&["MULTI", "SET n 1", "EXEC"]));
+    assert!(replies[2] == "[OK]", "the retry got {}", replies[2]);
+}
