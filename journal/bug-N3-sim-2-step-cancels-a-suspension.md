@@ -7,3 +7,5 @@
 - **Fix:** with leases, the fault policy extends such a suspension by at most 141 ms, so that the wall clock advances by over 70 ms. No oracle has changed, and no plan without leases.
 - **Test:** the plan `wall_clock_step_equals_a_suspension`, which failed without the fix.
 - **Cost:** plans with leases no longer have a step back that is within 70 ms of the length of its suspension.
+- **Review** by another model: accepted, because the assumptions of leases already excluded this fault. The plan failed 12 of 12 runs before the change, and none of 20 after it.
+  The margin of 70 ms is wider than the failures require, so no plan covers the detection of a smaller difference.

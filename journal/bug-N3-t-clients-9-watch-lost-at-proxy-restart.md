@@ -9,3 +9,7 @@
   For 60 s after a loss, unrelated new connections also get one refusal in that slot. A watch that stays open across a change of primary has the same effect until it ends.
 - **Rejected:** a refusal of every first transaction after a start, which breaks plain use. A check of each transaction at the server, for which batches would have to name their client.
 - **What remains,** as on direct connections: libraries without a name, an `EXEC` that is repeated after a lost reply, an old connection whose end has not arrived, and a restart of the proxy together with all members.
+
+**Review** by another model: the new tests are stricter than the expected failure. Twelve clients with pooled and short-lived connections to two proxies got no error in about 54,000 transactions, also during a drain.
+One close with an open watch, however, failed the transactions of all ten later connections, so a retry on a new connection does not help for 60 s. The proxy cannot distinguish that close from a reconnect:
+`known_issue_retry_on_a_new_connection_succeeds_after_another_client_has_closed_with_a_watch`.
