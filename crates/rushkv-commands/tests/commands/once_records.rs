@@ -26,12 +26,17 @@ fn create_long_record(lists: &[&[&str]]) -> Partition {
         }
     }
     let value = [&[0][..], &LONG_DIGEST_MARKER, &hasher.digest().bytes(), b"\x04:7\r\n"].concat();
+    create_partition_from_record(&value)
+}
+
+/// Returns a partition in which the record of `RKV.ONCE k id` has the stored `value`.
+pub fn create_partition_from_record(value: &[u8]) -> Partition {
     let header = Header {
         object_type: ObjectType::String,
         expires_at: Some(100),
         version: Version::NONE,
         member_count: 0,
-        value: &value,
+        value,
     };
     let (mut partition, mut mutations) = (Partition::default(), MutationBuffer::default());
     mutations.push_change(Key::from_hidden(RECORD_NAME), Change::PutHeader(header));

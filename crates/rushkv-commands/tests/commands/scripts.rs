@@ -1,8 +1,6 @@
 //! Scripts: their sandbox, limits, permissions, determinism and cache. `differential` compares their results.
 
-use rushkv_commands::{
-    Change, Header, Key, MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES, MutationBuffer, ObjectType,
-};
+use rushkv_commands::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
 use rushkv_resp::{Protocol, Reply, ReplyWriter, parse_reply};
 use rushkv_types::Version;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -285,16 +283,7 @@ fn once_repeats_a_record_of_an_earlier_release_for_a_command_with_another_key() 
 fn assert_short_digest_is_accepted(parts: &[&str]) {
     let digest = parts.iter().fold(0, |digest, part| xxh3_64_with_seed(part.as_bytes(), digest));
     let value = [&[0][..], &digest.to_le_bytes(), b"\x04:7\r\n"].concat();
-    let header = Header {
-        object_type: ObjectType::String,
-        expires_at: Some(100),
-        version: Version::NONE,
-        member_count: 0,
-        value: &value,
-    };
-    let (mut partition, mut mutations) = (Partition::default(), MutationBuffer::default());
-    mutations.push_change(Key::from_hidden(b"r\x01kid"), Change::PutHeader(header));
-    partition.apply_mutations(&mutations);
+    let mut partition = crate::once_records::create_partition_from_record(&value);
     let line = format!("RKV.ONCE k id {} {}", parts[0].to_uppercase(), parts[1..].join(" "));
     partition.check_script(&[(&line, ":7")]);
 }
