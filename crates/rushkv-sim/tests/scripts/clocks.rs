@@ -671,8 +671,7 @@ fn ttl_is_reported_with_skew_or_one_wrong_clock_of_three_on_fast_and_slow_links(
 }
 
 #[test]
-#[should_panic(expected = "PTTL is TRYAGAIN")]
-fn known_issue_constant_skew_of_150_ms_in_half_of_the_clocks_fails_pttl() {
+fn ttl_is_reported_with_a_constant_skew_of_150_ms_in_half_of_the_clocks() {
     run_unchecked_script(|script| {
         script.execute_command("SET {s}:k v PX 600000");
         for machine in [&MANAGERS, &script.get_members()[2..]].concat() {
@@ -681,6 +680,37 @@ fn known_issue_constant_skew_of_150_ms_in_half_of_the_clocks_fails_pttl() {
         script.run_load(11_000);
         assert_exact_ttl(script, 400);
     });
+}
+
+#[test]
+fn tie_reports_a_ttl_after_slow_drift_but_not_after_a_jump_ahead_fast_drift_or_over_500_ms() {
+    for (step_ms, step_count, interval_ms, is_reported) in
+        [(1, 250, 60, true), (300, 1, 8_000, false), (2, 200, 20, false), (1, 600, 60, false)]
+    {
+        for index in [0, 1] {
+            let script = &mut Script::start_cluster(1, |_| {});
+            let members = script.get_members();
+            script.inject_fault(&members[2..], CRASH, 90_000);
+            script.run_load(2_000);
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 90_000);
+            for step in 1..=step_count {
+                set_wall_clock_error(script, members[index], step * step_ms);
+                script.run_load(interval_ms);
+            }
+            script.execute_command("SET {s}:k v PX 600000");
+            let read = script.submit_command("PTTL {s}:k");
+            script.run_load(500);
+            assert_eq!(
+                script.is_finished(read),
+                is_reported,
+                "{step_count} steps of {step_ms} ms, member {index}"
+            );
+            if is_reported {
+                let ttl_ms: u64 = script.execute_command("PTTL {s}:k").parse().unwrap();
+                assert!(ttl_ms.abs_diff(599_500) <= 50, "PTTL is {ttl_ms}; expected about 599,500");
+            }
+        }
+    }
 }
 
 /// Stops one server for `downtime_ms`, steps all clocks ahead by 2 s one after another, and requires a TTL 11 s later.
