@@ -713,6 +713,23 @@ fn tie_reports_a_ttl_after_slow_drift_but_not_after_a_jump_ahead_fast_drift_or_o
     }
 }
 
+/// The readings equal those of a correct clock beside one that drifts back.
+#[test]
+#[should_panic(expected = "PTTL is 5")]
+fn known_issue_ttl_from_before_a_slow_drift_is_reported_short() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let members = script.get_members();
+    script.inject_fault(&members[2..], CRASH, 90_000);
+    script.run_load(2_000);
+    script.execute_command("SET {s}:k v PX 600000");
+    script.inject_fault(&MANAGERS, FaultKind::Freeze, 90_000);
+    for error_ms in 1..=400 {
+        set_wall_clock_error(script, members[0], error_ms);
+        script.run_load(100);
+    }
+    assert_exact_ttl(script, 100);
+}
+
 /// Stops one server for `downtime_ms`, steps all clocks ahead by 2 s one after another, and requires a TTL 11 s later.
 fn assert_ttl_after_consecutive_steps(downtime_ms: u64) {
     run_unchecked_script(|script| {
