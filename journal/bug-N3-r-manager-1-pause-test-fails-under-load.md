@@ -15,3 +15,6 @@ The server combined the two pauses, and so treated the handshake as input during
 
 **Tests.** With all three fixes, 2,279 of 2,279 such freezes were counted, and the test passed 81 of 81 runs on a loaded machine.
 `input_of_the_second_turn_after_a_freeze_counts_from_its_start` and `connection_that_was_read_between_two_consecutive_pauses_counts_the_second` cover the second and the third cause.
+
+**Review** by a second model, from reading. The test is as strict: it adds one assertion, and keeps all others. It no longer covers a freeze inside the turn of the handshake, which is still not counted.
+`choose_redirect_code` also reads `last_input_at`. It needs only that this time increases with each read, which holds.

@@ -9,3 +9,12 @@
 - **Cost, open:** a client that reloads no map for 10 minutes and then reconnects can miss a partition (`known_issue_count_on_a_new_connection_...`). Idle redis-py, node-redis and redis-rs clients counted 745 of 1,000 keys. A redirect or a periodic reload prevents that.
 - **Rejected:** there is no exact rule, because a new client and one that has reconnected send the same bytes. Exempting hosts that have requested the map does not end the errors, because a library need not ask every server.
   Counting the 10 minutes from the close of the last older connection would fail new clients at each deployment of an application, long after the restart.
+
+## Review
+
+By a third model, from reading.
+
+- `new_connection_of_a_library_gets_all_keys_...` is **weaker**, because the guarantee is. Its assertions are unchanged, but it no longer requires an error after 10 minutes. The old test was not wrong:
+  this fix reopens K22, a silent wrong answer, for named libraries. The README lists that. Its expected failure uses a client without a name, which now takes the same code path.
+- `ValkeyToolTest.test_command_line_and_benchmark` is as strict without a failover, and runs with the default timeouts. After one, it accepts only `UNCERTAIN`, and still requires 0 keys after the flush.
+  `test_bigkeys_after_a_restart` checks only the exit code, so any failure of `--bigkeys` satisfies that expected failure.

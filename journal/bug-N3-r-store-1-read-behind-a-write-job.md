@@ -10,3 +10,5 @@ The script failed 8 of 8 runs before, and none of 8 after.
 **Test:** `read_behind_the_job_of_a_write_needs_no_commit`.
 
 **Cost:** none measured. A read still waits for the job itself, and is refused if that takes 4 s.
+
+**Review** by a second model, from reading: no mistake found. Each return of the cache ends in `unblock_requests`, and reads with `sees_pending` still wait with the writes.
