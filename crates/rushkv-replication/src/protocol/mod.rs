@@ -26,7 +26,7 @@ pub(crate) mod messages;
 pub(crate) mod peers;
 pub(crate) mod primary;
 pub(crate) mod progress;
-mod reads;
+pub(crate) mod reads;
 mod reconciliation;
 mod reference_probes;
 pub(crate) mod replica;

@@ -13,8 +13,17 @@ use super::state::ReplicaState;
 use crate::health::classifier::Health;
 use crate::{Arrival, Notification};
 
+/// A write needs no lease. It still waits if the last one ended this long before it arrived, because a primary that has
+/// been replaced could not say for a long time whether the write was applied.
+const WRITE_LEASE_MARGIN: Duration = Duration::from_millis(40);
 /// A primary logs no entry, and so no expiry, once it has not heard the clock of a follower for this long.
 const MAX_CLOCK_COMPARISON_AGE: Duration = Duration::from_millis(300);
+
+/// Returns the time that the lease must cover for a write that arrived at `arrival`.
+#[inline]
+pub(crate) fn subtract_write_margin(arrival: Instant) -> Instant {
+    Instant(arrival.0.saturating_sub(WRITE_LEASE_MARGIN.as_nanos() as u64))
+}
 
 impl Primary {
     #[inline]
@@ -48,6 +57,8 @@ impl Primary {
         if self.is_serving && arrival < self.lease_deadline || self.renew_lease(context, arrival) {
             return true;
         }
+        // The lease may have been requested only in a frame that needs no answer, such as an acknowledgement.
+        self.probe_followers(context, arrival.min(subtract_write_margin(context.clock.now)));
         self.held_arrival = Some(self.held_arrival.map_or(arrival, |held| held.min(arrival)));
         state.await_header(context);
         false

@@ -7,14 +7,12 @@ use rushkv_types::{
 
 use crate::protocol::messages::Message;
 use crate::protocol::primary::Primary;
+use crate::protocol::reads::subtract_write_margin;
 use crate::protocol::replica::{Replica, Role};
 use crate::{
     Arrival, EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, SizeClass, WriteOutcome,
 };
 
-/// A write needs no lease. It still waits if the last one ended this long before it arrived, because a primary that has
-/// been replaced could not say for a long time whether the write was applied.
-const WRITE_LEASE_MARGIN: Duration = Duration::from_millis(40);
 /// How long a request waits for the manager's clock.
 const MANAGER_CLOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -89,7 +87,7 @@ impl Replicator {
         let context = &mut self.context;
         match self.replicas.get_mut(partition).map(|replica| (&mut replica.role, &mut replica.state)) {
             Some((Role::Primary(primary), state)) if is_write => {
-                let time = Instant(arrival.time.0.saturating_sub(WRITE_LEASE_MARGIN.as_nanos() as u64));
+                let time = subtract_write_margin(arrival.time);
                 return if primary.require_lease(state, context, time) { Route::Serve } else { Route::Hold };
             }
             Some((Role::Primary(primary), state)) => {

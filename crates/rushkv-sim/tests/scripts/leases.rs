@@ -164,3 +164,24 @@ fn primary_that_sends_frames_but_cannot_serve_is_replaced() {
         });
     }
 }
+
+#[test]
+fn write_does_not_wait_for_a_periodic_probe() {
+    for failure_timeout_ms in [120, 500] {
+        let mut script = Script::start_cluster(1, |plan| {
+            plan.topology.partition_count = 3;
+            plan.tuning.min_failure_timeout_ms = failure_timeout_ms;
+            plan.tuning.max_failure_timeout_ms = failure_timeout_ms;
+        });
+        for index in 0..300 {
+            script.run_for(index % 60);
+            let write = script.submit_command(&format!("SET {{{index}}}:probe 1"));
+            let latency_ms = script.wait_until(|script| script.is_finished(write));
+            assert_eq!(script.wait_for_reply(write), "OK");
+            assert!(
+                latency_ms < 15,
+                "a write waited for a probe: {latency_ms} ms with failure_timeout_ms={failure_timeout_ms}"
+            );
+        }
+    }
+}
