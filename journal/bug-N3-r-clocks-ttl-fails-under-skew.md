@@ -14,3 +14,8 @@
 - **The steps stay open.** No fix was attempted. A reply would bring back the wrong answer of N-ci-1, and ignoring the failed server the early expiry of L15. Both are worse, so the fixes stay.
 - **Tests:** `ttl_is_reported_with_a_constant_skew_of_150_ms_in_half_of_the_clocks`, `tie_reports_a_ttl_after_slow_drift_but_not_after_a_jump_ahead_fast_drift_or_over_500_ms`,
   `known_issue_ttl_from_before_a_slow_drift_is_reported_short` and `known_issue_consecutive_steps_of_all_clocks_fail_pttl_while_a_server_is_down`.
+
+## Review of the rule for a constant skew
+
+A tester (a model) checked about 29,000 replies on real processes, and found none that the rule makes too long. If clocks return to a corrected skew about 3 s later,
+`PTTL` was short by that skew in 2 of 13 runs, although the jump was observed. `record_vote` probably keeps `constant_range` after a jump. That is open, within the listed 500 ms.

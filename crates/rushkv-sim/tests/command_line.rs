@@ -76,3 +76,20 @@ fn regression_plans_pass() {
         run_passing_simulation(&["--plan", path.to_str().unwrap(), "--seeds", "16"]);
     }
 }
+
+fn run_known_issue_plan(name: &str) {
+    let path = format!("{}/tests/known_issues/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    run_passing_simulation(&["--plan", &path, "--seeds", "200"]);
+}
+
+#[test]
+#[should_panic(expected = "no write and read completed within 10 s")]
+fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
+    run_known_issue_plan("primary_with_a_delay_below_the_timeout");
+}
+
+#[test]
+#[should_panic(expected = "two members stay on one host")]
+fn known_issue_two_members_stay_on_one_host_after_a_repair() {
+    run_known_issue_plan("two_members_stay_on_one_host");
+}
