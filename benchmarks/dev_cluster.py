@@ -305,7 +305,15 @@ class DevCluster(Cluster):
         return result.stdout
 
     def fetch_status(self) -> Any:
-        return json.loads(self.run_admin("status", "--json"))
+        """Returns the status as soon as a manager leads."""
+        results: list[subprocess.CompletedProcess[str]] = []
+
+        def try_fetch_status() -> bool:
+            results.append(self.try_admin("status", "--json"))
+            return results[-1].returncode == 0
+
+        wait_until(try_fetch_status, "a reply to admin status")
+        return json.loads(results[-1].stdout)
 
     def fetch_primary(self, hash_key: str) -> Node:
         partitions = self.fetch_status()["partitions"]

@@ -4,14 +4,13 @@ import contextlib
 import json
 import os
 import re
-import subprocess
 import tempfile
 from collections import Counter
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
-from dev_cluster import DevCluster, Node, fetch_metrics, wait_until
+from dev_cluster import DevCluster, Node, fetch_metrics
 from machine import build_library
 from recorder import get_time
 
@@ -35,17 +34,6 @@ class Cluster(DevCluster):
         self.spare_manager_address = f"{host}:{int(port) + 8}"
         # The latest sample of each event counter, by the pid of its process and its name.
         self.event_counts: dict[tuple[int, str], int] = {}
-
-    def fetch_status(self) -> Any:
-        """Returns the status as soon as a manager leads."""
-        results: list[subprocess.CompletedProcess[str]] = []
-
-        def try_fetch_status() -> bool:
-            results.append(self.try_admin("status", "--json"))
-            return results[-1].returncode == 0
-
-        wait_until(try_fetch_status, "a reply to admin status")
-        return json.loads(results[-1].stdout)
 
     def fetch_partitions(self) -> list[dict[str, Any]]:
         return list(self.fetch_status()["partitions"])

@@ -13,6 +13,7 @@ USERS = {"reader": ["--role=read-only"], "tenant": ["--role=read-write", "--key-
 
 
 class LimitTest(unittest.TestCase):
+    cluster: DevCluster
     secrets: Path
     server: str
     proxy: str
@@ -27,7 +28,7 @@ class LimitTest(unittest.TestCase):
         for name, options in USERS.items():
             run_credentials("add-user", cls.secrets, name, *options)
         options = [f"--server-option={option}" for option in cls.timeout_options]
-        cluster = DevCluster(3, 1, options, is_secure=True, data_directory=directory / "data")
+        cls.cluster = cluster = DevCluster(3, 1, options, is_secure=True, data_directory=directory / "data")
         cls.server = cls.enterClassContext(cluster).servers[0].address
         cls.proxy = cls.enterClassContext(cluster.run_proxy("--plaintext")).address
 

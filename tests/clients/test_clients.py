@@ -169,23 +169,23 @@ class StockClientTest(unittest.TestCase):
         self.cluster.servers[-1].stop_process(signal.SIGTERM)
         self.assertEqual(execute_request(process, ""), "[]")
 
-    @known_issue
+    @known_issue("were reordered")
     def test_ioredis_keeps_the_order_of_writes_through_a_failover(self) -> None:
         process, primary = self.start_program("ioredis-order"), self.cluster.fetch_primary("numbers")
         with primary.keep_stopped():
             self.wait_for_primaries(primary, False)
             time.sleep(1)  # The library reloads the slot map while it has writes to repeat.
         numbers = list(map(int, process.communicate()[0].split()))
-        self.assertEqual(numbers, sorted(numbers))
+        self.assertEqual(numbers, sorted(numbers), "the writes were reordered")
 
-    @known_issue
+    @known_issue("were reordered")
     def test_node_redis_keeps_the_order_of_writes_through_a_graceful_stop(self) -> None:
         process = self.start_program("node-redis-order")
         self.cluster.fetch_primary("numbers").stop_process(signal.SIGTERM)
         numbers = list(map(int, process.communicate()[0].split()))
-        self.assertEqual(numbers, sorted(numbers))
+        self.assertEqual(numbers, sorted(numbers), "the writes were reordered")
 
-    @known_issue
+    @known_issue("Too many Cluster redirections")
     def test_replica_only_reads_of_ioredis_reach_the_primary_if_they_need_it(self) -> None:
         self.assertEqual(self.start_program("ioredis-replica-script").communicate()[0], "1\n")
 
@@ -202,14 +202,18 @@ class StockClientTest(unittest.TestCase):
         self.enterContext(client)
         return client
 
-    @known_issue
+    @known_issue("missed the preceding write")
     def test_replica_read_of_redis_py_sees_an_earlier_write_of_its_pipeline(self) -> None:
         client = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA)
         pipeline = client.pipeline()  # type: ignore[no-untyped-call]
         for value in range(100):
             pipeline.set("key", value)
             pipeline.get("key")
-        self.assertEqual(pipeline.execute()[1::2], [b"%d" % value for value in range(100)])
+        self.assertEqual(
+            pipeline.execute()[1::2],
+            [b"%d" % value for value in range(100)],
+            "a read missed the preceding write",
+        )
 
     def test_key_count_after_a_reconnect_with_a_slot_map_that_lacks_a_server(self) -> None:
         server = self.cluster.servers[-1]
@@ -401,7 +405,7 @@ class TlsVersionTest(unittest.TestCase):
 
 
 class ValkeyToolTest(unittest.TestCase):
-    @known_issue
+    @known_issue("UNCERTAIN")
     def test_bigkeys_after_a_restart(self) -> None:
         cluster = self.enterContext(DevCluster())
         server = cluster.servers[0]

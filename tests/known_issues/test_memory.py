@@ -44,16 +44,16 @@ class MemoryTest(unittest.TestCase):
     def assert_memory_limit(self, servers: list[Node]) -> None:
         peak_mib = max(map(read_peak_mib, servers))
         print(f"the peak resident size is {peak_mib} MiB")
-        self.assertLessEqual(peak_mib, MEMORY_MIB)
+        self.assertLessEqual(peak_mib, MEMORY_MIB, "the peak resident size exceeds --memory")
 
-    @known_issue
+    @known_issue("exceeds --memory")
     def test_writes_of_30_mb_stay_within_the_limit(self) -> None:
         cluster, value = self.start_cluster(3, 1), os.urandom(7_500_000)
         for _ in range(8):
             self.execute_command("MSET", *[part for index in range(4) for part in (f"{{t}}{index}", value)])
         self.assert_memory_limit(cluster.servers)
 
-    @known_issue
+    @known_issue("exceeds --memory")
     def test_concurrent_restores_stay_within_the_limit(self) -> None:
         cluster = self.start_cluster(3, 32)
         for start in range(0, 600_000, 50_000):
@@ -67,7 +67,7 @@ class MemoryTest(unittest.TestCase):
             )
         self.assert_memory_limit(cluster.servers)
 
-    @known_issue
+    @known_issue("exceeds --memory")
     def test_repairs_after_the_loss_of_two_servers_stay_within_the_limit(self) -> None:
         cluster, value = self.start_cluster(4, 32), os.urandom(1_000_000)
         with ThreadPoolExecutor(4) as executor:
@@ -83,7 +83,7 @@ class MemoryTest(unittest.TestCase):
         wait_until(has_two_copies, "two full copies of each partition")
         self.assert_memory_limit(cluster.servers[:2])
 
-    @known_issue
+    @known_issue("exceeds --memory")
     def test_collection_with_a_long_name_stays_within_the_limit(self) -> None:
         cluster, name = self.start_cluster(3, 1), os.urandom(17_000)
         for start in range(0, 8_000, 1_000):

@@ -25,7 +25,7 @@ def build_load_command(cluster: DevCluster, rate: int) -> list[object]:
 
 
 class SaturationTest(unittest.TestCase):
-    @known_issue
+    @known_issue("keeps its primaries")
     def test_balancer_moves_primaries_off_a_saturated_server(self) -> None:
         options = [f"--server-option={bound}-eviction-timeout=1000" for bound in ("min", "max")]
         cluster = self.enterContext(DevCluster(server_count=4, options=options))
@@ -37,9 +37,11 @@ class SaturationTest(unittest.TestCase):
                     time.sleep(0.05)
                 time.sleep(0.001)
             primaries = [partition["primary"] for partition in cluster.fetch_status()["partitions"]]
-        self.assertLess(primaries.count(slow_server.address), len(primaries) // 8)
+        self.assertLess(
+            primaries.count(slow_server.address), len(primaries) // 8, "the slow server keeps its primaries"
+        )
 
-    @known_issue
+    @known_issue("sent whole maps")
     def test_restarted_servers_do_not_each_get_the_whole_map_from_the_leader(self) -> None:
         cluster = self.enterContext(DevCluster(server_count=6, partition_count=4096))
         for node in cluster.nodes:
@@ -51,9 +53,11 @@ class SaturationTest(unittest.TestCase):
         metrics = fetch_metrics(cluster.managers)
         sent_bytes = sum(value for name, value in metrics.items() if name.startswith("peer_sent_bytes"))
         # A configuration names three members and three targets by ids of 8 bytes.
-        self.assertLess(sent_bytes, cluster.server_count * cluster.partition_count * 48)
+        self.assertLess(
+            sent_bytes, cluster.server_count * cluster.partition_count * 48, "the managers sent whole maps"
+        )
 
-    @known_issue
+    @known_issue("lost a role")
     def test_server_that_waits_for_a_core_keeps_its_roles(self) -> None:
         cluster = self.enterContext(DevCluster(server_count=4))
         cluster.wait_until_healthy()
@@ -67,9 +71,9 @@ class SaturationTest(unittest.TestCase):
             command = ["taskset", "-c", cpu, "timeout", "3", "sh", "-c", "while :; do :; done"]
             for process in [subprocess.Popen(command) for _ in range(48)]:
                 process.wait()
-        self.assertEqual(count_changes(cluster), change_count)
+        self.assertEqual(count_changes(cluster), change_count, "a server lost a role")
 
-    @known_issue
+    @known_issue("lost a role")
     def test_large_requests_and_replies_change_no_member(self) -> None:
         cluster = self.enterContext(DevCluster(partition_count=1))
         cluster.wait_until_healthy()
@@ -83,4 +87,4 @@ class SaturationTest(unittest.TestCase):
                     "MSET", *[part for key in keys[index % 2 :: 2] for part in (key, value)]
                 )
                 connection.execute_command("MGET", *keys)
-        self.assertEqual(count_changes(cluster), change_count)
+        self.assertEqual(count_changes(cluster), change_count, "a server lost a role")

@@ -41,7 +41,7 @@ class SlowLinkTest(unittest.TestCase):
                 if self.is_rate_limited:
                     time.sleep(len(data) / LINK_BYTES_PER_SECOND)
 
-    @known_issue
+    @known_issue("not less than 8")
     def test_repairs_over_saturated_links_do_not_start_again(self) -> None:
         cluster = self.enterContext(DevCluster(4, 16, ["--server-option=memory=256MiB"]))
         for server in cluster.servers[:2]:

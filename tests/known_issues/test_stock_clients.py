@@ -5,13 +5,31 @@
 import contextlib
 import time
 import unittest
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
-from dev_cluster import DevCluster
+from dev_cluster import DevCluster, wait_until
 from known_issue import known_issue
 from redis.backoff import ConstantBackoff
 from redis.cluster import ClusterNode, RedisCluster
+from redis.exceptions import RedisClusterException, RedisError
 from redis.retry import Retry
+
+CLIENT_ERRORS = (RedisError, RedisClusterException)
+
+
+def retry_request(send_request: Callable[[], Any]) -> Any:
+    """Repeats an idempotent request until it succeeds, and returns its reply."""
+    replies: list[Any] = []
+
+    def attempt_request() -> bool:
+        with contextlib.suppress(*CLIENT_ERRORS):
+            replies.append(send_request())
+        return bool(replies)
+
+    wait_until(attempt_request, "a successful request")
+    return replies[0]
 
 
 def connect_client(cluster: DevCluster) -> RedisCluster:
@@ -26,24 +44,31 @@ def connect_client(cluster: DevCluster) -> RedisCluster:
 
 
 class StockClientTest(unittest.TestCase):
-    @known_issue
+    @known_issue("applied repeatedly")
     def test_write_that_the_library_sends_again_is_applied_once(self) -> None:
         cluster = self.enterContext(DevCluster(partition_count=1))
         client, primary = self.enterContext(connect_client(cluster)), cluster.fetch_primary("counter")
-        client.set("counter", 0)
+        retry_request(lambda: client.set("counter", 0))
         with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
             for server in cluster.servers:
                 if server is not primary:
                     stack.enter_context(server.keep_frozen())
             increment = executor.submit(client.incr, "counter")
             time.sleep(1.5)  # The socket timeout expires while the write is in the primary's log.
-        self.assertEqual(increment.result(), 1)
+        # On a loaded machine, the library can exhaust its retries.
+        with contextlib.suppress(*CLIENT_ERRORS):
+            increment.result()
+        counter = int(retry_request(lambda: client.get("counter")))
+        self.assertLessEqual(counter, 1, "the increment was applied repeatedly")
 
-    @known_issue
+    @known_issue("from the other cluster")
     def test_client_does_not_read_from_another_cluster_at_the_same_address(self) -> None:
         with DevCluster(partition_count=1) as cluster:
             client = self.enterContext(connect_client(cluster))
-            client.set("owner", "first")
+            retry_request(lambda: client.set("owner", "first"))
         with DevCluster(partition_count=1, base_port=cluster.base_port) as other_cluster:
-            self.enterContext(connect_client(other_cluster)).set("owner", "second")
-            self.assertNotEqual(client.get("owner"), b"second")
+            other_client = self.enterContext(connect_client(other_cluster))
+            retry_request(lambda: other_client.set("owner", "second"))
+            self.assertNotEqual(
+                retry_request(lambda: client.get("owner")), b"second", "the value is from the other cluster"
+            )

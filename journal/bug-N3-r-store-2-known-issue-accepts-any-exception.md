@@ -1,0 +1,12 @@
+# N3-r-store-2: `@known_issue` accepted any exception
+
+**Found by** a model that reviewed the tests.
+
+**Symptom.** Without the variable `RUSHKV`, `tests/known_issues/run` reported expected failures, although no cluster had started.
+
+**Cause.** `unittest.expectedFailure` accepts every exception. Accepting only `AssertionError` is not enough, because the harness has assertions too, such as the one for a crashed server.
+
+**Fix.** `@known_issue(PATTERN)` accepts only a failed assertion whose message matches, like `should_panic(expected)` in Rust. A pass is still a skip.
+Errors of the setup now fail the run, so the harness repeats `admin status` until a manager leads, and the tests of stock clients repeat their idempotent requests.
+
+**Test.** `tests/known_issues/test_known_issue.py`.
