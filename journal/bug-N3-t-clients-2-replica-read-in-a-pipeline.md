@@ -1,7 +1,9 @@
-# With replica reads, a read in a redis-py pipeline misses an earlier write
+# With replica reads, a read in a redis-py pipeline missed an earlier write
 
 - **Found by** a tester (a model), in about 60% of pipelines of `SET` and `GET`.
-- **Cause:** the library chooses a server for each command. The two are concurrent, so the history is linearizable.
-- **Open.** The read can arrive before the write has left the client, so no server can know of it. After a refusal, the library would repeat the read behind the whole pipeline, where it sees later writes.
-  Listing no replicas to redis-py would avoid the case only by removing its replica reads.
-- **Test:** `test_replica_read_of_redis_py_sees_an_earlier_write_of_its_pipeline`, expected to fail.
+- **Cause:** the library chooses a member for each command. The read can arrive before the write has left the client, so no server can know of it.
+- **Fix:** `CLUSTER SLOTS` lists no replicas to redis-py and valkey-py. Their settings for replica reads still work, and reach the primaries. None of 300 pipelines then read an old value.
+- **Test:** `test_replica_read_of_redis_py_sees_an_earlier_write_of_its_pipeline`.
+- **Cost:** these libraries no longer spread the reads of a hot key, unless the application adds `unordered` to the library name. The two tests of their reads at backups now do so.
+- **Rejected:** a refusal at the backup. The library would repeat the read behind the whole pipeline, where it sees later writes.
+- **Limit:** a client that removes or replaces the library name still gets replicas.

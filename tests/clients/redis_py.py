@@ -5,6 +5,7 @@
 import sys
 from pathlib import Path
 
+from redis import DriverInfo
 from redis.backoff import ConstantBackoff
 from redis.cluster import ClusterNode, LoadBalancingStrategy, RedisCluster
 from redis.exceptions import RedisClusterException, RedisError
@@ -12,6 +13,7 @@ from redis.retry import Retry
 
 seeds = [address.split(":") for address in sys.argv[1].split(",")]
 credentials = Path(sys.argv[2])
+uses_replicas = "replicas" in sys.argv[3:]
 client = RedisCluster(
     startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds],
     username=(credentials / "username").read_text().strip(),
@@ -22,7 +24,8 @@ client = RedisCluster(
     socket_timeout=1,
     socket_connect_timeout=1,
     retry=Retry(ConstantBackoff(0.1), 10),
-    load_balancing_strategy=LoadBalancingStrategy.ROUND_ROBIN if "replicas" in sys.argv[3:] else None,
+    load_balancing_strategy=LoadBalancingStrategy.ROUND_ROBIN if uses_replicas else None,
+    driver_info=DriverInfo(name="redis-py(unordered)") if uses_replicas else DriverInfo(),
 )
 
 client.hset("{py}:profile", mapping={"name": "Ada"})

@@ -27,7 +27,7 @@ from dataclasses import dataclass, field
 
 from dev_cluster import TIMEOUT_SECONDS, DevCluster, Node, fetch_metrics, wait_until
 from known_issue import known_issue
-from redis import Redis, ResponseError
+from redis import DriverInfo, Redis, ResponseError
 from redis.cluster import LoadBalancingStrategy, RedisCluster
 
 PROGRAMS = {
@@ -189,7 +189,9 @@ class StockClientTest(unittest.TestCase):
     def test_replica_only_reads_of_ioredis_reach_the_primary_if_they_need_it(self) -> None:
         self.assertEqual(self.start_program("ioredis-replica-script").communicate()[0], "1\n")
 
-    def connect_redis_py(self, strategy: LoadBalancingStrategy | None = None) -> RedisCluster:
+    def connect_redis_py(
+        self, strategy: LoadBalancingStrategy | None = None, library_name: str = "redis-py"
+    ) -> RedisCluster:
         host, port = self.cluster.servers[0].address.split(":")
         client = RedisCluster(
             host,
@@ -198,11 +200,11 @@ class StockClientTest(unittest.TestCase):
             ssl=True,
             ssl_ca_certs=str(self.credentials / "ca.pem"),
             load_balancing_strategy=strategy,
+            driver_info=DriverInfo(name=library_name),
         )
         self.enterContext(client)
         return client
 
-    @known_issue("missed the preceding write")
     def test_replica_read_of_redis_py_sees_an_earlier_write_of_its_pipeline(self) -> None:
         client = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA)
         pipeline = client.pipeline()  # type: ignore[no-untyped-call]
@@ -235,7 +237,7 @@ class StockClientTest(unittest.TestCase):
         self.assertEqual(key_counts, [200])
 
     def test_replica_only_reads_reach_the_primary_if_they_need_it(self) -> None:
-        client = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA)
+        client = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA, "redis-py(unordered)")
 
         def is_expired(key: str) -> bool:
             return client.get(key) is None

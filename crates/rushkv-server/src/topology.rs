@@ -32,6 +32,8 @@ pub(crate) enum TopologyReply {
     Slots,
     /// [`Self::Slots`] with a further range that names this server and has no slots.
     SlotsWithEmptyRange,
+    /// [`Self::Slots`] with only the primary of each range.
+    SlotsWithoutReplicas,
     Shards,
     Nodes,
     Info,
@@ -160,6 +162,7 @@ impl Topology {
                 TopologyReply::SlotsWithEmptyRange => {
                     write_slots(writer, map, self.replica_port_offset, Some(own_store))
                 }
+                TopologyReply::SlotsWithoutReplicas => write_slots(writer, map, None, None),
                 TopologyReply::Shards => write_shards(writer, map, is_down),
                 TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store, is_down)),
                 TopologyReply::Info => writer.write_verbatim(format_info(

@@ -11,6 +11,7 @@ use crate::Server;
 use crate::connection::Barrier;
 use crate::execution::Submission;
 use crate::request::{Operation, Origin};
+use crate::stock_redirects::matches_library;
 use crate::topology::{TopologyReply, format_node_id};
 use rushkv_types::control::MAX_MANAGER_COUNT;
 
@@ -64,8 +65,15 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
 /// node-redis destroys the connection to a server that has left the slot map, and with it the requests in flight. It
 /// reloads the map from the server that has redirected it, so that server stays in its own map. Other libraries index
 /// the ranges by their bounds, and might misread the empty one.
+///
+/// redis-py chooses a member for each command of a pipeline, and no server can order the commands of different connections.
+/// So it gets replicas only if its library name declares that the application needs no order.
 fn choose_slots_reply(server: &mut Server, call: &Invocation<'_>) -> TopologyReply {
-    let lists_own_server = server.get_caller(call).description.library_name.starts_with("node-redis")
+    let library_name = &server.get_caller(call).description.library_name;
+    if matches_library(library_name, &["redis-py", "valkey-py"]) && !library_name.contains("unordered") {
+        return TopologyReply::SlotsWithoutReplicas;
+    }
+    let lists_own_server = library_name.starts_with("node-redis")
         && server.iter_led_partitions(PartitionId::FIRST).next().is_none()
         && server.replicator.get_map().is_current(server.replicator.get_member());
     if lists_own_server { TopologyReply::SlotsWithEmptyRange } else { TopologyReply::Slots }
