@@ -7,3 +7,9 @@
 - **Tests:** `forgotten_cursor_does_not_continue_with_the_plan_of_a_later_scan`, `tags_of_finished_and_abandoned_scans_are_reassigned`.
 - **Limit:** a cursor that fits a double has only 7 spare bits. A collision at the same position remains possible after two restarts, or after a pause of 10 minutes and 31 other plans.
 - **Cost:** beyond 31 different unfinished plans, a scan counts as forgotten.
+
+## Tokens instead of tags
+
+- **Fix** of that limit: a cursor with a plan is now a token with about 38 random bits, and the server saves its position. An unknown one gets `UNCERTAIN`, or restarts its slot at a replica port.
+- **Tests:** `cursor_does_not_continue_with_the_plan_of_another_scan_after_two_restarts`, and `only_abandoned_scans_evict_the_token_of_a_paused_scan`, which replaces the test of reassigned tags.
+- **Cost:** up to 32,768 saved tokens per server. A scan fails if 16,384 others are abandoned between two of its pages. A cursor fails at another server's client port, where it used to skip keys.

@@ -12,3 +12,5 @@ narrow down a foreign hash; that needs many writes per bit.
 
 **The salt was the wrong key.** An application that moved to a new user during a scan decrypted its cursor to another position, and skipped keys of that slot. The key now derives from
 `peer.secret`. `users_get_only_their_role_and_their_keys` compares the cursors of two users.
+
+Random tokens have since replaced the encryption: see `bug-N3-t-tools-2-cursor-spans-the-upgrade.md`.

@@ -2,6 +2,8 @@
 //!
 //! The primary runs the page like the request of a client, so it is checked against the lease. It is a read, so lost and
 //! duplicated frames need only retransmission.
+//!
+//! The same frames carry the tokens of [`crate::scan_cursors`] that a client may bring to another server. A lost one restarts a slot.
 
 use std::collections::BTreeMap;
 
@@ -9,13 +11,16 @@ use rushkv_commands::{Command, ScanOptions};
 use rushkv_resp::{Reply, parse_integer, parse_reply};
 use rushkv_types::driver::{ConnectionId, FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame, take_value};
-use rushkv_types::{Address, ClusterId, Duration, Instant, PartitionId, Random, SLOT_COUNT, Version};
+use rushkv_types::{
+    Address, ClusterId, Duration, Instant, PartitionId, Random, SLOT_COUNT, Version, get_partition,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
 use crate::clients::PEER_CONNECTION_ID;
 use crate::execution::Submission;
 use crate::request::{Destination, Operation, Origin, visit_commands};
+use crate::scan_cursors::{get_slot, is_stateless};
 use crate::tasks::CURSOR_SLOT_SHIFT;
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,6 +41,8 @@ enum Message<'a> {
     },
     /// A RESP page or error.
     Reply { request_id: u64, reply: &'a [u8] },
+    /// `token` stands for `position`, and is the result of the page at `used_cursor`. Earlier releases ignore it.
+    Token { cluster: Option<ClusterId>, token: u64, position: u64, used_cursor: u64 },
 }
 
 struct RequestedPage {
@@ -132,8 +139,14 @@ impl Server {
                     ..Origin::new_ordered(PEER_CONNECTION_ID)
                 };
                 let submit_scan = |commands: &[Command<'_>]| {
-                    if matches!(commands, [scan] if scan.spec.name == "scan" && ScanOptions::parse_key_scan(scan.arguments).is_ok())
+                    if let [scan] = commands
+                        && scan.spec.name == "scan"
+                        && let Ok(ScanOptions { cursor, .. }) = ScanOptions::parse_key_scan(scan.arguments)
                     {
+                        // A sender that is no member does not know the tokens of other servers.
+                        let token_position =
+                            self.scan_cursors.find_position(cursor, true).filter(|_| is_stateless(cursor));
+                        let position = position.max(token_position.unwrap_or(0));
                         self.forwarded_scans.reply_addresses.insert(request_id, reply_address.to_owned());
                         let submission =
                             Submission::new(origin, Operation::ScanKeys(position), command, commands);
@@ -151,8 +164,21 @@ impl Server {
                     self.send_reply(host, origin, Version::NONE, reply);
                 }
             }
+            Ok(Message::Token { cluster, token, position, used_cursor }) => {
+                if cluster == self.replicator.get_cluster() {
+                    self.scan_cursors.release_cursor(used_cursor);
+                    self.scan_cursors.import_token(token, position);
+                }
+            }
             Err(_) => host.count_event("server_invalid_frame"),
         }
+    }
+
+    /// Sends a new `token` to the servers that may execute the page at its `position`.
+    pub(crate) fn announce_token(&self, host: &mut dyn Host, token: u64, position: u64, used_cursor: u64) {
+        let partition = get_partition(get_slot(token), self.replicator.get_map().get_partition_count());
+        let message = Message::Token { cluster: self.replicator.get_cluster(), token, position, used_cursor };
+        self.send_frame_to_members(host, partition, &encode_frame(FrameKind::KeyScan, &message));
     }
 
     pub(crate) fn send_page(&mut self, host: &mut dyn Host, request_id: u64, reply: &[u8]) {

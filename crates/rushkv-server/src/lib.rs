@@ -26,7 +26,6 @@ mod blocking;
 mod clients;
 mod commits;
 mod connection;
-mod cursor_key;
 mod departures;
 mod execution;
 mod exports;
@@ -60,7 +59,6 @@ mod users;
 mod waiting;
 mod watch_notices;
 
-pub use cursor_key::CursorKey;
 pub use local::{REDIS_VERSION, write_hello_reply};
 pub use server::Server;
 pub use settings::ServerSettings;

@@ -60,20 +60,9 @@ impl Server {
         }
     }
 
-    /// Returns the form of a scan's `position` that `identity` may see. A position identifies the next key, whoever owns it.
-    pub(crate) fn mask_position(&self, identity: Identity, position: u64) -> u64 {
-        self.find_restricted_user(identity)
-            .map_or(position, |_| self.settings.cursor_key.encrypt_position(position))
-    }
-
-    /// Reverses [`Self::mask_position`].
-    pub(crate) fn unmask_position(&self, identity: Identity, cursor: u64) -> u64 {
-        self.find_restricted_user(identity)
-            .map_or(cursor, |_| self.settings.cursor_key.decrypt_position(cursor))
-    }
-
-    fn find_restricted_user(&self, identity: Identity) -> Option<&User> {
-        self.get_user(identity).ok().flatten().filter(|user| !user.key_prefixes.is_empty())
+    /// Returns whether the user of the connection `id` has key prefixes.
+    pub(crate) fn has_key_prefixes(&self, id: ConnectionId) -> bool {
+        matches!(self.get_user(self.get_identity(id)), Ok(Some(user)) if !user.key_prefixes.is_empty())
     }
 
     /// Returns an error unless `identity` may run `command` on all of its keys.

@@ -23,8 +23,6 @@ pub struct ServerSettings {
     pub store: StoreSettings,
     /// The users. If there are none, every connection has the admin role without authentication.
     pub users: Vec<User>,
-    /// Must be secret if a user has key prefixes, and equal on all servers.
-    pub cursor_key: crate::CursorKey,
     /// The process id that INFO reports.
     pub process_id: u32,
     /// If present, every server also listens this far above its client port, and CLUSTER SLOTS lists backups there.
@@ -64,7 +62,6 @@ impl ServerSettings {
             replication,
             store: StoreSettings::default(),
             users: Vec::new(),
-            cursor_key: crate::CursorKey::new(&[]),
             process_id: 0,
             replica_port_offset: None,
             max_connections: 32_768,

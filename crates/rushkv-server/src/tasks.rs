@@ -4,7 +4,7 @@
 //! A connection has at most one task, and executes nothing else until it ends. The internal requests are
 //! held, timed out and checked against the lease like any other.
 //!
-//! The position in a SCAN cursor is a slot and a hash, so it stays valid when primaries change.
+//! The position of a SCAN is a slot and a hash, so it stays valid when primaries change.
 //! [`crate::scan_coverage`] says which partitions a scan covers.
 
 use std::ops::ControlFlow;
@@ -26,12 +26,15 @@ use crate::execution::Submission;
 use crate::local::{CommandResult, Invocation};
 use crate::request::{Destination, Operation, Origin, Request, visit_commands};
 use crate::scan_coverage::BROADCAST_WINDOW;
-use crate::scan_cursors::{FORGOTTEN_SCAN_ERROR, ScanPlan, get_position, is_later_pass, is_stateless};
+use crate::scan_cursors::{
+    FORGOTTEN_SCAN_ERROR, ScanPlan, get_slot, get_slot_start, is_later_pass, is_stateless, needs_token,
+};
 
 /// The position of the slot in a SCAN cursor.
 pub(crate) const CURSOR_SLOT_SHIFT: u32 = 32;
 /// The number of partitions after which SCAN returns although it has found fewer keys than COUNT.
 const MAX_PARTITIONS_PER_SCAN: usize = 32;
+const UNKNOWN_CURSOR_ERROR: &str = "UNCERTAIN the cursor is from another server, or this one has forgotten it; repeat the scan on all servers";
 
 /// A command in progress.
 pub(crate) struct Task {
@@ -151,8 +154,14 @@ fn begin_scan(
     let (position, plan) = match random_key_search {
         Some(_) => (cursor, ScanPlan::new(server.iter_led_partitions(PartitionId::FIRST), None)),
         None => {
-            let identity = server.get_identity(call.connection);
-            let position = server.unmask_position(identity, get_position(cursor));
+            let position = match server
+                .scan_cursors
+                .find_position(cursor, server.has_key_prefixes(call.connection))
+            {
+                Some(position) => position,
+                None if is_stateless(cursor) || covers_whole_cluster(server, call) => get_slot_start(cursor),
+                None => return Err(UNKNOWN_CURSOR_ERROR.into()),
+            };
             (position, choose_scan_plan(server, call, cursor, sufficient_key_count.is_some())?)
         }
     };
@@ -204,8 +213,7 @@ fn choose_scan_plan(
         ScanPlan::resume_pass(cursor, map.iter_partition_ids(), None)
     } else if cursor != 0 {
         // The scan finishes the partition that it has begun, and anything else that its plan may have had.
-        let (slot, partition_count) = (get_position(cursor) >> CURSOR_SLOT_SHIFT, map.get_partition_count());
-        let begun_partition = get_partition(slot as Slot, partition_count);
+        let begun_partition = get_partition(get_slot(cursor), map.get_partition_count());
         let revision = coverage.compute_oldest_scan_revision(connection.revisions.scan, server.now);
         ScanPlan::resume_pass(
             cursor,
@@ -423,14 +431,16 @@ impl Server {
     }
 
     fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: Scan, is_complete: bool) {
-        self.scan_cursors.remove_cursor(scan.cursor);
-        let position = self.mask_position(self.get_identity(origin.connection), scan.position);
-        let incarnation = self.replicator.get_member().incarnation;
+        self.scan_cursors.release_cursor(scan.cursor);
+        let is_restricted = self.has_key_prefixes(origin.connection);
         let cursor = if is_complete {
             0
         } else {
-            self.scan_cursors.save_plan(scan.plan, position, incarnation, self.now)
+            self.scan_cursors.create_cursor(scan.plan, scan.position, is_restricted)
         };
+        if is_stateless(cursor) && needs_token(scan.position, is_restricted) {
+            self.announce_token(host, cursor, scan.position, scan.cursor);
+        }
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         if scan.sufficient_key_count.is_some() {
@@ -443,7 +453,12 @@ impl Server {
     }
 
     /// Returns the SCAN reply for one page, without the keys that the options or the user's prefixes exclude.
-    pub(crate) fn encode_key_page(&self, request: &Request<'_>, mut page: KeyPage) -> Vec<u8> {
+    pub(crate) fn encode_key_page(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+        mut page: KeyPage,
+    ) -> Vec<u8> {
         let (options, identity) =
             (get_scan_options(request), self.get_identity(request.header.origin.connection));
         page.keys.retain(|(key, object_type)| {
@@ -452,11 +467,17 @@ impl Server {
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         writer.write_array_header(2);
-        let position = page.next_cursor.unwrap_or(0);
-        let is_internal = request.header.origin.destination == Destination::Task;
-        writer.write_bulk(
-            if is_internal { position } else { self.mask_position(identity, position) }.to_string(),
-        );
+        let (origin, position) = (request.header.origin, page.next_cursor.unwrap_or(0));
+        let is_restricted =
+            origin.destination != Destination::Task && self.has_key_prefixes(origin.connection);
+        if is_restricted {
+            self.scan_cursors.release_cursor(options.cursor);
+        }
+        let cursor = self.scan_cursors.create_partition_cursor(position, is_restricted);
+        if needs_token(position, is_restricted) {
+            self.announce_token(host, cursor, position, options.cursor);
+        }
+        writer.write_bulk(cursor.to_string());
         writer.write_array_header(page.keys.len());
         page.keys.iter().for_each(|(key, _)| writer.write_bulk(key));
         reply
@@ -501,7 +522,15 @@ impl Server {
             "flushall" | "flushdb" => Operation::Clear,
             "scan" => {
                 let cursor = ScanOptions::parse_key_scan(command.arguments)?.cursor;
-                Operation::ScanKeys(self.unmask_position(self.get_identity(origin.connection), cursor))
+                // The proxy's `RANDOMKEY` marks a cursor with a plus sign if any position in its slot will do.
+                let is_random = command.arguments[1].starts_with(b"+");
+                Operation::ScanKeys(
+                    match self.scan_cursors.find_position(cursor, self.has_key_prefixes(origin.connection)) {
+                        Some(position) => position,
+                        None if is_random => self.scan_cursors.draw_position(cursor),
+                        None => get_slot_start(cursor),
+                    },
+                )
             }
             name => return Err(format!("ERR '{name}' cannot run inside 'rkv.partition'").into()),
         };

@@ -514,7 +514,7 @@ impl Server {
             request.header.ticket = None;
             return self.waiting.enqueue_request(wait, request);
         }
-        let reply = request.visit_request(|request| self.encode_key_page(request, page));
+        let reply = request.visit_request(|request| self.encode_key_page(host, request, page));
         self.release_request(&request);
         self.send_reply(host, request.header.origin, Version::NONE, &reply);
     }

@@ -134,15 +134,19 @@ impl Server {
 
     /// Sends a notice, or its withdrawal, to the other members and targets of the partition of `watch`.
     fn send_watch_notice(&self, host: &mut dyn Host, slot: Slot, watch: OpenWatch, is_open: bool) {
+        let message = Message { cluster: self.replicator.get_cluster(), slot, watch_id: watch.id, is_open };
+        self.send_frame_to_members(host, watch.partition, &encode_frame(FrameKind::WatchNotice, &message));
+    }
+
+    /// Sends `frame` to the other members and targets of `partition`.
+    pub(crate) fn send_frame_to_members(&self, host: &mut dyn Host, partition: PartitionId, frame: &[u8]) {
         let map = self.replicator.get_map();
-        let Some(configuration) = map.find_configuration(watch.partition) else { return };
+        let Some(configuration) = map.find_configuration(partition) else { return };
         let mut stores: BTreeSet<_> = configuration.iter_members().map(|member| member.store).collect();
         stores.extend(&configuration.targets);
         stores.remove(&self.replicator.get_member().store);
-        let message = Message { cluster: self.replicator.get_cluster(), slot, watch_id: watch.id, is_open };
-        let frame = encode_frame(FrameKind::WatchNotice, &message);
         for record in stores.iter().filter_map(|store| map.stores.get(store)) {
-            host.send_frame(&record.info.peer_address, FrameLane::Control, &frame);
+            host.send_frame(&record.info.peer_address, FrameLane::Control, frame);
         }
     }
 

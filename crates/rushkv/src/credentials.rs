@@ -22,7 +22,7 @@ use rushkv_runtime::generate_random_bytes;
 use rushkv_runtime::security::{
     AUTHORITY_FILE, CERTIFICATE_FILE, NODE_CERTIFICATE_NAME, PEER_SECRET_FILE, PRIVATE_KEY_FILE,
 };
-use rushkv_server::{CursorKey, DEFAULT_USER_NAME, PasswordHash, User, UserRole};
+use rushkv_server::{DEFAULT_USER_NAME, PasswordHash, User, UserRole};
 use serde::{Deserialize, Serialize};
 
 const USERS_FILE: &str = "users.toml";
@@ -194,13 +194,6 @@ fn add_user(
     write_private_file(&node_directory, USERS_FILE, &toml::to_string(&file)?)?;
     println!("user {name}: --credentials {}", client_directory.display());
     Ok(())
-}
-
-/// Derives the key of scan cursors from the peer secret of a node directory.
-pub fn read_cursor_key(node_directory: &Path) -> anyhow::Result<CursorKey> {
-    let path = node_directory.join(PEER_SECRET_FILE);
-    let secret = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(CursorKey::new(secret.trim_ascii()))
 }
 
 /// Reads the users of a node directory. An empty list is an error, since it would disable authentication.

@@ -386,3 +386,23 @@ fn forgotten_cursor_does_not_continue_with_the_plan_of_a_later_scan() {
         assert_eq!(reply, "UNCERTAIN", "is_restart is {is_restart}");
     }
 }
+
+#[test]
+fn cursor_does_not_continue_with_the_plan_of_another_scan_after_two_restarts() {
+    let mut script = Script::start_cluster(1, |_| {});
+    write_keys(&mut script);
+    let (server, mut cursors) = (script.get_primary(), Vec::new());
+    // All scans reach the same position, and their cursors outnumber the values of a 6-bit tag.
+    for restart_count in 0..65 {
+        let session = script.open_session(server);
+        let new_cursor = scan_page(&mut script, session, "0", &mut Vec::new());
+        for cursor in &cursors {
+            let reply =
+                script.execute_in_session(session, &format!("SCAN {cursor} MATCH absent:* COUNT 1000"));
+            assert_eq!(reply, "UNCERTAIN", "restart_count is {restart_count}");
+        }
+        cursors.push(new_cursor);
+        script.inject_fault(&[server], CRASH, 100);
+        script.run_for(3_000);
+    }
+}

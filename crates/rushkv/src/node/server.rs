@@ -20,7 +20,7 @@ use super::damaged_store::empty_released_store;
 use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::admin::format_bytes;
-use crate::credentials::{read_cursor_key, read_users};
+use crate::credentials::read_users;
 use crate::size::{parse_rate, parse_size};
 
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
@@ -186,7 +186,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     };
     settings.process_id = std::process::id();
     if let Some(directory) = &options.node.credentials {
-        (settings.users, settings.cursor_key) = (read_users(directory)?, read_cursor_key(directory)?);
+        settings.users = read_users(directory)?;
     }
     settings.replica_port_offset = options.replica_port_offset;
     options.tuning.apply_options(&mut settings)?;

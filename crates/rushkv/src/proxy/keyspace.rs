@@ -59,7 +59,8 @@ impl<'a> Keyspace<'a> {
         match (command.spec.name, command.arguments) {
             ("scan", arguments) => {
                 let options = ScanOptions::parse_key_scan(arguments)?;
-                let (cursor, keys) = self.scan_keys(options.cursor, options.count, &arguments[2..]).await?;
+                let (cursor, keys) =
+                    self.scan_keys(options.cursor, false, options.count, &arguments[2..]).await?;
                 writer.write_array_header(2);
                 writer.write_bulk(cursor.to_string());
                 write_keys(&keys, writer);
@@ -158,10 +159,12 @@ impl<'a> Keyspace<'a> {
     }
 
     /// Returns the next cursor, which is 0 at the end, and about `count` keys. Each call takes a round trip between servers,
-    /// so after partitions with few keys it reads as many following ones in parallel.
+    /// so after partitions with few keys it reads as many following ones in parallel. `is_random` marks a `cursor` that no
+    /// server has returned. For a user with key prefixes, the server then draws a position instead of restarting the slot.
     async fn scan_keys(
         &self,
         cursor: u64,
+        is_random: bool,
         count: usize,
         options: &[&[u8]],
     ) -> CommandResult<(u64, Vec<Vec<u8>>)> {
@@ -175,7 +178,8 @@ impl<'a> Keyspace<'a> {
                 break;
             }
             let start_call = |partition: u64, position: u64| {
-                let position_text = position.to_string();
+                let sign = if is_random && call_count == 0 { "+" } else { "" };
+                let position_text = format!("{sign}{position}");
                 let arguments = [&[b"SCAN", position_text.as_bytes()], options].concat();
                 self.call_partition(PartitionId(partition as u32), &arguments)
             };
@@ -201,10 +205,12 @@ impl<'a> Keyspace<'a> {
     async fn draw_key(&self) -> CommandResult<Option<Vec<u8>>> {
         let (mut search, mut cursor) =
             RandomKeySearch::start(u64::from_le_bytes(rushkv_runtime::generate_random_bytes()));
+        let mut is_random = true;
         loop {
-            let (next_cursor, keys) = self.scan_keys(cursor, 1, &[b"COUNT", RANDOM_KEY_PAGE_SIZE]).await?;
+            let (next_cursor, keys) =
+                self.scan_keys(cursor, is_random, 1, &[b"COUNT", RANDOM_KEY_PAGE_SIZE]).await?;
             match search.add_page(&keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), next_cursor) {
-                ControlFlow::Continue(next_cursor) => cursor = next_cursor,
+                ControlFlow::Continue(position) => (cursor, is_random) = (position, position != next_cursor),
                 ControlFlow::Break(key) => return Ok(key),
             }
         }
@@ -214,7 +220,7 @@ impl<'a> Keyspace<'a> {
         let (mut keys, mut size, mut cursor) = (Vec::new(), 0, 0);
         loop {
             let (next_cursor, page) =
-                self.scan_keys(cursor, 1000, &[b"MATCH", pattern, b"COUNT", b"1000"]).await?;
+                self.scan_keys(cursor, false, 1000, &[b"MATCH", pattern, b"COUNT", b"1000"]).await?;
             size += page.iter().map(|key| key.len() + size_of::<Vec<u8>>()).sum::<usize>();
             check_limit("KEYS reply", size, MAX_KEYS_REPLY_BYTES)?;
             keys.extend(page);

@@ -9,6 +9,7 @@ mod mock_server;
 mod permissions;
 mod pipelines;
 mod resources;
+mod restricted_scans;
 mod scans;
 mod support;
 
@@ -203,13 +204,19 @@ fn nested_multi_or_watch_aborts_the_transaction() {
 }
 
 /// Returns the next cursor and the keys of one `SCAN`.
-fn scan_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
+fn fetch_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
     let reply = client.execute_command(&format!("SCAN {cursor} MATCH key:* COUNT 7")).replace(['[', ']'], "");
     assert!(!reply.starts_with('-'), "{reply}");
     let mut words = reply.split_whitespace().map(str::to_owned);
     let cursor = words.next().unwrap();
-    assert!(cursor.parse::<u64>().unwrap() < 1 << 46, "the cursor {cursor} has more bits than a position");
     (cursor, words.collect())
+}
+
+/// Like [`fetch_page`], but requires a cursor of the proxy.
+fn scan_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
+    let (cursor, keys) = fetch_page(client, cursor);
+    assert!(cursor.parse::<u64>().unwrap() < 1 << 46, "the cursor {cursor} has more bits than a position");
+    (cursor, keys)
 }
 
 #[test]

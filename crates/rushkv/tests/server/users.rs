@@ -19,16 +19,20 @@ fn create_credentials(directory: &str) {
 
 /// Requires that a restricted user's cursor differs from the position of the second of two keys, and continues there.
 fn assert_cursors_are_masked(connect_user: impl Fn(&str) -> PlainClient) {
+    let fetch_cursor = |user: &str, command: &str| {
+        let reply = connect_user(user).execute_command(command);
+        reply[1..].split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let position = fetch_cursor("admin", "RKV.PARTITION 0 SCAN 0 COUNT 1");
     for command in ["SCAN 0 COUNT 1", "RKV.PARTITION 0 SCAN 0 COUNT 1"] {
-        let [restricted_cursor, next_user_cursor, position] = ["inbox", "next-inbox", "admin"].map(|user| {
-            let reply = connect_user(user).execute_command(command);
-            reply[1..].split(' ').next().unwrap().parse::<u64>().unwrap()
-        });
-        assert!(position != 0 && restricted_cursor as u32 != position as u32, "{command}");
-        assert_eq!(restricted_cursor as u32, next_user_cursor as u32, "the cursor depends on the password");
-        let next_command = command.replace("SCAN 0", &format!("SCAN {restricted_cursor}"));
-        let replies = connect_user("inbox").execute_pipeline(&[command, &next_command]).concat();
-        assert_eq!(replies.matches("{u}:inbox").count(), 1, "{replies}");
+        // A cursor must survive a change of credentials.
+        for cursor in ["inbox", "next-inbox"].map(|user| fetch_cursor(user, command)) {
+            assert!(position != 0 && cursor as u32 != position as u32, "{command}");
+            let next_command = command.replace("SCAN 0", &format!("SCAN {cursor}"));
+            let replies = connect_user("inbox").execute_pipeline(&[command, &next_command]);
+            assert!(replies[1].starts_with("[0 "), "the second page is {}, expected the last", replies[1]);
+            assert_eq!(replies.concat().matches("{u}:inbox").count(), 1, "{replies:?}");
+        }
     }
 }
 
