@@ -18,3 +18,11 @@ A second model restored the limit of 10 minutes for all clients: see `bug-N3-r-s
 - `server/scans.rs` is stricter, because it now compares the message as well as the code.
 - The longer eviction timeouts of `ValkeyToolTest` are removed. They hid a cost of this fix: `--bigkeys` fails after a failover. The test now accepts only the documented error, and only if the managers
   have counted a failover. `test_bigkeys_after_a_restart` shows that cost, and is expected to fail.
+
+## Why the limit of 10 minutes stays
+
+A process P loads the slot map, and a server is added later. Much later, a process Q on the same host loads the new map, on a connection that it then closes. In one run, P opens connections and sends `DBSIZE` to the servers
+that it knows. In the other, Q does so, and asks the added server last. Until the last reply to P, **all servers together** have received the same bytes in both runs. P needs an error, or a sum that includes the added
+server, which Q would count twice. So an exact rule fails Q, and every later process like it, for as long as P may exist. No server learns that P has ended.
+
+The rule without a limit was implemented, and did fail new clients for ever (`bug-N3-r-stock-1-*`). The same two runs show that the errors within the 10 minutes cannot be removed without wrong counts.

@@ -49,3 +49,8 @@ With separate connections for pops, the pop of `pop_that_a_frozen_server_holds_t
 **Review** of these two changes, by another model: accepted. The first test asserted a speed, but its failure showed a real cost, which is now a known issue:
 `known_issue_half_closed_client_gets_its_item_from_a_slow_server`. With default settings, all 4,560 half-closed pops got their items, 80 of them at a new proxy. With the servers frozen
 for 300 ms, 10 of 10 were refused, against none before the fix. No refused pop took an item. The second test can now pass through `RKV.ABANDON` alone, so it no longer isolates the server's timeout.
+
+## Why the remainder has no fix
+
+Until the FIN of a remote client arrives, the proxy has received the same bytes as from a client that waits, whose pop must run. A pop of a non-empty list usually commits within milliseconds, and RESP has no
+acknowledgement of a reply. Without the 100 ms, a close during that commit would still lose the item, and remote clients that only half-close would get errors.

@@ -15,3 +15,5 @@ local client, `sock_diag`: `bursts_behind_a_failed_write_fail_until_the_client_h
 - **Rejected:** a quiet period, which would refuse an immediate retry. Closing the connection, after which libraries repeat the applied writes too.
 - **What remains:** a remote kernel acknowledges errors that its client has not read. A local client that sends and then reads, before the proxy runs, looks like one that reads and then sends
   (`known_issue_last_burst_fails_if_the_client_reads_the_errors_before_the_proxy_reads_the_burst`).
+- **Why that has no fix:** one client sends the write and then reads the errors. Another reads them and then sends the same write as its retry. The proxy receives the same segments at the same times,
+  and must refuse the first write and apply the second.
