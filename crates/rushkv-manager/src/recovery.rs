@@ -197,8 +197,8 @@ pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<()
         let advice = if store.is_up && store.is_unfit && is_member() {
             "is a member but is unfit; repair and restart it"
         } else if store.is_quarantined && !may_be_complete {
-            "has a damaged table, but may hold later writes; restore any missing or truncated file that its log names, \
-             delete its file log/damaged and restart it"
+            "has a damaged table, but may hold later writes; delete its file log/damaged (rename it to log/salvage if a \
+             table is missing or truncated for good) and restart it"
         } else {
             continue;
         };

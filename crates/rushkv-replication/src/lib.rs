@@ -43,5 +43,8 @@ pub use replicator::Replicator;
 pub use settings::{CopyPacing, ReplicationSettings, Timeouts};
 pub use size_class::SizeClass;
 pub use storage::entries::EntryRange;
-pub use storage::quarantine::{DAMAGED_MARKER, Quarantine, RELEASED_MARKER, has_marker, mark_damage};
+pub use storage::quarantine::{
+    DAMAGED_MARKER, Quarantine, RELEASED_MARKER, SALVAGE_MARKER, has_marker, mark_damage,
+};
 pub use storage::recovery::{RecoveredStore, read_store};
+pub use storage::salvage::discard_incomplete_replicas;

@@ -11,7 +11,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 
 use crate::security::{AUTHORITY_FILE, CERTIFICATE_FILE, NODE_CERTIFICATE_NAME, PRIVATE_KEY_FILE};
 
@@ -21,6 +21,16 @@ const POISONED_LOCK: &str = "no thread panics while it holds the certificates";
 struct LoadedFiles {
     key: Arc<CertifiedKey>,
     verifier: Arc<WebPkiServerVerifier>,
+}
+
+impl LoadedFiles {
+    fn verify_certificate(&self) -> anyhow::Result<()> {
+        let (certificate, intermediates) = self.key.cert.split_first().context("the chain is empty")?;
+        let name = ServerName::try_from(NODE_CERTIFICATE_NAME)?;
+        (self.verifier.verify_server_cert(certificate, intermediates, &name, &[], UnixTime::now()))
+            .with_context(|| format!("{CERTIFICATE_FILE} is not valid under {AUTHORITY_FILE}"))?;
+        Ok(())
+    }
 }
 
 #[derive(Debug)]
@@ -39,12 +49,19 @@ impl Certificates {
     /// Reads the files again. It refuses a certificate that a node with the same authorities would refuse.
     pub fn reload_files(&self) -> anyhow::Result<()> {
         let files = load_files(&self.directory, &self.provider)?;
-        let (certificate, intermediates) = files.key.cert.split_first().context("the chain is empty")?;
-        let name = ServerName::try_from(NODE_CERTIFICATE_NAME)?;
-        (files.verifier.verify_server_cert(certificate, intermediates, &name, &[], UnixTime::now()))
-            .with_context(|| format!("{CERTIFICATE_FILE} is not valid under {AUTHORITY_FILE}"))?;
+        files.verify_certificate()?;
         *self.files.write().expect(POISONED_LOCK) = files;
         Ok(())
+    }
+
+    /// Fails if a node with the same authorities would refuse the certificate for any reason but the current time.
+    pub fn check_certificate(&self) -> anyhow::Result<()> {
+        self.read_files().verify_certificate().or_else(|error| match error.downcast_ref() {
+            Some(Error::InvalidCertificate(
+                CertificateError::ExpiredContext { .. } | CertificateError::NotValidYetContext { .. },
+            )) => Ok(()),
+            _ => Err(error),
+        })
     }
 
     fn read_files(&self) -> RwLockReadGuard<'_, LoadedFiles> {

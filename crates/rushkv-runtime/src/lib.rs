@@ -35,7 +35,7 @@ pub use absent_engine::AbsentEngine;
 pub use affinity::{LoopCpu, list_allowed_cpus, set_allowed_cpus};
 pub use data_directory::DataDirectory;
 pub use disk::FileDisk;
-pub use engine::{EngineSettings, RocksEngine, TableFuzzer, record_quarantine};
+pub use engine::{EngineSettings, RocksEngine, TableFuzzer, record_quarantine, remove_lost_tables};
 pub use event_loop::{Driver, DriverHandle, DriverSettings};
 pub use idle_priority::enable_idle_priority;
 pub use lanes::SharedStorage;

@@ -70,6 +70,12 @@ impl Security {
         self.tls.as_ref().map(|tls| tls.client.clone())
     }
 
+    /// Fails if nodes with these credentials could not connect to each other. The period of validity is not checked,
+    /// because the clock may be set after the start.
+    pub fn check_certificate(&self) -> anyhow::Result<()> {
+        self.tls.as_ref().map_or(Ok(()), |tls| tls.certificates.check_certificate())
+    }
+
     /// Reads the certificates and the key again, for the new connections of every clone. An error changes nothing.
     pub fn reload_certificates(&self) -> anyhow::Result<()> {
         self.tls.as_ref().map_or(Ok(()), |tls| tls.certificates.reload_files())

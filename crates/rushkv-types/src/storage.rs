@@ -144,6 +144,14 @@ pub trait Engine {
     fn record_backlog(&self) {}
 }
 
+/// The tables of an engine that are missing or truncated. Only their first and last keys are known.
+pub trait LostTables {
+    /// Returns whether one of them may have held a key or a deletion within `range`.
+    fn overlaps_range(&self, range: &Range<Vec<u8>>) -> bool;
+    /// Returns whether one of them may have held the latest value or deletion of `key`.
+    fn may_hold_latest_value(&self, key: &[u8]) -> StorageResult<bool>;
+}
+
 /// The length of the prefix that [`get_replica_prefix`] returns.
 pub const REPLICA_PREFIX_BYTES: usize = 9;
 

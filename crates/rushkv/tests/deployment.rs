@@ -143,6 +143,22 @@ fn concurrent_additions_keep_every_user() {
 }
 
 #[test]
+fn node_refuses_a_certificate_of_another_authority() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_rushkv(path, "credentials create secrets").unwrap();
+    run_rushkv(path, "credentials create other").unwrap();
+    fs::copy(path.join("other/node/ca.pem"), path.join("secrets/node/ca.pem")).unwrap();
+    // A node that accepts the certificate fails at its data directory, instead of running without end.
+    fs::write(path.join("data"), "").unwrap();
+    for command in ["server --listen 127.0.0.1:1 --peer-listen 127.0.0.1:2", "manager --listen 127.0.0.1:3"] {
+        let arguments =
+            format!("{command} --managers 127.0.0.1:3 --data-dir data --credentials secrets/node");
+        assert_refused(path, &arguments, "node.pem is not valid under ca.pem");
+    }
+}
+
+#[test]
 fn damaged_users_file_grants_no_further_access() {
     let directory = tempfile::tempdir().unwrap();
     let add_user = "credentials add-user secrets tenant --role read-write --key-prefix";

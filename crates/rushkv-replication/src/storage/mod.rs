@@ -6,6 +6,7 @@ pub(crate) mod checkpoint_schedule;
 pub(crate) mod entries;
 pub(crate) mod quarantine;
 pub(crate) mod recovery;
+pub(crate) mod salvage;
 pub(crate) mod shared_log;
 pub(crate) mod sync_pacing;
 pub(crate) mod write_limit;

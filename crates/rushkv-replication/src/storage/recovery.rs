@@ -100,10 +100,15 @@ impl RecoveredStore {
         Ok(())
     }
 
-    fn replay_record(&mut self, mut bytes: &[u8]) -> StorageResult<()> {
+    fn replay_record(&mut self, mut bytes: &[u8], is_catalog_complete: bool) -> StorageResult<()> {
         let record =
             take_value(&mut bytes).map_err(|error| StorageError::Corrupt(format!("log record: {error}")))?;
         match record {
+            LogRecord::Append { partition, .. }
+            | LogRecord::Adopt { partition, .. }
+            | LogRecord::StartLog { partition, .. }
+            | LogRecord::Attach { partition, .. }
+                if !is_catalog_complete && !self.replicas.contains_key(&partition) => {}
             LogRecord::Install { partition, replica: id, applied, recovery_epoch } => {
                 self.install_replica(partition, RecoveredReplica::new(id, applied, recovery_epoch))?
             }
@@ -163,6 +168,15 @@ impl RecoveredStore {
 
 /// Reads the durable state of a store without changing it.
 pub fn read_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
+    read_catalog_and_log(storage, true)
+}
+
+/// Like [`read_store`], but skips the log records of the replicas that the catalog lacks.
+pub(super) fn read_incomplete_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
+    read_catalog_and_log(storage, false)
+}
+
+fn read_catalog_and_log(storage: Storage<'_>, is_catalog_complete: bool) -> StorageResult<RecoveredStore> {
     let Some(value) = storage.engine.get_value(STORE_KEY)? else { return Ok(RecoveredStore::default()) };
     let record: StoreRecord = decode_record(&value)?;
     let mut recovered = RecoveredStore {
@@ -179,7 +193,7 @@ pub fn read_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
     })?;
     let replay = replay_log(storage.disk, recovered.log_position, &mut |bytes| {
         if result.is_ok() {
-            result = recovered.replay_record(bytes);
+            result = recovered.replay_record(bytes, is_catalog_complete);
         }
     })?;
     result?;

@@ -11,6 +11,7 @@ use rust_rocksdb::{CompactionOptions, DB, ErrorKind};
 
 use super::debt::TreeShape;
 use super::garbage::{GarbageLedger, WriteGarbage};
+use super::garbage_file::write_estimates;
 use super::manifest::ManifestMarker;
 use super::pacing::Pacer;
 use super::picker::{Compaction, MAX_BACKLOG_RUNS, MAX_RUNS, MIN_GARBAGE_BYTES, Picker, PickerLimits};
@@ -150,6 +151,7 @@ impl Compactor {
         state.resumes_at.get_or_insert_with(Instant::now);
         self.tree.refresh_state(&mut state);
         self.tree.report_shape(&mut state);
+        self.tree.save_garbage(&state);
         self.tree.work_signal.notify_one();
     }
 }
@@ -205,6 +207,16 @@ impl Tree {
             Err(error) => tracing::warn!(%error, "cannot list the tables"),
         }
         state.balance_shards(self.settings.compute_shard_bytes(&state.tables));
+    }
+
+    /// Stores the garbage that a restart would find, which ends all snapshots and compactions.
+    fn save_garbage(&self, state: &State) {
+        let mut shard_bytes = state.garbage.sum_with_retained_writes(&state.boundaries);
+        for job in &state.jobs {
+            shard_bytes[state.boundaries.find_shard_by_end(job.shard_end.as_ref())] +=
+                job.compaction.garbage_bytes;
+        }
+        write_estimates(self.database.path(), &state.boundaries, &shard_bytes);
     }
 
     fn compute_limits(&self, state: &State) -> PickerLimits {
@@ -358,6 +370,7 @@ impl Tree {
         }
         state.jobs.retain(|other| !Arc::ptr_eq(other, job));
         self.refresh_state(&mut state);
+        self.save_garbage(&state);
         state
     }
 

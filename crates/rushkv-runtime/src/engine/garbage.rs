@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rushkv_types::storage::{Engine, WriteBatch};
 use rust_rocksdb::DB;
 
+use super::garbage_file::read_estimates;
 use super::read::estimate_size;
 use super::shards::{Boundaries, Table};
 use super::tables::{Deletions, read_deletions};
@@ -177,7 +178,7 @@ pub(super) struct GarbageLedger {
 
 impl GarbageLedger {
     /// Estimates the deletions that an earlier process has not compacted: those of keys from the mean size of a value, and
-    /// those of ranges from the bytes within them. Its overwritten values are dropped together with later garbage.
+    /// those of ranges from the bytes within them. If that process has stored a higher estimate, that counts.
     pub fn estimate_from_tables(database: &DB, tables: &[Table], boundaries: &Boundaries) -> Self {
         let mut shard_bytes = vec![0; boundaries.0.len() + 1];
         let (mut deletion_counts, mut total_value_count) = (shard_bytes.clone(), 0);
@@ -198,7 +199,25 @@ impl GarbageLedger {
         }
         let value_bytes = tables.iter().map(|table| table.byte_count).sum::<u64>() / total_value_count.max(1);
         shard_bytes.iter_mut().zip(deletion_counts).for_each(|(bytes, count)| *bytes += count * value_bytes);
-        Self { shard_bytes, retained_writes: VecDeque::new() }
+        let mut ledger = Self { shard_bytes: vec![0; shard_bytes.len()], retained_writes: VecDeque::new() };
+        if let Some((old_boundaries, old_bytes)) = read_estimates(database.path()) {
+            distribute_bytes(&mut ledger.shard_bytes, &old_bytes, &old_boundaries, boundaries);
+        }
+        ledger
+            .shard_bytes
+            .iter_mut()
+            .zip(shard_bytes)
+            .for_each(|(bytes, deleted_bytes)| *bytes = deleted_bytes.max(*bytes));
+        ledger
+    }
+
+    /// Returns the garbage of each shard once no snapshot is open.
+    pub fn sum_with_retained_writes(&self, boundaries: &Boundaries) -> Vec<u64> {
+        let mut shard_bytes = self.shard_bytes.clone();
+        for (_, garbage) in &self.retained_writes {
+            distribute_bytes(&mut shard_bytes, &garbage.shard_bytes, &garbage.boundaries, boundaries);
+        }
+        shard_bytes
     }
 
     pub fn get_shard_bytes(&self) -> &[u64] {
@@ -214,7 +233,7 @@ impl GarbageLedger {
         let is_released =
             |(sequence, _): &mut (u64, _)| oldest_sequence.is_none_or(|oldest| *sequence <= oldest);
         while let Some((_, garbage)) = self.retained_writes.pop_front_if(is_released) {
-            self.distribute_bytes(&garbage.shard_bytes, &garbage.boundaries, boundaries);
+            distribute_bytes(&mut self.shard_bytes, &garbage.shard_bytes, &garbage.boundaries, boundaries);
         }
     }
 
@@ -228,20 +247,25 @@ impl GarbageLedger {
 
     pub fn move_to_shards(&mut self, old_boundaries: &Boundaries, boundaries: &Boundaries) {
         let old_bytes = std::mem::replace(&mut self.shard_bytes, vec![0; boundaries.0.len() + 1]);
-        self.distribute_bytes(&old_bytes, old_boundaries, boundaries);
+        distribute_bytes(&mut self.shard_bytes, &old_bytes, old_boundaries, boundaries);
     }
+}
 
-    /// Divides each of `old_bytes` evenly among the shards that overlap its former one.
-    fn distribute_bytes(&mut self, old_bytes: &[u64], old_boundaries: &Boundaries, boundaries: &Boundaries) {
-        let mut first_index = 0;
-        for (old_index, byte_count) in old_bytes.iter().enumerate() {
-            let end_key = old_boundaries.0.get(old_index);
-            let last_index = boundaries.find_shard_by_end(end_key);
-            let shards = &mut self.shard_bytes[first_index..=last_index];
-            let share = byte_count / shards.len() as u64;
-            shards.iter_mut().for_each(|shard_bytes| *shard_bytes += share);
-            first_index = last_index + usize::from(boundaries.0.get(last_index) == end_key);
-        }
+/// Divides each of `old_bytes` evenly among the elements of `new_bytes` whose shards overlap its former one.
+fn distribute_bytes(
+    new_bytes: &mut [u64],
+    old_bytes: &[u64],
+    old_boundaries: &Boundaries,
+    boundaries: &Boundaries,
+) {
+    let mut first_index = 0;
+    for (old_index, byte_count) in old_bytes.iter().enumerate() {
+        let end_key = old_boundaries.0.get(old_index);
+        let last_index = boundaries.find_shard_by_end(end_key);
+        let shards = &mut new_bytes[first_index..=last_index];
+        let share = byte_count / shards.len() as u64;
+        shards.iter_mut().for_each(|shard_bytes| *shard_bytes += share);
+        first_index = last_index + usize::from(boundaries.0.get(last_index) == end_key);
     }
 }
 

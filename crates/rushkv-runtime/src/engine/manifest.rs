@@ -14,7 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rushkv_types::storage::{StorageError, StorageResult};
-use rust_rocksdb::{DB, DBPath, FileType, LiveFilesStorageInfoOptions, Options};
+use rust_rocksdb::{DB, DBPath, FileType, LiveFile, LiveFilesStorageInfoOptions, Options};
 
 use super::damage::{is_damage, is_read_damage};
 use super::shards::LEVEL_COUNT;
@@ -31,6 +31,10 @@ const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
 /// The types of a whole record, and of the last fragment of one.
 const FINAL_FRAGMENT_TYPES: [u8; 2] = [1, 4];
+/// RocksDB adds this to a rotated checksum.
+const CHECKSUM_MASK_DELTA: u32 = 0xa282_ead8;
+/// The tag of the field of a record that removes a table. Its level and its number follow.
+const DELETED_FILE_TAG: u64 = 6;
 
 /// A durable prefix of a `MANIFEST`, which ends with a record.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -228,6 +232,51 @@ fn list_record_ends(contents: &[u8], mut offset: usize) -> Vec<usize> {
         if FINAL_FRAGMENT_TYPES.contains(&fragment_type) && offset <= contents.len() {
             ends.push(offset);
         }
+    }
+}
+
+/// Removes `tables` from the closed database in `path`, whose `MANIFEST` must end with a whole record. RocksDB has no call
+/// that removes a given table without reading it.
+pub(super) fn append_table_removals(path: &Path, tables: &[LiveFile]) -> io::Result<()> {
+    let mut record = Vec::new();
+    for table in tables {
+        let number = table.name.trim_start_matches('/').trim_end_matches(".sst").parse();
+        for mut field in [DELETED_FILE_TAG, table.level as u64, number.map_err(io::Error::other)?] {
+            while field >= 0x80 {
+                record.push(field as u8 | 0x80);
+                field >>= 7;
+            }
+            record.push(field as u8);
+        }
+    }
+    let file_number =
+        parse_current_file(&fs::read(path.join("CURRENT"))?).ok_or(io::ErrorKind::InvalidData)?;
+    let manifest_path = path.join(build_manifest_name(file_number));
+    let mut contents = fs::read(&manifest_path)?;
+    append_record(&mut contents, &record);
+    write_durably(&manifest_path, &contents)
+}
+
+fn append_record(contents: &mut Vec<u8>, mut record: &[u8]) {
+    let mut is_first = true;
+    while !record.is_empty() {
+        if contents.len() % BLOCK_BYTES + HEADER_BYTES > BLOCK_BYTES {
+            contents.resize(contents.len().next_multiple_of(BLOCK_BYTES), 0);
+        }
+        let free_bytes = BLOCK_BYTES - contents.len() % BLOCK_BYTES - HEADER_BYTES;
+        let (fragment, rest) = record.split_at(record.len().min(free_bytes));
+        let fragment_type = match (is_first, rest.is_empty()) {
+            (true, true) => 1,
+            (true, false) => 2,
+            (false, false) => 3,
+            (false, true) => 4,
+        };
+        let checksum = crc32c::crc32c_append(crc32c::crc32c(&[fragment_type]), fragment);
+        contents.extend(checksum.rotate_right(15).wrapping_add(CHECKSUM_MASK_DELTA).to_le_bytes());
+        contents.extend((fragment.len() as u16).to_le_bytes());
+        contents.push(fragment_type);
+        contents.extend(fragment);
+        (is_first, record) = (false, rest);
     }
 }
 

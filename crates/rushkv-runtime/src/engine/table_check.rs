@@ -38,9 +38,7 @@ impl TableMonitor {
     /// Checks the size and the footer of every table. Returns `None` if an operator has accepted their damage.
     pub fn start(database: &'static DB) -> StorageResult<Option<Self>> {
         let marker_path = database.path().join(QUARANTINE_MARKER);
-        match check_tables(database, |path, byte_count| {
-            check_size(path, byte_count).and_then(|()| check_footer(path))
-        }) {
+        match check_tables(database, check_table) {
             Err(error @ StorageError::DamagedTable(_)) if marker_path.exists() => {
                 tracing::warn!(%error, "opening a damaged store whose quarantine an operator has ended");
                 return Ok(None);
@@ -89,6 +87,11 @@ fn check_tables(database: &DB, check_table: impl Fn(&Path, u64) -> StorageResult
         }
     }
     Ok(())
+}
+
+/// Checks the size and the footer of the table at `path`.
+pub(super) fn check_table(path: &Path, expected_bytes: u64) -> StorageResult<()> {
+    check_size(path, expected_bytes).and_then(|()| check_footer(path))
 }
 
 fn check_size(path: &Path, expected_bytes: u64) -> StorageResult<()> {

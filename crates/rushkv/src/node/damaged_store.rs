@@ -4,9 +4,12 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::Context;
-use rushkv_replication::{RELEASED_MARKER, has_marker};
-use rushkv_runtime::FileDisk;
-use rushkv_types::storage::Disk;
+use rushkv_replication::{
+    DAMAGED_MARKER, RELEASED_MARKER, ReplicationSettings, SALVAGE_MARKER, discard_incomplete_replicas,
+    has_marker,
+};
+use rushkv_runtime::{EngineSettings, FileDisk, generate_random_bytes, remove_lost_tables};
+use rushkv_types::storage::{Disk, Storage, StorageError};
 
 /// Empties the store if the managers have released it. The marker goes last, so an interrupted call is repeated.
 pub(super) fn empty_released_store(disk: &FileDisk, engine_path: &Path) -> anyhow::Result<()> {
@@ -28,4 +31,30 @@ pub(super) fn empty_released_store(disk: &FileDisk, engine_path: &Path) -> anyho
     disk.sync_directory()?;
     disk.remove_file(RELEASED_MARKER)?;
     Ok(disk.sync_directory()?)
+}
+
+/// Discards the replicas of missing and truncated tables, if an operator has asked for it. If the damage prevents that,
+/// the store returns to its quarantine unchanged.
+pub(super) fn salvage_store(
+    disk: &FileDisk,
+    engine_path: &Path,
+    engine_settings: EngineSettings,
+    settings: &ReplicationSettings,
+) -> anyhow::Result<()> {
+    if !has_marker(disk, SALVAGE_MARKER)? {
+        return Ok(());
+    }
+    let seed = u64::from_le_bytes(generate_random_bytes());
+    let result = remove_lost_tables(engine_path, engine_settings, |engine, lost_tables| {
+        let partitions = discard_incomplete_replicas(settings, Storage { disk, engine }, lost_tables, seed)?;
+        let partitions = partitions.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
+        tracing::warn!(%partitions, "keeping the complete replicas of these partitions, and discarding all others");
+        Ok(())
+    });
+    match result {
+        Ok(()) => disk.remove_file(SALVAGE_MARKER)?,
+        Err(StorageError::DamagedTable(_)) => disk.rename_file(SALVAGE_MARKER, DAMAGED_MARKER)?,
+        Err(_) => {}
+    }
+    Ok(result.and(disk.sync_directory())?)
 }

@@ -162,6 +162,7 @@ impl<'a> NodeProcess<'a> {
         let security =
             options.credentials.as_ref().map(|directory| Security::load(directory, !options.plaintext));
         let security = security.transpose()?.unwrap_or_default();
+        security.check_certificate()?;
         let log_writer = LogWriter::install(&options.log_level, options.log_format == LogFormat::Json)?;
         let file_limit = raise_file_limit();
         let directory = DataDirectory::open(&options.data_dir, role)?;

@@ -16,7 +16,7 @@ use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 use rushkv_types::storage::Storage;
 
-use super::damaged_store::empty_released_store;
+use super::damaged_store::{empty_released_store, salvage_store};
 use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::admin::format_bytes;
@@ -211,6 +211,8 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let engine_path = process.directory.create_subdirectory("engine")?;
     let disk = FileDisk::new(&process.directory.create_subdirectory("log")?);
     empty_released_store(&disk, &engine_path).context("cannot empty the damaged store")?;
+    salvage_store(&disk, &engine_path, engine_settings, &settings.replication)
+        .context("cannot salvage the store")?;
     if has_marker(&disk, DAMAGED_MARKER)? {
         // The directory may be damaged too, which must not prevent the repair.
         if let Err(error) = record_quarantine(&engine_path) {

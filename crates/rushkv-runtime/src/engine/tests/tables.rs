@@ -130,8 +130,7 @@ fn the_space_of_large_values_returns_when_they_are_overwritten_with_many_small_o
 }
 
 #[test]
-#[should_panic(expected = "the tables still have")]
-fn known_issue_restart_forgets_overwritten_values() {
+fn the_space_of_overwritten_values_returns_after_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let engine = open_engine(directory.path()).unwrap();
     write_mixed_values(&engine);
