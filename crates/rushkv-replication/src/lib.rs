@@ -44,7 +44,7 @@ pub use settings::{CopyPacing, ReplicationSettings, Timeouts};
 pub use size_class::SizeClass;
 pub use storage::entries::EntryRange;
 pub use storage::quarantine::{
-    DAMAGED_MARKER, Quarantine, RELEASED_MARKER, SALVAGE_MARKER, has_marker, mark_damage,
+    DAMAGED_MARKER, Quarantine, RELEASED_MARKER, SALVAGE_MARKER, check_store_marker, has_marker, mark_damage,
 };
 pub use storage::recovery::{RecoveredStore, read_store};
 pub use storage::salvage::discard_incomplete_replicas;

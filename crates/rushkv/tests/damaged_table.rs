@@ -83,6 +83,11 @@ fn assert_repair(cluster: &mut TestCluster) {
     wait_until(TIMEOUT, attempt).unwrap();
     cluster.accept_exit(DAMAGED_SERVER);
     cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+    assert_all_keys(cluster);
+}
+
+/// Requires three equal members of each partition, and the values of [`write_keys_to_tables`].
+fn assert_all_keys(cluster: &TestCluster) {
     wait_until(TIMEOUT, || cluster.wait_until_healthy(TIMEOUT).and_then(|_| cluster.run_admin(&["verify"])))
         .unwrap();
     let replies = execute_for_keys(cluster, |index| format!("GET {{t}}:{index}"));
@@ -186,6 +191,72 @@ fn store_with_a_missing_or_unreadable_file_is_rebuilt() {
         cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
         assert_repair(&mut cluster);
     }
+}
+
+#[test]
+fn start_without_the_engine_or_the_log_destroys_neither() {
+    let servers = ["server-0", "server-1", "server-2"];
+    for subdirectory in ["engine", "log"] {
+        let mut cluster = TestCluster::start(3);
+        execute_for_keys(&cluster, |index| format!("SET {{t}}:{index} {}", build_value(index)));
+        cluster.kill_nodes(&servers).unwrap();
+        let directories = servers.map(|name| cluster.get_node(name).data_dir.clone());
+        for directory in &directories {
+            fs::rename(directory.join(subdirectory), directory.join("unmounted")).unwrap();
+        }
+        cluster.restart_nodes(&servers).unwrap();
+        let require_exits = || {
+            ensure!(
+                cluster.list_crashed_nodes().len() == servers.len(),
+                "a server runs without {subdirectory}/"
+            );
+            Ok(())
+        };
+        wait_until(TIMEOUT, require_exits).unwrap();
+        for (name, directory) in servers.iter().zip(&directories) {
+            cluster.accept_exit(name);
+            fs::remove_file(directory.join("log/damaged")).unwrap();
+            fs::remove_dir_all(directory.join(subdirectory)).unwrap();
+            fs::rename(directory.join("unmounted"), directory.join(subdirectory)).unwrap();
+        }
+        cluster.restart_nodes(&servers).unwrap();
+        assert_all_keys(&cluster);
+    }
+}
+
+#[test]
+fn engine_from_before_a_snapshot_that_the_log_installs_is_repaired() {
+    let (mut cluster, managers) = (TestCluster::start(3), ["manager-0", "manager-1", "manager-2"]);
+    write_keys_to_tables(&cluster);
+    // Without managers, the new store gets no snapshot.
+    cluster.kill_nodes(&managers).unwrap();
+    cluster.kill_nodes(&[DAMAGED_SERVER]).unwrap();
+    cluster.wipe_node(DAMAGED_SERVER).unwrap();
+    cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+    let [engine_path, image_path, log_path] =
+        ["engine", "image", "log"].map(|name| cluster.get_node(DAMAGED_SERVER).data_dir.join(name));
+    let require_store = || {
+        let mut entries = fs::read_dir(&log_path)?.flatten();
+        ensure!(
+            entries.any(|entry| entry.file_name().to_string_lossy().starts_with("store-")),
+            "the store is not created yet"
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_store).unwrap();
+    assert!(Command::new("cp").arg("-r").args([&engine_path, &image_path]).status().unwrap().success());
+    cluster.restart_nodes(&managers).unwrap();
+    let require_snapshot = || {
+        // The values have 640 kB.
+        ensure!(find_largest_table(&cluster).0 > 100_000, "the snapshot has not arrived");
+        cluster.wait_until_healthy(TIMEOUT)
+    };
+    wait_until(TIMEOUT, require_snapshot).unwrap();
+    cluster.kill_nodes(&[DAMAGED_SERVER]).unwrap();
+    fs::remove_dir_all(&engine_path).unwrap();
+    fs::rename(image_path, engine_path).unwrap();
+    cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+    assert_all_keys(&cluster);
 }
 
 #[test]

@@ -132,6 +132,7 @@ impl Follower {
             limit_index: 0,
             has_last_chunk: false,
             is_first_piece_pending: false,
+            is_completion_queued: false,
             heard_at: now,
             received_at: now,
             progressed_at: now,
@@ -246,11 +247,15 @@ impl Follower {
         let imports = &mut context.pieces.importing_replicas;
         let is_importing = imports.contains(&copy.replica);
         let has_capacity = !is_importing || (copy.offer.is_urgent && imports.len() < MAX_IMPORT_COUNT);
-        if !is_complete || !has_capacity || copy.is_first_piece_pending {
+        // Concurrent imports end in any order, so a piece without chunks may have to follow them.
+        let completes_snapshot = copy.has_last_chunk && !is_importing && !copy.is_completion_queued;
+        if !(is_complete || completes_snapshot) || !has_capacity || copy.is_first_piece_pending {
             return;
         }
+        copy.is_completion_queued |= completes_snapshot;
         let (partition, replica) = (state.partition, copy.replica);
-        let piece = Piece { partition, replica, chunks: std::mem::take(&mut copy.chunks) };
+        let piece =
+            Piece { partition, replica, chunks: std::mem::take(&mut copy.chunks), completes_snapshot };
         if piece.chunks.len() as u64 == copy.next_index {
             copy.is_first_piece_pending = true;
             if copy.offer.is_urgent || !copy.has_last_chunk || copy.has_buffer_slot {
@@ -293,7 +298,7 @@ impl Follower {
     ) {
         let Some(mut copy) = self.copy.take_if(|copy| copy.replica == replica) else { return };
         let is_importing = context.pieces.importing_replicas.contains(&replica);
-        if is_written && (is_importing || !copy.has_last_chunk || !copy.chunks.is_empty()) {
+        if is_written && (is_importing || !copy.is_completion_queued || !copy.chunks.is_empty()) {
             copy.is_first_piece_pending = false;
             self.copy = Some(copy);
             self.queue_piece(state, context);

@@ -38,7 +38,7 @@ use crate::settings::TICK_INTERVAL;
 use crate::storage::catalog::UNKNOWN_INCARNATION;
 use crate::storage::quarantine::write_store_marker;
 use crate::storage::shared_log::SharedLog;
-use crate::{Notification, ReplicationSettings, mark_damage, read_store};
+use crate::{Notification, ReplicationSettings, check_store_marker, mark_damage, read_store};
 
 const PREFETCHED_MESSAGES: usize = 16;
 
@@ -93,6 +93,7 @@ impl Replicator {
         settings.assert_valid();
         let mut random = Random::new(seed);
         let recovered = read_store(storage)?;
+        check_store_marker(storage.disk, recovered.store)?;
         if recovered.first_intact_incarnation == UNKNOWN_INCARNATION {
             tracing::warn!("the log is damaged; replicas will be repaired from other members");
         }

@@ -2,7 +2,7 @@
 
 use crate::clock::RunTime;
 use crate::snapshot::messages::{SnapshotOffer, SnapshotRecord};
-use crate::storage::catalog::{ReplicaRecord, build_replica_key, encode_record};
+use crate::storage::catalog::{build_replica_key, encode_staging_record};
 use rushkv_types::frame::take_value;
 use rushkv_types::storage::{
     AppendPart, Engine, StorageError, StorageResult, WriteBatch, get_replica_prefix,
@@ -19,6 +19,8 @@ pub(crate) struct Piece {
     pub replica: ReplicaId,
     /// Each chunk with its checksum.
     pub chunks: Vec<(Vec<u8>, u64)>,
+    /// All other pieces of the snapshot are durable.
+    pub completes_snapshot: bool,
 }
 
 /// The pieces of all incoming copies that are not durable yet.
@@ -49,6 +51,8 @@ pub(crate) struct IncomingCopy {
     pub has_last_chunk: bool,
     /// The first piece has been queued, and is not durable yet.
     pub is_first_piece_pending: bool,
+    /// The piece that completes the snapshot has been queued.
+    pub is_completion_queued: bool,
     pub heard_at: RunTime,
     /// When the offer or the last chunk arrived.
     pub received_at: RunTime,
@@ -90,7 +94,7 @@ pub(crate) fn write_first_pieces(
     let intact_pieces = pieces.iter().zip(&outcomes).filter(|(_, outcome)| outcome.2).map(|(piece, _)| piece);
     let mut catalog = WriteBatch::default();
     for piece in intact_pieces.clone() {
-        let record = encode_record(&ReplicaRecord::Staging);
+        let record = encode_staging_record(piece.completes_snapshot);
         catalog.push_operation(&[&build_replica_key(piece.replica)], Some(&record));
     }
     let result = engine.write_parts(&mut |append_part| {
@@ -111,7 +115,15 @@ pub(crate) fn import_piece(engine: &dyn Engine, piece: &Piece, max_rate: Option<
     if !piece.is_intact() {
         return Ok(false);
     }
-    engine.import_parts(&mut |append_part| piece.append_chunks(append_part), max_rate).map(|()| true)
+    let mut append_parts = |append_part: AppendPart<'_>| {
+        if piece.completes_snapshot {
+            let mut catalog = WriteBatch::default();
+            catalog.push_operation(&[&build_replica_key(piece.replica)], Some(&encode_staging_record(true)));
+            append_part(&catalog)?;
+        }
+        piece.append_chunks(append_part)
+    };
+    engine.import_parts(&mut append_parts, max_rate).map(|()| true)
 }
 
 #[cfg(test)]

@@ -13,6 +13,9 @@ const FORMAT_VERSION: u8 = 3;
 /// Version 2 lacks only the records of log replicas.
 const MIN_FORMAT_VERSION: u8 = 2;
 
+/// It needs no new version: releases up to 0.2.0 ignore it, and their records without it keep their meaning.
+const INCOMPLETE_SUFFIX: u8 = 0xff;
+
 /// Prefixes the replica records. It sorts before [`STORE_KEY`].
 pub(crate) const REPLICA_KEY_PREFIX: &[u8] = b"\0r";
 pub(crate) const STORE_KEY: &[u8] = b"\0s";
@@ -72,6 +75,18 @@ pub(crate) fn encode_record<T: Serialize>(record: &T) -> Vec<u8> {
     let mut bytes = vec![FORMAT_VERSION];
     append_value(&mut bytes, record);
     bytes
+}
+
+/// Encodes [`ReplicaRecord::Staging`]. Until the engine has every piece of the snapshot, [`INCOMPLETE_SUFFIX`] follows it.
+pub(crate) fn encode_staging_record(is_complete: bool) -> Vec<u8> {
+    let mut bytes = encode_record(&ReplicaRecord::Staging);
+    bytes.extend((!is_complete).then_some(INCOMPLETE_SUFFIX));
+    bytes
+}
+
+/// Returns the argument of the [`encode_staging_record`] that has returned `bytes`.
+pub(crate) fn is_staging_complete(bytes: &[u8]) -> bool {
+    bytes.last() != Some(&INCOMPLETE_SUFFIX)
 }
 
 pub(crate) fn decode_record<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> StorageResult<T> {

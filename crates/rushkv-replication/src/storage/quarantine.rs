@@ -51,13 +51,32 @@ fn read_store_marker(disk: &dyn Disk) -> StorageResult<Option<StoreId>> {
 
 /// Durably records the id of the store outside its engine.
 pub(crate) fn write_store_marker(disk: &dyn Disk, store: StoreId) -> StorageResult<()> {
-    let build_name = |store: StoreId| format!("{STORE_MARKER_PREFIX}{store}");
-    match read_store_marker(disk)? {
-        Some(previous) if previous == store => return Ok(()),
-        Some(previous) => disk.rename_file(&build_name(previous), &build_name(store))?,
-        None => disk.write_at(&build_name(store), 0, &[])?,
+    if read_store_marker(disk)? == Some(store) {
+        return Ok(());
     }
+    disk.write_at(&format!("{STORE_MARKER_PREFIX}{store}"), 0, &[])?;
     disk.sync_directory()
+}
+
+/// Fails unless the log directory belongs to an engine with the store `engine_store`. Either may be a volume that is not
+/// mounted yet, and a start would make the other one useless.
+pub fn check_store_marker(disk: &dyn Disk, engine_store: Option<StoreId>) -> StorageResult<()> {
+    match (read_store_marker(disk)?, engine_store) {
+        (Some(store), None) => Err(StorageError::DamagedTable(format!(
+            "engine/ is empty or lacks its file CURRENT, but log/ belongs to the store {store}"
+        ))),
+        (Some(log_store), Some(store)) if log_store != store => Err(StorageError::Corrupt(format!(
+            "engine/ belongs to the store {store}, but log/ to the store {log_store}"
+        ))),
+        (None, Some(store)) if disk.list_files()?.is_empty() => {
+            // The quarantine needs the id. If an operator ends it, the next start continues with a damaged log.
+            write_store_marker(disk, store)?;
+            Err(StorageError::DamagedTable(format!(
+                "log/ is empty, but engine/ belongs to the store {store}"
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The node that runs instead of a server whose store is damaged.

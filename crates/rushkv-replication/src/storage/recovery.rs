@@ -1,6 +1,6 @@
 //! Reading a store back after a restart: the catalog, then the shared log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_log::{LogPosition, replay_log};
 use rushkv_types::frame::take_value;
@@ -9,7 +9,7 @@ use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, V
 
 use crate::storage::catalog::{
     LogStart, REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
-    parse_replica_key,
+    is_staging_complete, parse_replica_key,
 };
 use crate::storage::entries::{EntryLog, EntryRange, MAX_VERSION};
 use crate::storage::shared_log::LogRecord;
@@ -54,6 +54,10 @@ pub struct RecoveredStore {
     pub(crate) log_position: Option<LogPosition>,
     pub(crate) replicas: BTreeMap<PartitionId, RecoveredReplica>,
     pub(crate) retired: Vec<ReplicaId>,
+    /// The snapshots that the log may install.
+    complete_snapshots: BTreeSet<ReplicaId>,
+    /// The engine is older than the log, which is then usable only up to the first snapshot that the engine lacks.
+    lacks_snapshot: bool,
 }
 
 impl RecoveredStore {
@@ -66,7 +70,10 @@ impl RecoveredStore {
     fn load_catalog_record(&mut self, key: &[u8], value: &[u8]) -> StorageResult<()> {
         let id = parse_replica_key(key)?;
         match decode_record(value)? {
-            ReplicaRecord::Staging => self.retired.push(id),
+            ReplicaRecord::Staging => {
+                self.retired.push(id);
+                self.complete_snapshots.extend(is_staging_complete(value).then_some(id));
+            }
             ReplicaRecord::Installed { partition, applied, recovery_epoch, tail } => {
                 let replica =
                     RecoveredReplica::new(id, applied, recovery_epoch).append_entries(tail.into_iter());
@@ -104,11 +111,21 @@ impl RecoveredStore {
         let record =
             take_value(&mut bytes).map_err(|error| StorageError::Corrupt(format!("log record: {error}")))?;
         match record {
+            _ if self.lacks_snapshot => {}
             LogRecord::Append { partition, .. }
             | LogRecord::Adopt { partition, .. }
             | LogRecord::StartLog { partition, .. }
             | LogRecord::Attach { partition, .. }
                 if !is_catalog_complete && !self.replicas.contains_key(&partition) => {}
+            LogRecord::Install { partition, replica, applied, .. }
+            | LogRecord::Attach { partition, replica, applied }
+                if applied.version > Version::NONE && !self.complete_snapshots.contains(&replica) =>
+            {
+                match is_catalog_complete {
+                    true => self.lacks_snapshot = true,
+                    false => self.retired.extend(self.replicas.remove(&partition).map(|replica| replica.id)),
+                }
+            }
             LogRecord::Install { partition, replica: id, applied, recovery_epoch } => {
                 self.install_replica(partition, RecoveredReplica::new(id, applied, recovery_epoch))?
             }
@@ -198,7 +215,60 @@ fn read_catalog_and_log(storage: Storage<'_>, is_catalog_complete: bool) -> Stor
     })?;
     result?;
     recovered.has_dropped_tail = replay.has_dropped_tail;
-    recovered.first_intact_incarnation =
-        if replay.is_damaged { UNKNOWN_INCARNATION } else { record.first_intact_incarnation };
+    recovered.first_intact_incarnation = if replay.is_damaged || recovered.lacks_snapshot {
+        UNKNOWN_INCARNATION
+    } else {
+        record.first_intact_incarnation
+    };
     Ok(recovered)
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::frame::append_value;
+
+    use super::*;
+    use crate::storage::catalog::{build_replica_key, encode_staging_record};
+
+    #[test]
+    fn replay_ends_at_a_snapshot_that_is_absent_or_incomplete() {
+        let (partition, replica, recovery_epoch) = (PartitionId::FIRST, ReplicaId(2), Epoch::FIRST);
+        let applied = EntryId { epoch: Epoch::FIRST, version: Version(5) };
+        let entry = EntryId { version: Version(6), ..applied };
+        for (is_complete, is_attached) in
+            [None, Some(false), Some(true)].into_iter().flat_map(|state| [(state, false), (state, true)])
+        {
+            let mut store = RecoveredStore::default();
+            if let Some(is_complete) = is_complete {
+                store
+                    .load_catalog_record(&build_replica_key(replica), &encode_staging_record(is_complete))
+                    .unwrap();
+            }
+            for record in [
+                LogRecord::Install {
+                    partition,
+                    replica: ReplicaId(1),
+                    applied: EntryId::default(),
+                    recovery_epoch,
+                },
+                LogRecord::StartLog { partition, base: applied, recovery_epoch },
+                match is_attached {
+                    true => LogRecord::Attach { partition, replica, applied },
+                    false => LogRecord::Install { partition, replica, applied, recovery_epoch },
+                },
+                LogRecord::Append { partition, entry, commit_version: applied.version },
+            ] {
+                let mut bytes = Vec::new();
+                append_value(&mut bytes, &record);
+                store.replay_record(&bytes, true).unwrap();
+            }
+            let recovered = &store.replicas[&partition];
+            let expected = if is_complete == Some(true) {
+                (false, replica, entry)
+            } else {
+                (true, ReplicaId(1), applied)
+            };
+            assert_eq!((store.lacks_snapshot, recovered.id, recovered.log.get_last()), expected);
+        }
+    }
 }

@@ -5,11 +5,11 @@ use std::path::Path;
 
 use anyhow::Context;
 use rushkv_replication::{
-    DAMAGED_MARKER, RELEASED_MARKER, ReplicationSettings, SALVAGE_MARKER, discard_incomplete_replicas,
-    has_marker,
+    DAMAGED_MARKER, RELEASED_MARKER, ReplicationSettings, SALVAGE_MARKER, check_store_marker,
+    discard_incomplete_replicas, has_marker,
 };
-use rushkv_runtime::{EngineSettings, FileDisk, generate_random_bytes, remove_lost_tables};
-use rushkv_types::storage::{Disk, Storage, StorageError};
+use rushkv_runtime::{EngineSettings, FileDisk, RocksEngine, generate_random_bytes, remove_lost_tables};
+use rushkv_types::storage::{Disk, Storage, StorageError, StorageResult};
 
 /// Empties the store if the managers have released it. The marker goes last, so an interrupted call is repeated.
 pub(super) fn empty_released_store(disk: &FileDisk, engine_path: &Path) -> anyhow::Result<()> {
@@ -57,4 +57,16 @@ pub(super) fn salvage_store(
         Err(_) => {}
     }
     Ok(result.and(disk.sync_directory())?)
+}
+
+/// Opens the engine. It creates none for the log of an existing store, so that the missing files can be put back.
+pub(super) fn open_engine(
+    disk: &FileDisk,
+    engine_path: &Path,
+    settings: EngineSettings,
+) -> StorageResult<RocksEngine> {
+    if matches!(engine_path.join("CURRENT").try_exists(), Ok(false)) {
+        check_store_marker(disk, None)?;
+    }
+    RocksEngine::open(engine_path, settings)
 }

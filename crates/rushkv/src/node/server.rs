@@ -9,14 +9,14 @@ use rushkv_replication::{
     CopyPacing, DAMAGED_MARKER, MAX_LEASE, Quarantine, ReplicationSettings, has_marker, mark_damage,
 };
 use rushkv_runtime::{
-    AbsentEngine, EngineSettings, FileDisk, LoopCpu, RocksEngine, SpaceMonitor, bind_listener,
-    check_io_uring, enable_idle_priority, record_quarantine,
+    AbsentEngine, EngineSettings, FileDisk, LoopCpu, SpaceMonitor, bind_listener, check_io_uring,
+    enable_idle_priority, record_quarantine,
 };
 use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 use rushkv_types::storage::Storage;
 
-use super::damaged_store::{empty_released_store, salvage_store};
+use super::damaged_store::{empty_released_store, open_engine, salvage_store};
 use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::admin::format_bytes;
@@ -222,7 +222,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
             |storage: Storage<'_>, seed| Quarantine::open(&settings.replication, storage.disk, seed);
         return process.run_node(Arc::new(AbsentEngine), create_node, |_, report| report.is_ready = false);
     }
-    let engine = RocksEngine::open(&engine_path, engine_settings)
+    let engine = open_engine(&disk, &engine_path, engine_settings)
         .inspect_err(|error| mark_damage(&disk, error))
         .with_context(|| format!("cannot open {}", engine_path.display()))?;
     let engine = process.described_engine.insert(Arc::new(engine)).clone();
