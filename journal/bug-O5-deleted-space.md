@@ -14,4 +14,12 @@ The search now also runs among the keys that a write sets. It ends after 32 read
 
 - **Test:** `the_space_of_large_values_returns_when_they_are_overwritten_with_many_small_ones`.
 - **Cost:** a checkpoint reads the large values that it replaces, unless writers wait. The time was not measured.
-- **Open:** scattered keys are still sampled, and no estimate is stored (`known_issue_restart_forgets_overwritten_values`).
+- **Open:** scattered keys are still sampled.
+
+## Restarts
+
+No table shows which of its values are overwritten, so a restart forgot them. The estimates of the shards are now in `engine/garbage-1`, which is rewritten in place after each write and compaction.
+It has a checksum and is never synced, because it only chooses compactions. A start takes the higher of that estimate and the one from the deletions in the tables.
+
+- **Test:** `the_space_of_overwritten_values_returns_after_a_restart`.
+- **Cost:** one small buffered write per checkpoint and compaction. A power loss forgets the estimates that the kernel had not written yet.
