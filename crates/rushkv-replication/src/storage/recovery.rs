@@ -107,10 +107,10 @@ impl RecoveredStore {
         Ok(())
     }
 
-    fn replay_record(&mut self, mut bytes: &[u8], is_catalog_complete: bool) -> StorageResult<()> {
-        let record =
-            take_value(&mut bytes).map_err(|error| StorageError::Corrupt(format!("log record: {error}")))?;
-        match record {
+    /// Returns whether the engine has what `record` refers to. If it lacks a snapshot, the replay ends, or a salvage discards
+    /// that partition's replica.
+    fn admit_record(&mut self, record: &LogRecord, is_catalog_complete: bool) -> bool {
+        match *record {
             _ if self.lacks_snapshot => {}
             LogRecord::Append { partition, .. }
             | LogRecord::Adopt { partition, .. }
@@ -126,6 +126,16 @@ impl RecoveredStore {
                     false => self.retired.extend(self.replicas.remove(&partition).map(|replica| replica.id)),
                 }
             }
+            _ => return true,
+        }
+        false
+    }
+
+    fn replay_record(&mut self, mut bytes: &[u8], is_catalog_complete: bool) -> StorageResult<()> {
+        let record =
+            take_value(&mut bytes).map_err(|error| StorageError::Corrupt(format!("log record: {error}")))?;
+        match record {
+            _ if !self.admit_record(&record, is_catalog_complete) => {}
             LogRecord::Install { partition, replica: id, applied, recovery_epoch } => {
                 self.install_replica(partition, RecoveredReplica::new(id, applied, recovery_epoch))?
             }
