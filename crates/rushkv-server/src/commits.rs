@@ -3,6 +3,9 @@
 //! A retryable error promises that the write never applies. After a demotion, a reply is therefore kept
 //! as an *orphan* until the local replica knows whether its entry committed or was replaced. If it never
 //! learns that, the client gets `UNCERTAIN`, which stock clients do not retry.
+//!
+//! A library repeats a redirected request behind the rest of its pipeline. So a request that logged nothing shares the
+//! outcome of the next logged write of its connection.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -39,6 +42,8 @@ impl Dependency {
 
 struct UncommittedReply {
     dependency: Dependency,
+    /// The entry of the next write of the same RESP connection in this partition. [`link_next_writes`] sets it.
+    next_write: Option<EntryId>,
     origin: Origin,
     slot: Slot,
     /// Whether the client can repeat the request without applying it twice.
@@ -58,13 +63,33 @@ impl UncommittedReply {
     fn get_memory_bytes(&self) -> usize {
         size_of::<Self>() + if self.bytes.spilled() { self.bytes.len() } else { 0 }
     }
+
+    /// Returns the entry whose outcome this reply shares after a demotion.
+    fn get_deciding_entry(&self) -> Option<EntryId> {
+        match self.dependency {
+            Dependency::OwnEntry(entry) => Some(entry),
+            // That entry follows the dependency in this log, so it commits only with it.
+            Dependency::OtherEntry(_) => self.next_write,
+        }
+    }
+}
+
+/// Sets [`UncommittedReply::next_write`] for all replies in `queue`.
+fn link_next_writes(queue: &mut VecDeque<UncommittedReply>) {
+    let mut next_writes = BTreeMap::new();
+    for reply in queue.iter_mut().rev().filter(|reply| reply.origin.is_ordered()) {
+        reply.next_write = next_writes.get(&reply.origin.connection).copied();
+        if let (Dependency::OwnEntry(entry), false) = (reply.dependency, reply.is_read) {
+            next_writes.insert(reply.origin.connection, entry);
+        }
+    }
 }
 
 /// All replies that wait for a commit.
 pub(crate) struct UncommittedReplies {
     /// The replies of each promoted partition, in version order.
     queues: HashMap<PartitionId, VecDeque<UncommittedReply>>,
-    /// The replies of writes that were uncommitted at a demotion, in log order.
+    /// The replies that were uncommitted at a demotion, in the order of their deciding entries.
     orphans: BTreeMap<PartitionId, VecDeque<UncommittedReply>>,
     reply_count: usize,
 }
@@ -91,6 +116,7 @@ impl Server {
     ) {
         let reply = UncommittedReply {
             dependency,
+            next_write: None,
             origin: self.defer_reply(header.origin).begin_delay(DelayCause::Commit, self.now),
             slot: header.slot,
             is_exactly_once: header.envelope.is_some(),
@@ -137,7 +163,10 @@ impl Server {
 
     /// Handles the uncommitted replies of a partition that was just demoted.
     pub(crate) fn orphan_uncommitted_replies(&mut self, host: &mut dyn Host, partition: PartitionId) {
-        for reply in self.uncommitted.queues.remove(&partition).unwrap_or_default() {
+        let mut queue = self.uncommitted.queues.remove(&partition).unwrap_or_default();
+        link_next_writes(&mut queue);
+        queue.make_contiguous().sort_by_key(|reply| reply.get_deciding_entry().map(|entry| entry.version));
+        for reply in queue {
             match self.get_reply_outcome(partition, &reply) {
                 // The new primary answers a retry from its exactly-once record sooner than this replica
                 // could learn the outcome.
@@ -215,9 +244,12 @@ impl Server {
         let mut expired_replies = Vec::new();
         let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
         for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
-            while let Some(reply) =
-                queue.pop_front_if(|reply| now - reply.executed_at >= self.settings.write_timeout)
-            {
+            let is_expired =
+                |reply: &UncommittedReply| now - reply.executed_at >= self.settings.write_timeout;
+            if queue.front().is_some_and(is_expired) {
+                link_next_writes(queue);
+            }
+            while let Some(reply) = queue.pop_front_if(|reply| is_expired(reply)) {
                 expired_replies.push((partition, reply));
             }
             // A queue that grew during a stall returns its memory.
@@ -233,10 +265,9 @@ impl Server {
 
     /// Returns the outcome of a reply whose partition has been demoted.
     fn get_reply_outcome(&self, partition: PartitionId, reply: &UncommittedReply) -> WriteOutcome {
-        match reply.dependency {
-            Dependency::OwnEntry(entry) => self.replicator.get_write_outcome(partition, entry),
-            Dependency::OtherEntry(_) => WriteOutcome::Discarded,
-        }
+        reply
+            .get_deciding_entry()
+            .map_or(WriteOutcome::Discarded, |entry| self.replicator.get_write_outcome(partition, entry))
     }
 
     #[inline]
@@ -259,6 +290,12 @@ impl Server {
                 self.send_reply(host, reply.origin, reply.reported_version, &reply.bytes)
             }
             WriteOutcome::Discarded => self.redirect_request(host, reply.origin, partition, reply.slot),
+            _ if !may_be_applied && reply.next_write.is_some() => {
+                self.counters.refusals += 1;
+                let message =
+                    format!("TIMEDOUT partition {partition} is not committing; the request was not applied");
+                self.send_error(host, reply.origin, message);
+            }
             _ if !may_be_applied => self.refuse_request(host, reply.origin, partition, "is not committing"),
             _ => {
                 self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);

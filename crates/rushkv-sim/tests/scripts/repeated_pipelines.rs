@@ -1,10 +1,10 @@
 //! Pipelines that a stock library would repeat wrongly after a redirect.
 
-use rushkv_sim::driver::Endpoint;
+use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{CRASH, Script, run_adjusted_script, run_script};
+use crate::harness::{CRASH, Script, run_adjusted_script, run_script, use_long_lease};
 
 /// Sends `command_count` copies of `command` together, and returns their replies without consecutive duplicates.
 fn execute_pipeline(
@@ -35,6 +35,27 @@ fn partly_applied_pipeline_of_redis_rs_gets_no_redirect() {
                 assert_eq!(execute_pipeline(script, session, "SET {p} 2", 3), ["MOVED"]);
             },
         );
+    }
+}
+
+#[test]
+fn request_that_precedes_a_logged_write_of_its_pipeline_gets_no_retryable_error() {
+    for (outage_ms, expected) in
+        [(1_000, ["1", "0", "1", "2"]), (12_000, ["UNCERTAIN", "TIMEDOUT", "TIMEDOUT", "UNCERTAIN"])]
+    {
+        run_adjusted_script(use_long_lease, |script| {
+            let [primary, backups @ ..] = script.get_members();
+            let session = script.open_library_session(primary, "redis-py");
+            assert_eq!(script.execute_in_session(session, "LLEN {p}"), "0");
+            // The backups log both writes, and one of them commits these as the next primary.
+            let senders: Vec<_> = script.simulation.cluster.get_managers().chain(backups).collect();
+            script.impair_link(&senders, &[primary], LinkEffect::Drop, outage_ms);
+            script.send_lines(session, "LPUSH {p} a\nLREM {p} 0 b\nLLEN {p}\nLPUSH {p} b");
+            script.run_for(5);
+            script.impair_link(&[primary], &senders, LinkEffect::Drop, outage_ms);
+            script.run_for(outage_ms);
+            assert_eq!([(); 4].map(|()| script.read_session_text(session)), expected);
+        });
     }
 }
 
