@@ -17,6 +17,8 @@ use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 /// A cursor is a slot, followed by this many bits of a hash. It fits a double, in which some clients keep it.
 const CURSOR_HASH_BITS: u32 = 32;
 const CURSOR_COUNT: u64 = (SLOT_COUNT as u64) << CURSOR_HASH_BITS;
+/// A proxy of release 0.2.0 put the partition above this many bits, and had position 0 at the start of each.
+const LEGACY_PARTITION_SHIFT: u32 = 48;
 /// One `SCAN` returns after this many calls, even if it has found fewer keys than `COUNT`.
 const MAX_CALLS_PER_SCAN: usize = 64;
 const PARALLEL_PARTITION_COUNT: usize = 64;
@@ -170,7 +172,8 @@ impl<'a> Keyspace<'a> {
     ) -> CommandResult<(u64, Vec<Vec<u8>>)> {
         let mut position = cursor % CURSOR_COUNT;
         let mut partition =
-            u64::from(get_partition((position >> CURSOR_HASH_BITS) as Slot, self.partition_count).0);
+            u64::from(get_partition((position >> CURSOR_HASH_BITS) as Slot, self.partition_count).0)
+                .max(cursor >> LEGACY_PARTITION_SHIFT);
         let mut keys = Vec::new();
         let (first_partition, mut calls) = (partition, VecDeque::new());
         for call_count in 0..MAX_CALLS_PER_SCAN {

@@ -220,6 +220,19 @@ fn scan_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
 }
 
 #[test]
+fn cursor_of_a_proxy_of_release_0_2_continues_at_its_partition() {
+    let cluster = TestCluster::start_with_settings(ClusterSettings {
+        server_count: 3,
+        partition_count: 2,
+        ..ClusterSettings::default()
+    });
+    let proxy = Proxy::start(&cluster, &[]);
+    let command = format!("SCAN {}", 1_u64 << 48);
+    // The slots of `a` and `b` are 15495 and 3300.
+    proxy.connect().assert_replies(&[("SET a 1", "OK"), ("SET b 1", "OK"), (&command, "[0 [a]]")]);
+}
+
+#[test]
 fn keyspace_commands_cover_the_cluster_across_a_failover() {
     let mut cluster = TestCluster::start(4);
     let proxy = Proxy::start(&cluster, &[]);
