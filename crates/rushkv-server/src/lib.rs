@@ -65,8 +65,7 @@ pub use settings::ServerSettings;
 pub use statistics::{Metric, ServerCounters, ServerStatistics};
 pub use users::{DEFAULT_USER_NAME, InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
 pub use watch_notices::{
-    NOTICE_LIFETIME as WATCH_NOTICE_LIFETIME, WITHDRAWAL_TIMEOUT as WATCH_WITHDRAWAL_TIMEOUT,
-    can_library_lose_watches,
+    NOTICE_LIFETIME as WATCH_NOTICE_LIFETIME, OPEN_WATCH_TIMEOUT, can_library_lose_watches,
 };
 
 /// A hash map whose iteration order depends only on its seed and its history.

@@ -3,12 +3,17 @@
 //! Libraries such as ioredis and redis-rs send `MULTI` on another connection than `WATCH` if they reconnect or learn of a new primary in between.
 //! That transaction equals one without a watch. So a server sends a *notice* of each open watch of these libraries to the
 //! members of its partition, and withdraws it when the watch ends. If its connection ends first, the notice stays, and the server
-//! stores it too. While a slot has a notice, each connection of these libraries has one write transaction without a watch refused.
+//! stores it too. While a slot has a notice, each connection of these libraries has one write transaction refused.
+//! That includes a transaction with watches, which may be only those that followed the loss.
+//!
+//! The end of a connection can arrive after its replacement. So the server also applies the notice of its own open watch to the newer
+//! connections of the same library, as long as the watching one sends nothing.
 //!
 //! A notice precedes the confirmation of its `WATCH` on the same lane, and is repeated in case it was lost.
 
 mod proxy;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -27,7 +32,9 @@ const REPETITION_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest time that a client is assumed to need from the loss of its watch to `EXEC`.
 pub const NOTICE_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a transaction waits for a withdrawal that may be in flight.
-pub const WITHDRAWAL_TIMEOUT: Duration = Duration::from_millis(100);
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a transaction waits for a watch that is older than its connection and still open. It is below the documented client timeouts of 1 s.
+pub const OPEN_WATCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// The longest time that a library is assumed to need from its connect until it uses the connection. redis-rs opens two at once
 /// after a redirect, and keeps the one that is ready last.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,6 +63,8 @@ struct Notice {
     /// A connection that was ready before this time cannot have replaced the watching one.
     min_connected_at: Instant,
     refused_connections: BTreeSet<ConnectionId>,
+    /// The connection of this server on which the watch is still open.
+    watching_connection: Option<ConnectionId>,
 }
 
 pub(crate) struct WatchNotices {
@@ -96,12 +105,21 @@ impl WatchNotices {
     fn store_notice(&mut self, key: (Slot, u64), min_connected_at: Instant, now: Instant) {
         let expires_at = now + NOTICE_LIFETIME;
         if let Some(notice) = self.notices.get_mut(&key) {
-            notice.expires_at = expires_at;
+            (notice.expires_at, notice.watching_connection) = (expires_at, None);
         } else if self.notices.len() < MAX_NOTICE_COUNT {
-            self.notices
-                .insert(key, Notice { expires_at, min_connected_at, refused_connections: BTreeSet::new() });
+            let (refused_connections, watching_connection) = Default::default();
+            self.notices.insert(
+                key,
+                Notice { expires_at, min_connected_at, refused_connections, watching_connection },
+            );
         }
     }
+}
+
+/// Returns whether the client of `connection` may have abandoned `watching_connection`, whose end has not arrived.
+fn may_replace_connection(connection: &Connection, watching_connection: &Connection) -> bool {
+    let (new, old) = (&connection.description, &watching_connection.description);
+    new.connected_at >= old.last_input_at && new.library_name == old.library_name
 }
 
 /// Returns whether `library_name` names a library, other than one that is known to fail a transaction whose connection has ended.
@@ -122,13 +140,18 @@ impl Server {
         partition: PartitionId,
         slot: Slot,
     ) {
+        if !self.clients.get_connection(id).is_some_and(can_lose_watches) {
+            return;
+        }
         let WatchNotices { open_watches, random, .. } = &mut self.watch_notices;
-        if self.clients.get_connection(id).is_some_and(can_lose_watches)
-            && !open_watches.contains_key(&(id, slot))
-        {
-            let watch = OpenWatch { id: random.draw_u64(), partition, started_at: self.now };
-            open_watches.insert((id, slot), watch);
+        if let Entry::Vacant(entry) = open_watches.entry((id, slot)) {
+            let watch = *entry.insert(OpenWatch { id: random.draw_u64(), partition, started_at: self.now });
             self.send_watch_notice(host, slot, watch, true);
+        }
+        let watch = self.watch_notices.open_watches[&(id, slot)];
+        self.watch_notices.store_notice((slot, watch.id), watch.started_at, self.now);
+        if let Some(notice) = self.watch_notices.notices.get_mut(&(slot, watch.id)) {
+            notice.watching_connection = Some(id);
         }
     }
 
@@ -207,12 +230,15 @@ impl Server {
         for ((_, slot), watch) in watches.collect::<Vec<_>>() {
             match is_lost {
                 true => self.watch_notices.store_notice((slot, watch.id), watch.started_at, self.now),
-                false => self.send_watch_notice(host, slot, watch, false),
+                false => {
+                    self.watch_notices.remove_notice((slot, watch.id));
+                    self.send_watch_notice(host, slot, watch, false);
+                }
             }
         }
     }
 
-    /// Decides whether the write `request` may run, if it is a transaction without watches. Returns the reason to wait, or
+    /// Decides whether the write `request` may run, if it is a transaction. Returns the reason to wait, or
     /// `None` after a refusal.
     #[inline]
     pub(crate) fn check_lost_watch(
@@ -221,21 +247,26 @@ impl Server {
         request: &Request<'_>,
     ) -> ControlFlow<Option<Wait>> {
         let RequestHeader { origin, operation, partition, slot, received_at, ticket, .. } = request.header;
-        if !matches!(operation, Operation::Transaction(_)) || !request.watches.is_empty() || ticket.is_some()
-        {
+        if !matches!(operation, Operation::Transaction(_)) || ticket.is_some() {
             return Continue(());
         }
         let connection = self.clients.get_connection(origin.connection);
         let Some(connection) = connection.filter(|connection| can_lose_watches(connection)) else {
             return Continue(());
         };
-        let mut is_refused = false;
+        let (has_watches, mut is_refused) = (!request.watches.is_empty(), false);
         for (_, notice) in self.watch_notices.notices.range_mut((slot, 0)..=(slot, u64::MAX)) {
+            let watching_connection =
+                notice.watching_connection.and_then(|id| self.clients.get_connection(id));
             if self.now < notice.expires_at
+                && notice.watching_connection != Some(origin.connection)
+                && watching_connection
+                    .is_none_or(|old| !has_watches && may_replace_connection(connection, old))
                 && connection.description.connected_at + HANDSHAKE_TIMEOUT >= notice.min_connected_at
                 && !notice.refused_connections.contains(&origin.connection)
             {
-                if self.now - received_at < WITHDRAWAL_TIMEOUT {
+                let timeout = watching_connection.map_or(WITHDRAWAL_TIMEOUT, |_| OPEN_WATCH_TIMEOUT);
+                if !has_watches && self.now - received_at < timeout {
                     return Break(Some(Wait::Route(partition)));
                 }
                 is_refused |= notice.refused_connections.insert(origin.connection);
@@ -245,6 +276,9 @@ impl Server {
             return Continue(());
         }
         host.count_event("server_lost_watch_refused");
+        if self.refuse_watched_request(host, origin, partition, "may have lost a watch") {
+            return Break(None);
+        }
         // The library may be repeating a transaction that its former connection has applied.
         let message = format!(
             "UNCERTAIN the transaction may have lost a WATCH of slot {slot} to a reconnect or a change of primary; this attempt was not applied"

@@ -3,7 +3,7 @@
 //! The proxy registers each watch with `RKV.PARTITION N WATCHES`. It becomes a notice if its client or the native connection ends
 //! before its withdrawal. The proxy reads the slots that have notices, and refuses the transactions itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::SYNTAX_ERROR;
 use rushkv_replication::Route;
@@ -11,13 +11,14 @@ use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, Slot, Version, get_slot_range};
 
-use super::{MAX_NOTICE_COUNT, OpenWatch};
+use super::{MAX_NOTICE_COUNT, NOTICE_LIFETIME, OpenWatch};
 use crate::Server;
 use crate::local::{CommandResult, parse_integer_argument};
 use crate::request::Origin;
 
 impl Server {
-    /// Executes `WATCHES [OPEN|CLOSE|LOSE slot id]`. Without arguments, the reply lists the slots of `partition` that have a notice.
+    /// Executes `WATCHES [OPEN|CLOSE|LOSE slot id]`. Without arguments, the reply lists the slots of `partition` that have a notice,
+    /// and then a pair for each slot with open watches: the slot, and the age of its oldest unexpired watch in microseconds.
     pub(crate) fn execute_watches_command(
         &mut self,
         host: &mut dyn Host,
@@ -45,12 +46,29 @@ impl Server {
                 let notices = self.watch_notices.notices.range(keys.clone());
                 let watches = self.watch_notices.proxy_watches.range(keys);
                 let lost_slots: BTreeSet<_> = notices
-                    .filter(|(_, notice)| self.now < notice.expires_at)
+                    .filter(|(_, notice)| {
+                        self.now < notice.expires_at && notice.watching_connection.is_none()
+                    })
                     .map(|(key, _)| key.0)
-                    .chain(watches.filter(|(_, (id, _))| self.has_proxy_left(*id)).map(|(key, _)| key.0))
+                    .chain(
+                        watches.clone().filter(|(_, (id, _))| self.has_proxy_left(*id)).map(|(key, _)| key.0),
+                    )
                     .collect();
-                writer.write_array_header(lost_slots.len());
+                let mut max_ages = BTreeMap::new();
+                for (&(slot, _), (_, watch)) in watches {
+                    let age = self.now - watch.started_at;
+                    if age < NOTICE_LIFETIME {
+                        let max_age = max_ages.entry(slot).or_insert(age);
+                        *max_age = age.max(*max_age);
+                    }
+                }
+                writer.write_array_header(lost_slots.len() + max_ages.len());
                 lost_slots.into_iter().for_each(|slot| writer.write_integer(slot.into()));
+                for (slot, age) in max_ages {
+                    writer.write_array_header(2);
+                    writer.write_integer(slot.into());
+                    writer.write_unsigned(age.as_micros() as u64);
+                }
             }
             [action, slot, id] => {
                 let slot =

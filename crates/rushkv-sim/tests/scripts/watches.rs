@@ -182,12 +182,57 @@ fn transaction_that_follows_a_reconnect_without_its_watch_is_refused_for_a_minut
 }
 
 #[test]
+fn transaction_that_precedes_the_end_of_its_watching_connection_is_refused() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [older, abandoned] = [(); 2].map(|()| open_library_session(&mut script, "ioredis"));
+    script.run_for(10);
+    assert_eq!(script.execute_in_session(abandoned, "WATCH {w}"), "OK");
+    let [session, other_session] = ["ioredis", "jedis"].map(|name| open_library_session(&mut script, name));
+    assert_eq!(execute_transaction(&mut script, session), "UNCERTAIN");
+    for session in [session, other_session, older] {
+        assert_eq!(execute_transaction(&mut script, session), r#"["OK"]"#);
+    }
+    script.run_for(61_000);
+    let session = open_library_session(&mut script, "ioredis");
+    assert_eq!(execute_transaction(&mut script, session), r#"["OK"]"#);
+}
+
+#[test]
+fn second_watch_does_not_hide_the_loss_of_the_first() {
+    run_script(|script| {
+        let session = open_library_session(script, "ioredis");
+        assert_eq!(script.execute_in_session(session, "WATCH {w}"), "OK");
+        script.inject_fault(&[script.get_primary()], CRASH, 3_000);
+        script.run_for(2_000);
+        let session = open_library_session(script, "ioredis");
+        for expected in ["null", r#"["OK"]"#] {
+            assert_eq!(script.execute_in_session(session, "WATCH {w}:other"), "OK");
+            assert_eq!(execute_transaction(script, session), expected);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "the transaction ignored its watch")]
+fn known_issue_transaction_that_follows_a_restart_of_all_members_loses_its_watch() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let session = open_library_session(&mut script, "ioredis");
+    assert_eq!(script.execute_in_session(session, "WATCH {w}"), "OK");
+    script.inject_fault(&script.get_members(), CRASH, 100);
+    script.run_for(5_000);
+    let session = open_library_session(&mut script, "ioredis");
+    assert_ne!(execute_transaction(&mut script, session), r#"["OK"]"#, "the transaction ignored its watch");
+}
+
+#[test]
 fn watch_that_has_ended_causes_no_refusal() {
     for lines in ["UNWATCH", "QUIT", "MULTI\nSET {w} 1\nEXEC"] {
         run_script(|script| {
             let session = open_library_session(script, "ioredis");
             assert_eq!(script.execute_in_session(session, "WATCH {w}:other"), "OK");
             let concurrent_session = open_library_session(script, "ioredis");
+            script.run_for(10);
+            assert_eq!(script.execute_in_session(session, "PING"), "PONG");
             assert_eq!(execute_transaction(script, concurrent_session), r#"["OK"]"#);
             lines.lines().for_each(|line| _ = script.execute_in_session(session, line));
             script.simulation.world.close_client_end(session);

@@ -1,20 +1,24 @@
 //! Transactions that may have lost their `WATCH`, because the library has reconnected before `MULTI`.
 //!
 //! The watches of such libraries are registered at the servers, which keep those that end without a withdrawal. A loss precedes the
-//! reconnect, so a new connection reads each partition's losses once, before its first write transaction without a watch there.
+//! reconnect, so a new connection reads each partition's losses once, before its first write transaction there.
+//! The end of the former connection may not have arrived, so a watch that is older than the new one and stays open counts as lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rushkv_client::Client;
 use rushkv_resp::Reply;
 use rushkv_runtime::generate_random_bytes;
-use rushkv_server::{WATCH_NOTICE_LIFETIME, WATCH_WITHDRAWAL_TIMEOUT, can_library_lose_watches};
+use rushkv_server::{OPEN_WATCH_TIMEOUT, WATCH_NOTICE_LIFETIME, can_library_lose_watches};
 use rushkv_types::{PartitionId, Slot, get_partition};
 
 use super::CommandResult;
 use super::keyspace::Keyspace;
+
+/// The first pause between two checks of a watch that may still be withdrawn. It doubles with each check.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The latest loss of each slot in this process. Its report to the server may still be in flight on another thread's connection.
 static LOSS_TIMES: Mutex<BTreeMap<Slot, Instant>> = Mutex::new(BTreeMap::new());
@@ -105,7 +109,7 @@ impl WatchGuard {
         self.can_lose_watches && self.connected_at.elapsed() < WATCH_NOTICE_LIFETIME
     }
 
-    /// Returns whether a write transaction without a watch in `slot` must pass [`Self::check_slots`].
+    /// Returns whether a write transaction in `slot` must pass [`Self::check_slots`].
     pub fn needs_check(&self, client: &Client, slot: Slot) -> bool {
         let is_checked = |count| self.checked_partitions.contains(&get_partition(slot, count));
         self.suspect_slots.contains(&slot) || !client.get_partition_count().is_some_and(is_checked)
@@ -113,37 +117,70 @@ impl WatchGuard {
 
     /// Fails once for each of `slots` in which a watch has been lost.
     pub async fn check_slots(&mut self, client: &Client, slots: Vec<Slot>) -> CommandResult {
+        // The library may be repeating a transaction that its former connection has applied.
+        self.take_lost_slot(client, slots, false).await?.map_or(Ok(()), |slot| Err(format!(
+            "UNCERTAIN the transaction may have lost a WATCH of slot {slot} to a reconnect; this attempt was not applied"
+        ).into()))
+    }
+
+    /// Returns the first of `slots` in which a watch has been lost, once per slot. With `has_watches`, an open watch of another
+    /// connection does not count, because that is ordinary contention.
+    pub async fn take_lost_slot(
+        &mut self,
+        client: &Client,
+        slots: Vec<Slot>,
+        has_watches: bool,
+    ) -> CommandResult<Option<Slot>> {
         let keyspace = Keyspace::open(client).await?;
         for slot in slots {
             if !self.needs_check(client, slot) {
                 continue;
             }
-            let mut lost_slots = fetch_lost_slots(&keyspace, slot).await?;
-            if lost_slots.contains(&slot) {
-                // A new primary also lists the open watches, until their withdrawal.
-                tokio::time::sleep(WATCH_WITHDRAWAL_TIMEOUT).await;
-                lost_slots = fetch_lost_slots(&keyspace, slot).await?;
+            let mut states = fetch_watch_states(&keyspace, slot, self.connected_at).await?;
+            let (deadline, mut interval) = (Instant::now() + OPEN_WATCH_TIMEOUT, MIN_CHECK_INTERVAL);
+            // A new primary lists open watches as lost, until their withdrawal.
+            while !has_watches && states.contains_key(&slot) && Instant::now() < deadline {
+                tokio::time::sleep_until(deadline.min(Instant::now() + interval).into()).await;
+                states = fetch_watch_states(&keyspace, slot, self.connected_at).await?;
+                interval *= 2;
             }
             if self.checked_partitions.insert(keyspace.locate_slot(slot).0) {
-                self.suspect_slots.extend(&lost_slots);
+                self.suspect_slots.extend(states.keys());
             }
-            if self.suspect_slots.remove(&slot) && lost_slots.contains(&slot) {
-                // The library may be repeating a transaction that its former connection has applied.
-                return Err(format!(
-                    "UNCERTAIN the transaction may have lost a WATCH of slot {slot} to a reconnect; this attempt was not applied"
-                )
-                .into());
+            let is_lost =
+                states.get(&slot).is_some_and(|state| !has_watches || matches!(state, WatchState::Lost));
+            if self.suspect_slots.remove(&slot) && is_lost {
+                return Ok(Some(slot));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
 
-/// Returns the slots with a lost watch in the partition of `slot`.
-async fn fetch_lost_slots(keyspace: &Keyspace<'_>, slot: Slot) -> CommandResult<BTreeSet<Slot>> {
+enum WatchState {
+    Open,
+    Lost,
+}
+
+/// Returns the slots in the partition of `slot` with a lost watch, or with an open one from before `connected_at`.
+async fn fetch_watch_states(
+    keyspace: &Keyspace<'_>,
+    slot: Slot,
+    connected_at: Instant,
+) -> CommandResult<BTreeMap<Slot, WatchState>> {
+    let min_age_us = connected_at.elapsed().as_micros() as i64;
     let (reply, loss_times) = (keyspace.call_watches(slot, &[]).await?, lock_loss_times());
-    let listed_slots = reply.as_array().unwrap_or_default().iter().filter_map(Reply::as_integer);
+    let items = reply.as_array().unwrap_or_default();
+    let open_slots = items.iter().filter_map(|item| match item.as_array()? {
+        [slot, age_us] if age_us.as_integer()? >= min_age_us => {
+            Some((slot.as_integer()? as Slot, WatchState::Open))
+        }
+        _ => None,
+    });
+    let listed_slots = items.iter().filter_map(Reply::as_integer).map(|slot| slot as Slot);
     let local_slots = (loss_times.range(keyspace.locate_slot(slot).1))
         .filter_map(|(&slot, time)| (time.elapsed() < WATCH_NOTICE_LIFETIME).then_some(slot));
-    Ok(listed_slots.map(|slot| slot as Slot).chain(local_slots).collect())
+    let mut states = BTreeMap::from_iter(open_slots);
+    states.extend(listed_slots.chain(local_slots).map(|slot| (slot, WatchState::Lost)));
+    Ok(states)
 }

@@ -363,11 +363,7 @@ impl Session {
                 self.watch_guard.check_slots(&client, transaction.list_slots()).await?;
                 self.requests.push_split_request(transaction, command.spec, self.protocol);
             }
-            ("exec", Some(client)) => {
-                self.is_queueing = false;
-                self.reply =
-                    std::mem::take(&mut self.transaction).execute_exclusive(&client, self.protocol).await;
-            }
+            ("exec", Some(client)) => self.execute_exclusive_transaction(&client).await?,
             (_, Some(client)) if command.get_blocking_condition().is_some() => {
                 let mut blocked = BlockedCommand {
                     client: &client,
@@ -402,6 +398,21 @@ impl Session {
                     None => execution.await?,
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Executes the queued transaction, or replies with null if it may have lost an earlier watch.
+    async fn execute_exclusive_transaction(&mut self, client: &Client) -> CommandResult {
+        self.is_queueing = false;
+        let (transaction, guard) = (std::mem::take(&mut self.transaction), &mut self.watch_guard);
+        if guard.is_active()
+            && transaction.is_write()
+            && guard.take_lost_slot(client, transaction.list_slots(), true).await?.is_some()
+        {
+            self.create_writer().write_null_array();
+        } else {
+            self.reply = transaction.execute_exclusive(client, self.protocol).await;
         }
         Ok(())
     }

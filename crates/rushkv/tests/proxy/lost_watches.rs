@@ -48,6 +48,34 @@ fn transaction_of_ioredis_fails_after_its_watching_connection_has_ended() {
 }
 
 #[test]
+fn transaction_of_ioredis_fails_before_the_end_of_its_watching_connection_has_arrived() {
+    let cluster = TestCluster::start(3);
+    let proxies = [(); 2].map(|()| Proxy::start(&cluster, &[]));
+    let mut abandoned_client = connect_library(&proxies[0], "ioredis");
+    abandoned_client.assert_replies(&[("WATCH n", "OK")]);
+    for proxy in &proxies {
+        let mut client = connect_library(proxy, "ioredis");
+        assert_transaction_reply(&mut client, "n", REFUSAL);
+        assert_transaction_reply(&mut client, "n", "[OK]");
+    }
+}
+
+#[test]
+fn second_watch_does_not_hide_the_loss_of_the_first() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = connect_library(&proxy, "ioredis");
+    client.assert_replies(&[("SET {n}2 1", "OK"), ("WATCH n", "OK")]);
+    drop(proxy);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut client = connect_library(&proxy, "ioredis");
+    for expected in ["nil", "[OK]"] {
+        client.assert_replies(&[("WATCH {n}2", "OK")]);
+        assert_transaction_reply(&mut client, "n", expected);
+    }
+}
+
+#[test]
 fn lost_watches_outlast_the_proxy_and_their_primary() {
     let mut cluster = TestCluster::start(3);
     let proxy = Proxy::start(&cluster, &[]);
@@ -70,7 +98,14 @@ fn open_and_finished_watches_cause_no_refusal() {
     let cluster = start_cluster_without_failover(60_000);
     let proxies = [(); 2].map(|()| Proxy::start(&cluster, &["--threads", "1"]));
     let mut watching_client = connect_library(&proxies[0], "ioredis");
+    let older_clients = proxies.each_ref().map(|proxy| connect_library(proxy, "ioredis"));
+    // The proxy cannot order a connect and a watch that are less than one call apart.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     watching_client.assert_replies(&[("WATCH n", "OK")]);
+    for mut client in older_clients {
+        assert_transaction_reply(&mut client, "n", "[OK]");
+    }
+    watching_client.assert_replies(&[("UNWATCH", "OK")]);
     for commands in [
         &["UNWATCH"][..],
         &["MULTI", "DISCARD"],
