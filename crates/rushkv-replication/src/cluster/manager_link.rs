@@ -7,6 +7,7 @@ use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{Address, Duration, Instant};
 
+use super::proposal_relay::ProposalRelay;
 use crate::ReplicationSettings;
 use crate::clock::{Clock, RunTime};
 use crate::health::window::LatencyWindow;
@@ -28,7 +29,7 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct OpenProposal {
     pub proposal: Proposal,
     pub opened_at: RunTime,
-    /// `None` until a manager has answered after `opened_at`.
+    /// `None` until a manager or a forwarder has answered after `opened_at`.
     sent_at: Option<RunTime>,
 }
 
@@ -52,6 +53,7 @@ pub(crate) struct ManagerLink {
     pub window: LatencyWindow,
     /// The wall clock of `leader`.
     pub wall_sample: Option<WallSample>,
+    pub relay: ProposalRelay,
 
     heartbeat_sent_at: Option<RunTime>,
     heartbeat_deadline: Instant,
@@ -160,7 +162,7 @@ impl ManagerLink {
         clock.now - std::mem::replace(&mut self.sampled_at, clock.now)
     }
 
-    /// Sends `proposal` now or, if it `needs_answer`, once a manager has answered a heartbeat.
+    /// Sends `proposal` now or, if it `needs_answer`, once a manager or a forwarder has answered.
     pub fn open_proposal(&mut self, proposal: Proposal, needs_answer: bool, now: RunTime) -> OpenProposal {
         let mut open = OpenProposal { proposal, opened_at: now, sent_at: None };
         match needs_answer {
@@ -172,7 +174,7 @@ impl ManagerLink {
 
     pub fn repeat_proposal(&mut self, open: &mut OpenProposal, now: RunTime) {
         match open.sent_at {
-            None if self.answered_at < open.opened_at => {
+            None if self.answered_at < open.opened_at && !self.relay.has_offer_since(open.opened_at) => {
                 (self.needs_contact, self.needs_answer) = (true, true)
             }
             None => self.queue_proposal(open, now),

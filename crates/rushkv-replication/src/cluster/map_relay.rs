@@ -4,6 +4,7 @@
 //! each other. Every frame therefore names its sender's revision, and a server fetches that map if it has no manager, or
 //! if it cannot use the frame without it.
 
+use rushkv_types::control::Proposal;
 use rushkv_types::{ClusterMap, Duration, MapDelta, Member, PartitionId};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +19,20 @@ pub(crate) struct RelayFrame {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RelayMessage {
-    Request { base_revision: u64 },
+    Request {
+        base_revision: u64,
+    },
     Delta(MapDelta),
+    /// A server that reaches a manager answers as to [`Self::Request`], and adds a [`Self::ForwarderOffer`].
+    ForwarderQuery {
+        base_revision: u64,
+    },
+    ForwarderOffer,
+    /// See [`super::proposal_relay`].
+    Proposals {
+        map_revision: u64,
+        proposals: Vec<Proposal>,
+    },
 }
 
 #[derive(Default)]

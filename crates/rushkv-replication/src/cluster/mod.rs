@@ -5,3 +5,4 @@ pub(crate) mod forwarding;
 pub(crate) mod manager_link;
 pub(crate) mod map_relay;
 pub(crate) mod promise;
+pub(crate) mod proposal_relay;

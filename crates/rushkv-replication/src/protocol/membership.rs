@@ -21,7 +21,7 @@ use crate::health::policy::{
 const MIN_JOIN_TIMEOUT: Duration = Duration::from_millis(10);
 /// They do so again after this many such timeouts.
 const JOIN_RETRY_FACTOR: u32 = 10;
-/// No learner is proposed while a heartbeat has been unanswered for this long.
+/// No learner is proposed while a heartbeat has been unanswered for this long, unless a forwarder reaches a manager.
 const MAX_MANAGER_SILENCE: Duration = Duration::from_millis(500);
 
 impl ReplicaState {
@@ -209,7 +209,7 @@ fn await_manager(context: &mut Context) -> bool {
         context.health.needed_manager_at = Some(now);
         context.manager.request_contact();
     }
-    is_silent
+    is_silent && context.manager.relay.find_forwarder(now).is_none()
 }
 
 fn get_fitness(state: &ReplicaState, context: &Context) -> Fitness {

@@ -2,7 +2,7 @@
 //!
 //! These probes start no failure timeout, so a late answer to one causes no eviction.
 
-use rushkv_types::{Configuration, Duration, Member};
+use rushkv_types::{Configuration, Duration, Member, StoreId};
 
 use super::context::Context;
 use super::peers::PeerIndex;
@@ -71,8 +71,16 @@ impl Context {
 
     /// Returns up to `count` distinct random servers, other than this one and `peer`.
     pub fn draw_third_servers(&mut self, peer: PeerIndex, count: usize) -> Vec<Member> {
-        let excluded_stores = [self.member.store, self.peers[peer].member.store];
-        let stores = self.map.stores.keys().filter(|store| !excluded_stores.contains(store));
+        self.draw_other_servers(Some(self.peers[peer].member.store), count)
+    }
+
+    /// Returns up to `count` distinct random servers, other than this one and `excluded_store`.
+    pub fn draw_other_servers(&mut self, excluded_store: Option<StoreId>, count: usize) -> Vec<Member> {
+        let stores = self
+            .map
+            .stores
+            .keys()
+            .filter(|&&store| store != self.member.store && Some(store) != excluded_store);
         let mut members: Vec<_> = stores.filter_map(|&store| self.map.get_current_member(store)).collect();
         (0..count.min(members.len()))
             .map(|_| members.swap_remove(self.random.draw_below(members.len() as u64) as usize))

@@ -42,12 +42,18 @@ impl Replicator {
         }
         match message {
             _ if receiver != self.context.member || !map.stores.contains_key(&sender.store) => {}
-            RelayMessage::Request { base_revision } if base_revision < map.revision => {
-                self.send_relay_message(
-                    host,
-                    sender,
-                    RelayMessage::Delta(self.map_relay.build_delta(map, base_revision)),
-                );
+            RelayMessage::Request { base_revision } => self.send_map_delta(host, sender, base_revision),
+            RelayMessage::ForwarderQuery { base_revision }
+                if self.context.manager.relay.can_offer(self.context.clock.now) =>
+            {
+                self.send_map_delta(host, sender, base_revision);
+                self.send_relay_message(host, sender, RelayMessage::ForwarderOffer);
+            }
+            RelayMessage::ForwarderOffer => {
+                self.context.manager.relay.record_offer(sender, self.context.clock.run_time)
+            }
+            RelayMessage::Proposals { map_revision, proposals } => {
+                self.relay_proposals(host, sender, map_revision, proposals)
             }
             RelayMessage::Delta(delta) if !map.is_delta_valid(&delta) => {
                 return Err(FrameError::InvalidValue);
@@ -56,15 +62,24 @@ impl Replicator {
                 self.context.count_event("replication_map_relayed");
                 self.handle_map_delta(host, delta);
             }
-            RelayMessage::Request { .. } | RelayMessage::Delta(_) => {}
+            RelayMessage::ForwarderQuery { .. } | RelayMessage::Delta(_) => {}
         }
         Ok(())
     }
 
-    fn send_relay_message(&self, host: &mut dyn Host, receiver: Member, message: RelayMessage) {
+    /// Sends `receiver` the changes after `base_revision`, if there are any.
+    fn send_map_delta(&self, host: &mut dyn Host, receiver: Member, base_revision: u64) {
+        if base_revision < self.context.map.revision {
+            let delta = self.map_relay.build_delta(&self.context.map, base_revision);
+            self.send_relay_message(host, receiver, RelayMessage::Delta(delta));
+        }
+    }
+
+    pub(crate) fn send_relay_message(&self, host: &mut dyn Host, receiver: Member, message: RelayMessage) {
         let frame =
             encode_frame(FrameKind::MapRelay, &RelayFrame { sender: self.context.member, receiver, message });
-        let address = &self.context.map.stores[&receiver.store].info.peer_address;
-        host.send_frame(address, FrameLane::Control, &frame);
+        if let Some(record) = self.context.map.stores.get(&receiver.store) {
+            host.send_frame(&record.info.peer_address, FrameLane::Control, &frame);
+        }
     }
 }

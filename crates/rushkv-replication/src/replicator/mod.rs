@@ -10,6 +10,7 @@ mod link_check;
 mod log_markers;
 mod map_relay;
 mod memory_use;
+mod proposal_relay;
 mod registration;
 mod requests;
 mod survey;
@@ -18,6 +19,7 @@ mod timers;
 use std::collections::BTreeMap;
 
 use rushkv_log::Log;
+use rushkv_types::control::ManagerRequest;
 use rushkv_types::driver::Host;
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
@@ -344,6 +346,9 @@ impl Replicator {
         context.jobs.drain(..).for_each(|(lane, job)| host.submit_job(lane, job));
         context.events.drain(..).for_each(|name| host.count_event(name));
         for (request, is_broadcast) in context.manager.take_requests(now) {
+            if let ManagerRequest::Propose(proposals) = &request {
+                self.send_to_forwarder(host, proposals);
+            }
             self.send_to_manager(host, request, is_broadcast);
         }
         deadline.min(self.finish_round(host)).min(self.schedule_tick())

@@ -117,6 +117,7 @@ impl Replicator {
         let mut sample = WallSample::new(wall_time, clock.now - sent_at, clock.now);
         let has_jumped = manager.wall_sample.is_some_and(|previous| sample.detect_jump(&previous));
         let stop = manager.wall_sample.replace(sample).and_then(|previous| sample.measure_stop(&previous));
+        manager.relay.record_manager_answer(sent_at);
         let needs_tick = manager.record_answer(sender, clock.now - sent_at, clock.run_time);
         if let Some(sample) = manager.find_independent_wall_sample(&[&settings.info.peer_address]) {
             clock.wall.verify_range(sample);

@@ -7,7 +7,7 @@ use rushkv_types::{Duration, Instant, PartitionId};
 
 use crate::protocol::context::Context;
 use crate::protocol::peers::Peer;
-use crate::protocol::replica::Replica;
+use crate::protocol::replica::{Replica, Role};
 use crate::settings::{IDLE_TICK_INTERVAL, TICK_INTERVAL};
 use crate::wall_clock::VOTER_TIMEOUT;
 use crate::{Notification, Replicator};
@@ -53,6 +53,7 @@ impl Replicator {
         self.wake_confirmation_waiters();
         self.advance_link_check();
         self.send_heartbeat(host);
+        self.query_forwarders(host);
         self.context.peers.queue_due_probes(&self.context.clock);
         self.next_tick_at = self.ticked_at + IDLE_TICK_INTERVAL;
         if let Some((error, failed_at)) = &self.context.health.failure
@@ -120,6 +121,18 @@ impl Replicator {
         self.watch_all_replicas();
         let context = &mut self.context;
         let now = context.get_run_time();
+        // Only the manager's list of suspects would otherwise make an idle backup check its primary.
+        if context.health.manager.get_failure_duration(now) >= Some(context.settings.timeouts.takeover_delay)
+        {
+            for replica in self.replicas.iter() {
+                if let Role::Follower(follower) = &replica.role
+                    && follower.succession_index.is_some()
+                    && !context.peers[follower.primary].monitor.is_watched(now)
+                {
+                    context.peers.queue_probe(follower.primary, &context.clock);
+                }
+            }
+        }
         for request_id in context.manager.take_expired_admin_requests(now) {
             context.notify_server(Notification::AdminReply { request_id, body: None });
         }

@@ -310,8 +310,7 @@ fn network_that_is_slow_everywhere_causes_no_repeated_failover() {
 }
 
 #[test]
-#[should_panic(expected = "the partition is down after 10 s")]
-fn known_issue_only_backup_cannot_take_over_while_it_reaches_no_manager() {
+fn only_backup_takes_over_while_it_reaches_no_manager() {
     run_adjusted_script(
         |plan| plan.topology.server_count = 4,
         |script| {
@@ -323,6 +322,25 @@ fn known_issue_only_backup_cannot_take_over_while_it_reaches_no_manager() {
             let write = script.submit_command("SET {s}:a 1");
             script.run_load(10_000);
             assert!(script.is_serving() && script.is_finished(write), "the partition is down after 10 s");
+        },
+    );
+}
+
+#[test]
+fn idle_backup_that_reaches_no_manager_takes_over_and_admits_a_new_target() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            let [primary, backup, evicted] = script.get_members();
+            let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+            script.evict_backup(evicted, 16_000);
+            script.cut_link(&[backup], &MANAGERS, 15_000);
+            script.run_for(3_000);
+            script.cut_link(&[primary], &servers, 12_000);
+            let write = script.submit_command("SET {s}:a 1");
+            script.run_for(10_000);
+            assert!(script.is_finished(write), "the partition is down after 10 s");
+            assert_eq!(script.wait_for_reply(write), "OK");
         },
     );
 }
