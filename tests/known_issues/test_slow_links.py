@@ -41,8 +41,8 @@ class SlowLinkTest(unittest.TestCase):
                 if self.is_rate_limited:
                     time.sleep(len(data) / LINK_BYTES_PER_SECOND)
 
-    @known_issue("not less than 8")
-    def test_repairs_over_saturated_links_do_not_start_again(self) -> None:
+    @known_issue("copies start again|primaries change|writes fail")
+    def test_saturated_links_cause_no_failover_aborted_copy_or_failed_write(self) -> None:
         cluster = self.enterContext(DevCluster(4, 16, ["--server-option=memory=256MiB"]))
         for server in cluster.servers[:2]:
             with server.keep_stopped(signal.SIGTERM):
@@ -58,18 +58,26 @@ class SlowLinkTest(unittest.TestCase):
             server.stop_process()
         end_time = time.monotonic() + 25
 
-        def count_aborted_copies() -> float:
+        def count_events(event_name: str) -> float:
             metrics = fetch_metrics(cluster.servers[:2])
-            return sum(count for name, count in metrics.items() if "replication_copy_aborted" in name)
+            return sum(count for name, count in metrics.items() if event_name in name)
 
         def write_values(key: int) -> None:
             with contextlib.suppress(OSError), contextlib.closing(Connection(proxy_address)) as connection:
                 while time.monotonic() < end_time:
-                    connection.execute_command("SET", key, value)
+                    replies.append(connection.execute_command("SET", key, value))
 
-        aborted_count = count_aborted_copies()
+        replies: list[object] = []
+        aborted_count = count_events("replication_copy_aborted")
         for key in range(128):
             threading.Thread(target=write_values, args=(key,), daemon=True).start()
+        # The failovers from the two stopped servers do not count.
+        time.sleep(5)
+        failover_count = count_events("replication_failover_proposed")
         while time.monotonic() < end_time:
-            self.assertLess(count_aborted_copies() - aborted_count, 8)
             time.sleep(1)
+            self.assertLess(count_events("replication_copy_aborted") - aborted_count, 8, "copies start again")
+            self.assertLess(
+                count_events("replication_failover_proposed") - failover_count, 4, "primaries change"
+            )
+            self.assertEqual([reply for reply in replies if reply != b"OK"], [], "writes fail")
