@@ -12,3 +12,6 @@ In four of five runs, all eight copies ended without an abort. The fifth had eig
 **Cost.** If the primary dies during a copy, its log replica takes over up to 1 s later. A very late primary keeps its role while its chunks arrive.
 
 **Open** (`tests/known_issues/test_slow_links.py`): a pause of 1 s between chunks still permits the failover, and full members still exchange the role on such a link.
+Copies were aborted in only 1 of 14 later runs, and the test checked nothing else. Of ten runs whose replies were counted, six had 3 to 8 `UNCERTAIN` writes among about 1,000.
+The test now also checks the failovers and the replies, and showed the bug in 5 of 5 runs. No further fix was tried: a backup that tolerates any primary whose frames still arrive
+would also keep one that is merely slow.
