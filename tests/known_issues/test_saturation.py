@@ -88,3 +88,17 @@ class SaturationTest(unittest.TestCase):
                 )
                 connection.execute_command("MGET", *keys)
         self.assertEqual(count_changes(cluster), change_count, "a server lost a role")
+
+    @known_issue("lost a role")
+    def test_transaction_with_a_large_reply_and_large_writes_changes_no_member(self) -> None:
+        cluster = self.enterContext(DevCluster(partition_count=1, options=["--server-option=memory=256MiB"]))
+        cluster.wait_until_healthy()
+        connection = Connection(self.enterContext(cluster.run_proxy()).address)
+        self.addCleanup(connection.close)
+        connection.execute_command("SETRANGE", "{a}", 8_000_000, "x")
+        writes = [("SETRANGE", f"{{a}}{index}", 8_000_000, "x") for index in range(6)]
+        change_count = count_changes(cluster)
+        with run_process(build_load_command(cluster, 1_000)):
+            for _ in range(3):
+                connection.execute_pipeline([("MULTI",), *[("GET", "{a}")] * 8, *writes, ("EXEC",)])
+                self.assertEqual(count_changes(cluster), change_count, "a server lost a role")

@@ -152,3 +152,29 @@ fn status_is_available_while_any_one_server_is_cut_off() {
         cluster.wait_until_healthy(TIMEOUT).unwrap();
     }
 }
+
+#[test]
+fn status_is_available_while_the_first_listed_servers_reach_only_a_leaderless_manager() {
+    let cluster = TestCluster::start(3);
+    let rules = ["server-1", "server-2", "manager-1", "manager-2"]
+        .map(|name| format!("block {}", cluster.get_node(name).peer_address));
+    for name in ["server-0", "manager-0"] {
+        cluster.set_faults(name, &rules.each_ref().map(String::as_str)).unwrap();
+    }
+    let run_status = |names: &[&str]| {
+        let addresses: Vec<_> = names.iter().map(|name| cluster.get_node(name).address.as_str()).collect();
+        let output = std::process::Command::new(common::BINARY)
+            .args(["admin", "--address", &addresses.join(","), "status"])
+            .output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    };
+    let require_refusal = || {
+        let result = run_status(&["server-0"]);
+        ensure!(result.as_ref().is_err_and(|error| error.to_string().contains("no leader")), "{result:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_refusal).unwrap();
+    // The repeated address stands for a zone of five servers.
+    wait_until(TIMEOUT, || run_status(&[&["server-0"; 5][..], &["server-1"]].concat())).unwrap();
+}

@@ -9,11 +9,13 @@ use anyhow::{Context, bail};
 use rushkv_client::{ClientConfig, Connection, ConnectionPool, race_attempts};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_resp::Reply;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// It covers several elections, and the time after which managers without a leader say so.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_STATUS_ATTEMPTS: u32 = 10;
 
 /// A client of `RKV.ADMIN`.
 #[derive(Clone)]
@@ -124,13 +126,30 @@ impl AdminClient {
 
     /// Returns the state of the cluster. `duration` limits the wait for a server, and then for the managers.
     pub async fn fetch_status_within(&self, duration: Duration) -> anyhow::Result<ClusterStatus> {
-        // The first server may be cut off from the managers, so the others are asked too if it is late.
-        let attempts = (0..self.config.settings.addresses.len()).map(|index| {
-            let client = self.rotate_addresses(index);
-            async move { client.forward_status_request(duration).await }
-        });
+        // The first server may be cut off from the leader, so others are asked too if it is late or fails. They are spread
+        // over the list, which may start with a whole zone.
+        let address_count = self.config.settings.addresses.len();
+        let attempt_count = address_count.min(MAX_STATUS_ATTEMPTS as usize);
+        let (deadline, other_attempts) = (Instant::now() + duration, watch::Sender::new(()));
+        let attempts: Vec<_> = (0..attempt_count)
+            .map(|index| {
+                let client = self.rotate_addresses(index * address_count / attempt_count);
+                // Each other attempt holds a receiver until it has failed.
+                let (receiver, other_attempts) =
+                    ((index > 0).then(|| other_attempts.subscribe()), other_attempts.clone());
+                async move {
+                    let result = client.forward_status_request(duration).await;
+                    // A failure to connect or to authenticate already covers all addresses.
+                    if index == 0 && result.as_ref().is_err_and(|error| !error.is::<Error>()) {
+                        timeout_at(deadline, other_attempts.closed()).await.ok();
+                    }
+                    result.map(|status| (status, receiver))
+                }
+            })
+            .collect();
         let is_final = |index, error: &anyhow::Error| index == 0 && !is_connection_loss(error);
-        race_attempts(attempts, duration / 10, is_final).await.context("no server address is configured")?
+        let result = race_attempts(attempts, duration / MAX_STATUS_ATTEMPTS, is_final).await;
+        Ok(result.context("no server address is configured")??.0)
     }
 
     /// Asks the managers for the status through the first server that answers.
