@@ -20,4 +20,4 @@ on real processes. Twelve tables left 23 to 32 of 32 replicas. A crash during a 
 
 **Open.** The catalog is in the first shard. Without its latest table, neither the start of the log nor the version of any replica is known, and the salvage changes nothing
 (`known_issue_salvage_needs_the_table_with_the_latest_catalog`). An older table of the catalog costs the replicas that have had no checkpoint since: 12 to 32 in that test.
-A store below about 4 MB has one shard, so most of its tables are of these kinds. A fix needs a second copy of the catalog.
+A store below about 4 MB has one shard, so most of its tables are of these kinds. The tester's store of 1 MB now opens, but the partition that the script reads is discarded. A fix needs a second copy of the catalog.

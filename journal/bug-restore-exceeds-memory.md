@@ -19,3 +19,15 @@ The peak resident size with `--memory 256MiB`, on three servers of a loaded mach
 already reaches the limit. So the rest is probably the memory that commits and checkpoints need for an entry of very many mutations; that was not profiled.
 Two of the nine list commands also timed out, before and after the change, and 24 of them with retries did not end within 100 s.
 `test_concurrent_restores_stay_within_the_limit` remains an expected failure.
+
+## A profile, and a second failed attempt
+
+A temporary allocator recorded the live Rust allocations of 512 KiB or more at the peak, with `--memory 256MiB`.
+
+| Workload | Largest allocations |
+|---|---|
+| 24 concurrent sets of 600,000 members | The decoded changes and the sorted elements of a checkpoint: 56 + 48 MiB. Request buffers: 24 to 57 MiB. The running request: up to 45 MiB |
+| Writes of 30 MB | A checkpoint between the fragments of a write stores them as the tail in the catalog: 38 + 25 MiB, besides RocksDB's copies. The next one reads that record to estimate garbage: 26 MiB |
+
+Keeping the elements in chunks and sorting 4-byte indexes left peaks of 301 and 321 MiB, against 320 and 324 before. It also failed `store_matches_the_model`, and was dropped without a search for that mistake.
+A fix needs one budget that checkpoints, request buffers and long requests share.
