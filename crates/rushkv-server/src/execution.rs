@@ -163,6 +163,9 @@ impl Server {
             .filter(|buffer| frames.len() * 2 >= buffer.0.len() && buffer.find_range(frames).is_some())
             .cloned();
         let request = Request { header, watches, frames, commands, buffer: buffer.as_ref() };
+        if self.detect_redirected_predecessor(&request) {
+            return self.refuse_request(host, origin, partition, "changed its primary during the pipeline");
+        }
         let predecessors = self.waiting.get_predecessors(origin, partition);
         let wait = match predecessors.is_any_parked {
             true => Some(Wait::Predecessor),

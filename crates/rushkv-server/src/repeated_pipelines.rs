@@ -6,19 +6,39 @@
 //!
 //! ioredis and GLIDE send each write to a random server if the primary in their slot map is gone, and the redirects then arrive in any
 //! order. So a server that gets several such writes of one slot together redirects only the first. It cannot see those at other servers.
+//!
+//! redis-py repeats the redirected requests of a pipeline after its end, one at a time. So a server that becomes the primary after such a
+//! redirect answers the further requests of that partition with `TRYAGAIN`, until it receives one of them alone for the second time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::Command;
+use rushkv_replication::Route;
+use rushkv_resp::native::ReadMode;
 use rushkv_types::{Duration, Instant, PartitionId, Slot};
+use sha2::{Digest, Sha256};
 
 use crate::Server;
+use crate::clients::LARGE_TRANSFER_BYTES;
 use crate::execution::Submission;
-use crate::request::Origin;
+use crate::request::{Destination, Operation, Origin, Request, RequestHeader, WatchRole};
 use crate::stock_redirects::matches_library;
 
 /// Misrouted writes that arrive within this time count as sent together. ioredis repeats a single one after 100 ms.
 const MISROUTING_WINDOW: Duration = Duration::from_millis(50);
+/// The longest assumed time between two requests of one pipeline and partition.
+const MAX_PIPELINE_GAP: Duration = Duration::from_secs(2);
+/// The number of single requests that are compared with the next one. Threads that share a pool can interleave their retries.
+const MAX_DIGEST_COUNT: usize = 16;
+
+/// A pipeline of redis-py that may still be arriving, and of which a request has been redirected.
+#[derive(Default)]
+struct RedirectedPipeline {
+    /// The time of its latest redirect or refusal.
+    failed_at: Instant,
+    /// The digests of the latest refused requests, if each arrived after the replies to all earlier ones had been sent.
+    request_digests: Vec<[u8; 32]>,
+}
 
 /// The relation of a request to the writes of its pipeline that must not be repeated.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +67,9 @@ pub(crate) struct Pipelines {
     misrouted_at: Instant,
     /// The revision of the map at the latest refusal of a misrouted write.
     refusal_revision: u64,
+    redirected_pipelines: BTreeMap<PartitionId, RedirectedPipeline>,
+    /// The time of the latest redirect or refusal in any of these.
+    last_failed_at: Instant,
 }
 
 impl Pipelines {
@@ -124,6 +147,57 @@ impl Server {
             *refusal_revision = self.replicator.get_map().revision;
         }
         is_scattered
+    }
+
+    /// Records that the RESP request of `origin` has been redirected to the primary of `partition`.
+    pub(crate) fn record_redirect(&mut self, origin: Origin, partition: PartitionId) {
+        if let Some(connection) = self.clients.modify_connection(origin.connection)
+            && matches_library(&connection.description.library_name, &["redis-py", "valkey-py"])
+        {
+            connection.pipelines.redirected_pipelines.entry(partition).or_default().failed_at = self.now;
+            connection.pipelines.last_failed_at = self.now;
+        }
+    }
+
+    /// Returns whether the new `request` must be refused, because it would pass a redirected request of its pipeline.
+    #[inline]
+    pub(crate) fn detect_redirected_predecessor(&mut self, request: &Request<'_>) -> bool {
+        let RequestHeader { origin, operation, partition, ready_at, .. } = request.header;
+        let is_plain_command = origin.destination == Destination::Next
+            && operation == Operation::Command
+            && origin.watch_role == WatchRole::None
+            && origin.read_mode == ReadMode::Primary;
+        if !is_plain_command {
+            return false;
+        }
+        let Some(connection) = self.clients.modify_connection(origin.connection) else { return false };
+        let Pipelines { redirected_pipelines, last_failed_at, .. } = &mut connection.pipelines;
+        if !redirected_pipelines.is_empty() && self.now - *last_failed_at >= MAX_PIPELINE_GAP {
+            redirected_pipelines.clear();
+        }
+        let Some(pipeline) = redirected_pipelines.get_mut(&partition) else { return false };
+        if self.now - pipeline.failed_at >= MAX_PIPELINE_GAP
+            || matches!(
+                self.replicator.get_route(partition, ready_at, request.is_write()),
+                Route::Redirect(_)
+            )
+        {
+            return false;
+        }
+        if connection.output.get_reservation_count() > 0 || connection.output.get_sendable_bytes() > 0 {
+            pipeline.request_digests.clear();
+        } else {
+            let digest =
+                Sha256::digest(&request.frames[..request.frames.len().min(LARGE_TRANSFER_BYTES)]).into();
+            if pipeline.request_digests.contains(&digest) {
+                redirected_pipelines.remove(&partition);
+                return false;
+            }
+            pipeline.request_digests.insert(0, digest);
+            pipeline.request_digests.truncate(MAX_DIGEST_COUNT);
+        }
+        (pipeline.failed_at, *last_failed_at) = (self.now, self.now);
+        true
     }
 
     /// Returns whether a retryable error for the request of `origin` could make its library repeat a write of `partition`.

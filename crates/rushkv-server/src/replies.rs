@@ -164,6 +164,7 @@ impl Server {
             let (primary_host, port) = split_address(route.address);
             let target = format!("{slot} {primary_host}:{port}");
             let code = self.choose_redirect_code(origin, partition);
+            self.record_redirect(origin, partition);
             self.send_error(host, origin, format!("{code} {target}"));
         }
     }

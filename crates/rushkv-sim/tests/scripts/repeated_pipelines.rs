@@ -59,6 +59,30 @@ fn request_that_precedes_a_logged_write_of_its_pipeline_gets_no_retryable_error(
     }
 }
 
+#[test]
+fn new_primary_refuses_the_rest_of_a_redirected_pipeline_until_its_repetition() {
+    for (delay_ms, is_refused) in [(1_000, true), (2_500, false)] {
+        run_script(|script| {
+            let [primary, backups @ ..] = script.get_members();
+            let sessions = backups.map(|backup| script.open_library_session(backup, "redis-py"));
+            for session in sessions {
+                assert_eq!(script.execute_in_session(session, "SET {p} 1"), "MOVED");
+            }
+            script.inject_fault(&[primary], CRASH, 5_000);
+            script.run_for(delay_ms);
+            let session = sessions[usize::from(script.get_primary() == backups[1])];
+            if is_refused {
+                assert_eq!(execute_pipeline(script, session, "SET {p} 2", 1), ["TRYAGAIN"]);
+                assert_eq!(
+                    [(); 2].map(|()| script.execute_in_session(session, "SET {p} 1")),
+                    ["TRYAGAIN", "OK"]
+                );
+            }
+            assert_eq!(execute_pipeline(script, session, "SET {p} 2", 3), ["OK"]);
+        });
+    }
+}
+
 fn crash_primary_and_find_backup(script: &mut Script) -> Endpoint {
     let [former_primary, first, second] = script.get_members();
     script.inject_fault(&[former_primary], CRASH, 3_000);
