@@ -28,12 +28,15 @@ use crate::stock_redirects::matches_library;
 const MISROUTING_WINDOW: Duration = Duration::from_millis(50);
 /// The longest assumed time between two requests of one pipeline and partition.
 const MAX_PIPELINE_GAP: Duration = Duration::from_secs(2);
+/// The longest time from a redirect to the last refusal, for a client that repeats nothing.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(30);
 /// The number of single requests that are compared with the next one. Threads that share a pool can interleave their retries.
 const MAX_DIGEST_COUNT: usize = 16;
 
 /// A pipeline of redis-py that may still be arriving, and of which a request has been redirected.
 #[derive(Default)]
 struct RedirectedPipeline {
+    redirected_at: Instant,
     /// The time of its latest redirect or refusal.
     failed_at: Instant,
     /// The digests of the latest refused requests, if each arrived after the replies to all earlier ones had been sent.
@@ -149,12 +152,13 @@ impl Server {
         is_scattered
     }
 
-    /// Records that the RESP request of `origin` has been redirected to the primary of `partition`.
+    /// Records that the RESP request of `origin` has been redirected to the primary of `partition`, or has got `TRYAGAIN` ahead of further input.
     pub(crate) fn record_redirect(&mut self, origin: Origin, partition: PartitionId) {
         if let Some(connection) = self.clients.modify_connection(origin.connection)
             && matches_library(&connection.description.library_name, &["redis-py", "valkey-py"])
         {
-            connection.pipelines.redirected_pipelines.entry(partition).or_default().failed_at = self.now;
+            let pipeline = connection.pipelines.redirected_pipelines.entry(partition).or_default();
+            (pipeline.redirected_at, pipeline.failed_at) = (self.now, self.now);
             connection.pipelines.last_failed_at = self.now;
         }
     }
@@ -177,6 +181,7 @@ impl Server {
         }
         let Some(pipeline) = redirected_pipelines.get_mut(&partition) else { return false };
         if self.now - pipeline.failed_at >= MAX_PIPELINE_GAP
+            || self.now - pipeline.redirected_at >= MAX_REFUSAL_DURATION
             || matches!(
                 self.replicator.get_route(partition, ready_at, request.is_write()),
                 Route::Redirect(_)

@@ -86,10 +86,17 @@ impl Server {
         if self.refuse_watched_request(host, origin, partition, reason) {
             return;
         }
-        let code = match self.follows_logged_write(origin, partition) {
+        // A library would repeat the request behind a later write of its pipeline, which may still be applied.
+        let precedes_write = self.waiting.get_predecessors(origin, partition).has_following_write;
+        let code = match precedes_write || self.follows_logged_write(origin, partition) {
             true => "TIMEDOUT",
             false => self.choose_error_code(host, origin, "TRYAGAIN"),
         };
+        if code == "TRYAGAIN"
+            && self.clients.get_connection(origin.connection).is_some_and(|connection| connection.has_backlog)
+        {
+            self.record_redirect(origin, partition);
+        }
         self.send_error(
             host,
             origin,

@@ -98,6 +98,7 @@ struct Sequence {
     has_parked_head: bool,
     /// The requests that wait for the parked head, in order.
     followers: VecDeque<ParkedRequest>,
+    following_write_count: usize,
 }
 
 #[derive(Default)]
@@ -129,6 +130,8 @@ pub(crate) struct WaitingRequests {
 pub(crate) struct Predecessors {
     pub is_any_parked: bool,
     pub is_any_uncommitted: bool,
+    /// Whether a write waits behind the first parked request.
+    pub has_following_write: bool,
 }
 
 impl WaitingRequests {
@@ -189,6 +192,7 @@ impl WaitingRequests {
         sequence.map_or_else(Predecessors::default, |sequence| Predecessors {
             is_any_parked: sequence.has_parked_head,
             is_any_uncommitted: sequence.uncommitted_count > 0,
+            has_following_write: sequence.following_write_count > 0,
         })
     }
 
@@ -363,7 +367,10 @@ impl WaitingRequests {
             }
             Wait::Predecessor => {
                 let (origin, partition) = (request.header.origin, request.header.partition);
-                self.update_sequence(origin, partition, |sequence| sequence.followers.push_back(request));
+                self.update_sequence(origin, partition, |sequence| {
+                    sequence.following_write_count += usize::from(request.is_write);
+                    sequence.followers.push_back(request);
+                });
             }
             Wait::Keys => self.blocked.insert_request(request),
             // A request that has already waited in the store keeps its position among later arrivals.
@@ -620,6 +627,8 @@ impl Server {
         self.waiting.update_sequence(origin, request.header.partition, |sequence| {
             successor = sequence.followers.pop_front();
             sequence.has_parked_head = successor.is_some();
+            sequence.following_write_count -=
+                usize::from(successor.as_ref().is_some_and(|next| next.is_write));
         });
         if let Some(mut successor) = successor {
             successor.succeed_request(request, self.now);

@@ -139,3 +139,18 @@ fn known_issue_batch_of_glide_fails_at_a_former_primary_after_its_successor_has_
     assert_eq!(codes[0], "MOVED");
     assert_eq!(codes, ["MOVED"], "a batch that followed its slot map was refused");
 }
+
+#[test]
+fn held_read_gets_no_retryable_error_if_a_write_waits_behind_it() {
+    for (next_command, expected_code) in [("GET {p}", "TRYAGAIN"), ("DEL {p}", "TIMEDOUT")] {
+        let mut script = Script::start_cluster(1, |_| {});
+        let [primary, backups @ ..] = script.get_members();
+        let session = script.open_library_session(primary, "redis-py");
+        let machines: Vec<_> = script.simulation.cluster.get_managers().chain(backups).collect();
+        script.inject_fault(&machines, FaultKind::Freeze, 6_000);
+        script.run_for(100);
+        script.send_lines(session, &format!("GET {{p}}\n{next_command}"));
+        script.run_for(4_500);
+        assert_eq!(script.read_session_text(session), expected_code);
+    }
+}
