@@ -12,14 +12,15 @@ local find, gmatch, gsub, match, rep = string.find, string.gmatch, string.gsub, 
 local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
 
 -- What Redis 8.8 or Valkey 9.1 has, and this environment lacks. A script that needs it has no effect.
+-- A library lacks only functions, because the use of a nil constant cannot be detected.
 local MISSING_MEMBERS = {
   _G = "collectgarbage coroutine gcinfo load loadstring os struct",
   string = "dump gfind",
   table = "foreach",
-  redis = "SERVER_NAME VALKEY_VERSION VALKEY_VERSION_NUM acl_check_cmd breakpoint debug",
-  cjson = [[_NAME _VERSION decode_array_with_array_mt decode_invalid_numbers decode_max_depth encode_invalid_numbers
+  redis = "acl_check_cmd breakpoint debug",
+  cjson = [[decode_array_with_array_mt decode_invalid_numbers decode_max_depth encode_invalid_numbers
     encode_keep_buffer encode_max_depth encode_number_precision encode_sparse_array new]],
-  cmsgpack = "_COPYRIGHT _DESCRIPTION _NAME _VERSION unpack_limit unpack_one",
+  cmsgpack = "unpack_limit unpack_one",
 }
 
 -- The state of the current run. `missing_member` is the last one that the script has read.
@@ -52,14 +53,15 @@ end
 
 -- Errors ---------------------------------------------------------------------------------------------------------
 
--- A missing member is nil, so that a script can test for it. A later error counts as its use if it calls a nil value or
--- names the member. An uncaught error counts if it mentions nil at all, because that script fails anyway.
+-- A missing member is nil, so that a script can test for it. A later error counts as its use if a function instead
+-- of nil would have avoided it. An uncaught error counts if it mentions nil at all, because that script fails anyway.
 local function is_missing_member_error(message, is_uncaught)
   -- The search is not charged, so its length is bounded.
   message = message:sub(-256)
+  if find(message, "string/function/table expected", 1, true) then return true end
   if not find(message, " nil", 1, true) then return false end
   return is_uncaught or find(message, "attempt to call ", 1, true)
-    or find(message, "'" .. match(missing_member, "%.(.*)") .. "'", 1, true)
+    or find(message, "function expected", 1, true) or find(message, "table index is nil", 1, true)
 end
 
 local function describe_error(value, is_uncaught)
@@ -247,6 +249,9 @@ end
 
 string.dump, string.gfind, table.foreach = nil, nil, nil
 math.random, math.randomseed = native.random, native.randomseed
+native.cjson._NAME, native.cjson._VERSION = "cjson", "2.1.0"
+native.cmsgpack._NAME, native.cmsgpack._VERSION = "cmsgpack", "lua-cmsgpack 0.4.0"
+native.cmsgpack._DESCRIPTION, native.cmsgpack._COPYRIGHT = "MessagePack for Lua", "The RushKV maintainers"
 getmetatable("").__metatable = false
 
 -- The server's API -----------------------------------------------------------------------------------------------
@@ -255,6 +260,7 @@ local function do_nothing() end
 
 local redis = {
   REDIS_VERSION = "7.2.4", REDIS_VERSION_NUM = 0x070204,
+  VALKEY_VERSION = "7.2.4", VALKEY_VERSION_NUM = 0x070204, SERVER_NAME = "rushkv",
   LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3, log = do_nothing,
   REPL_NONE = 0, REPL_AOF = 1, REPL_REPLICA = 2, REPL_SLAVE = 2, REPL_ALL = 3,
 }

@@ -35,8 +35,10 @@ pub const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "cmsgpack.unpack_one('a')",
     "pcall(cjson.new)",
     "local create = cjson.new pcall(function() create() end)",
-    "pcall(function() return 'v' .. cjson._VERSION end)",
-    "return redis.VALKEY_VERSION_NUM > 0",
+    "pcall(string.gsub, 'a', '.', cmsgpack.unpack_one)",
+    "pcall(table.foreachi, {1}, cjson.new)",
+    "pcall(function() return {[cjson.new] = 1} end)",
+    "xpcall(error, cjson.new)",
     "table.foreach({}, type)",
     "for _ in ('a'):gfind('a') do end",
     "pairs(redis)",
@@ -109,8 +111,22 @@ fn script_keeps_its_writes_only_after_an_error_that_redis_raises_too() {
 #[test]
 fn script_that_tests_for_a_missing_member_catches_unrelated_errors() {
     for arguments in ["cjson.decode, nil", "function() return ({}).a.b end", "error, 'value is nil'"] {
-        let source = format!("local name = redis.SERVER_NAME or 'redis' pcall({arguments}) return name");
+        let source = format!("local name = redis.acl_check_cmd or 'redis' pcall({arguments}) return name");
         assert_eq!(run_script(&mut Partition::default(), &source), "$5 redis", "{arguments}");
+    }
+}
+
+#[test]
+fn script_can_pass_each_constant_of_valkey_to_a_protected_call() {
+    for (library, names) in [
+        ("redis", &["SERVER_NAME", "VALKEY_VERSION", "VALKEY_VERSION_NUM"][..]),
+        ("cjson", &["_NAME", "_VERSION"]),
+        ("cmsgpack", &["_COPYRIGHT", "_DESCRIPTION", "_NAME", "_VERSION"]),
+    ] {
+        for name in names {
+            let source = build_source(&format!("return redis.pcall('RPUSH', KEYS[1], {library}.{name})"));
+            assert_eq!(run_script(&mut create_queue(false), &source), ":1", "{library}.{name}");
+        }
     }
 }
 
