@@ -87,6 +87,10 @@ impl Reservation {
         self.lock_usage().is_denied
     }
 
+    pub fn has_overdraft(&self) -> bool {
+        self.lock_usage().has_overdraft
+    }
+
     pub fn is_cancelled(&self) -> bool {
         self.cancellation.load(Ordering::Relaxed)
     }

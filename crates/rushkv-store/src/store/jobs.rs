@@ -205,19 +205,28 @@ impl Store {
     }
 
     fn finish_request_job(&mut self, host: &mut dyn Host, id: PartitionId, result: RequestResult) {
-        let RequestResult { ticket, execution, reservation } = result;
+        let RequestResult { ticket, execution, reservation, allows_committed_read } = result;
         // Eviction may have found nothing while the job had the cache.
         self.eviction.paused_until = Instant::ZERO;
         let partition = get_partition_mut(&mut self.partitions, id);
         let Some(execution) = execution else {
-            // A committed read that lacks memory falls back to the earlier execution.
-            if !reservation.is_denied() || partition.waiters[&ticket].execution.is_some() {
+            // A committed read that lacks memory falls back to the earlier execution, unless that needs a commit.
+            let has_fallback = (partition.waiters[&ticket].execution.as_ref())
+                .is_some_and(|execution| !execution.is_uncommitted_read(partition.committed_version));
+            if !reservation.is_denied() || has_fallback {
                 return self.finish_wait(id, ticket);
             }
             host.count_event("store_request_waits_for_memory");
             partition.waiters.remove(&ticket);
-            return self.memory_queue.push_ticket(id, ticket);
+            return self.memory_queue.push_ticket(id, ticket, allows_committed_read);
         };
+        // Without the overdraft, the committed read that follows could be denied memory in every round.
+        if allows_committed_read
+            && execution.is_uncommitted_read(partition.committed_version)
+            && reservation.has_overdraft()
+        {
+            self.memory_queue.grant = Some((ticket, reservation));
+        }
         let first_version = execution.get_first_version(self.settings.fragment_count);
         let waiter = partition.waiters.get_mut(&ticket).expect("a ticket is live while it waits");
         waiter.execution = Some(Box::new(execution));

@@ -3,6 +3,7 @@
 //! Their tickets are not live, so they pin nothing. They get the overdraft in the order of their arrival.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rushkv_types::{Instant, PartitionId};
 
@@ -10,16 +11,23 @@ use super::Store;
 use crate::job_memory::Reservation;
 use crate::{StoreEvent, Ticket};
 
+struct QueuedRequest {
+    partition: PartitionId,
+    ticket: Ticket,
+    /// Its job can start while an exclusive write is pending.
+    allows_committed_read: bool,
+}
+
 #[derive(Default)]
 pub(super) struct MemoryQueue {
-    tickets: VecDeque<(PartitionId, Ticket)>,
+    requests: VecDeque<QueuedRequest>,
     /// The overdraft, from the [`StoreEvent::Ready`] of its request until the end of that turn.
-    pub grant: Option<(Ticket, Reservation)>,
+    pub grant: Option<(Ticket, Arc<Reservation>)>,
 }
 
 impl MemoryQueue {
-    pub fn push_ticket(&mut self, id: PartitionId, ticket: Ticket) {
-        self.tickets.push_back((id, ticket));
+    pub fn push_ticket(&mut self, partition: PartitionId, ticket: Ticket, allows_committed_read: bool) {
+        self.requests.push_back(QueuedRequest { partition, ticket, allows_committed_read });
     }
 
     #[inline]
@@ -40,21 +48,25 @@ impl Store {
         // The loads of the previous holder are now in the cache, and a job would keep them from being evicted.
         let is_evicting = now >= self.eviction.paused_until
             && self.statistics.used_bytes > self.settings.memory_bytes + self.job_memory.get_budget_bytes();
-        let tickets = &self.memory_queue.tickets;
-        let index = tickets.iter().position(|&(id, _)| !self.is_partition_occupied(id));
+        let index =
+            self.memory_queue.requests.iter().position(|request| match request.allows_committed_read {
+                true => self.is_partition_open(request.partition),
+                false => !self.is_partition_occupied(request.partition),
+            });
         self.job_memory.set_overdraft_offered(index.is_none() && !is_evicting);
         if let Some(index) = index.filter(|_| !is_evicting)
             && let Some(reservation) = self.job_memory.reserve_overdraft()
         {
-            let (id, ticket) = self.memory_queue.tickets.remove(index).expect("the index was just found");
-            self.memory_queue.grant = Some((ticket, reservation));
-            self.events.push_back((id, StoreEvent::Ready(ticket)));
+            let QueuedRequest { partition, ticket, .. } =
+                self.memory_queue.requests.remove(index).expect("the index was just found");
+            self.memory_queue.grant = Some((ticket, Arc::new(reservation)));
+            self.events.push_back((partition, StoreEvent::Ready(ticket)));
         }
     }
 
     /// Makes the queued requests of a demoted partition ready.
     pub(super) fn release_memory_waiters(&mut self, id: PartitionId) {
-        self.memory_queue.tickets.retain(|&(waiting_id, ticket)| {
+        self.memory_queue.requests.retain(|&QueuedRequest { partition: waiting_id, ticket, .. }| {
             if waiting_id == id {
                 self.events.push_back((id, StoreEvent::Ready(ticket)));
             }

@@ -57,6 +57,7 @@ pub(super) struct OffloadedRequest {
     first_ignored_version: Option<Version>,
     is_demoted: Arc<AtomicBool>,
     reservation: Arc<Reservation>,
+    allows_committed_read: bool,
 }
 
 /// How the job of a request has ended.
@@ -66,6 +67,7 @@ pub(super) struct RequestResult {
     pub execution: Option<Execution>,
     /// It lasts until the store counts the loads as a part of the cache.
     pub reservation: Arc<Reservation>,
+    pub allows_committed_read: bool,
 }
 
 /// The result of a request that ran in a job. It waits for the request's next attempt.
@@ -85,6 +87,11 @@ pub(crate) struct Execution {
 impl Execution {
     pub fn is_write(&self) -> bool {
         self.write.is_some()
+    }
+
+    /// Returns whether this is a read that depends on a write after `committed_version`.
+    pub fn is_uncommitted_read(&self, committed_version: Version) -> bool {
+        !self.is_write() && self.dependency > committed_version
     }
 
     pub fn get_payload(&self) -> Option<&[u8]> {
@@ -215,8 +222,7 @@ impl Store {
         request: &Request<'_>,
         execution: &Execution,
     ) -> bool {
-        !execution.is_write()
-            && execution.dependency > get_partition(&self.partitions, call.partition).committed_version
+        execution.is_uncommitted_read(get_partition(&self.partitions, call.partition).committed_version)
             && self.allows_committed_read(call, request)
     }
 
@@ -247,11 +253,12 @@ impl Store {
                 seed,
             )
         };
+        let allows_committed_read = self.allows_committed_read(call, request);
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
         let grant =
             self.memory_queue.grant.take_if(|(granted_ticket, _)| call.ticket == Some(*granted_ticket));
         let reservation =
-            Arc::new(grant.map_or_else(|| self.job_memory.create_reservation(), |grant| grant.1));
+            grant.map_or_else(|| Arc::new(self.job_memory.create_reservation()), |grant| grant.1);
         let partition = get_partition_mut(&mut self.partitions, call.partition);
         partition.pinned_loads.remove_request(ticket);
         partition.cancellation = Some((ticket, reservation.cancellation.clone()));
@@ -266,6 +273,7 @@ impl Store {
             first_ignored_version,
             is_demoted,
             reservation,
+            allows_committed_read,
         };
         self.close_partition(call.partition, Offload::Request(Box::new(offloaded)));
         Outcome::Waiting(ticket)
@@ -308,6 +316,7 @@ impl Store {
                 let result = match offload {
                     Offload::Request(request) => {
                         let (ticket, reservation) = (request.ticket, request.reservation.clone());
+                        let allows_committed_read = request.allows_committed_read;
                         let execution = request.execute_request(
                             engine,
                             &progress,
@@ -316,7 +325,12 @@ impl Store {
                             &settings,
                             &mut workspace,
                         )?;
-                        Some(Box::new(RequestResult { ticket, execution, reservation }))
+                        Some(Box::new(RequestResult {
+                            ticket,
+                            execution,
+                            reservation,
+                            allows_committed_read,
+                        }))
                     }
                     Offload::Commit(writes) => {
                         for write in writes {

@@ -48,6 +48,7 @@ fn run_concurrent_reads(harness: &mut Harness, reads: &[(PartitionId, Vec<String
             let call = Call { partition: *partition, ..harness.build_call(ticket) };
             match harness.store.execute_request(call, &request, &mut reply) {
                 Outcome::Waiting(ticket) => assert!(waiting_reads.insert(ticket, read).is_none()),
+                Outcome::WaitForCommit(version) => panic!("a read waits for the commit of version {version}"),
                 _ => results.replies.push(String::from_utf8(reply).unwrap()),
             }
         }
@@ -116,6 +117,24 @@ fn long_reads_of_many_partitions_share_one_budget() {
     // The lists have 85 MB. An aborted job has loaded one page of up to 2 MiB.
     assert!(results.peak_used_bytes < 6 * BUDGET_BYTES, "{} bytes", results.peak_used_bytes);
     assert_eq!(results.peak_reply_count, 1);
+}
+
+#[test]
+fn long_read_that_lacks_memory_needs_no_commit() {
+    let members: String = (0..2_000).map(|index| format!(" {index}")).collect();
+    // The heap exceeds the shared budget of jobs unless the script sees the pending `SET`.
+    let source = "local text, values = string.rep('a', 100000), {}
+        for index = 1, redis.call('GET', KEYS[1]) or 200 do values[index] = text .. index end
+        for index = 1, 200000 do end return #values";
+    for write in ["SET key 1".to_owned(), "SET key 199".to_owned(), format!("SADD other{members}")] {
+        let mut harness = open_harness(16 * BUDGET_BYTES);
+        let mut ids = promote_copies(&mut harness, 6);
+        ids.insert(1, PARTITION);
+        harness.submit_command(&write);
+        let words = ["EVAL_RO", source, "1", "key"].map(str::to_owned);
+        let reads: Vec<_> = ids.iter().map(|&id| (id, words.to_vec())).collect();
+        assert_eq!(run_concurrent_reads(&mut harness, &reads).replies, [":200\r\n"; 7]);
+    }
 }
 
 #[test]
