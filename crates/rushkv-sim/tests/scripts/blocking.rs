@@ -238,3 +238,16 @@ fn pop_of_a_first_attempt_wakes_its_retries_behind_other_consumers() {
         assert_popped(script, second_consumer, "c");
     });
 }
+
+#[test]
+fn attempt_in_a_transaction_wakes_a_blocked_attempt_through_their_record() {
+    run_script(|script| {
+        let once = "RKV.ONCE {q}:ids id BLPOP {q} 0";
+        // The push wakes only `consumer`, which blocks again.
+        let [consumer, blocked_attempt] = ["BLPOP {q} 0", once].map(|command| block_session(script, command));
+        block_session(script, &format!("MULTI\nRPUSH {{q}} a\n{once}\nEXEC"));
+        assert_popped(script, blocked_attempt, "a");
+        block_session(script, "RPUSH {q} b");
+        assert_popped(script, consumer, "b");
+    });
+}

@@ -6,7 +6,7 @@ use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::Version;
 
 use crate::backup_reads::time_command;
-use crate::harness::{Script, run_adjusted_script};
+use crate::harness::{CRASH, Script, run_adjusted_script};
 
 const FRAGMENT_COUNT: u64 = 6;
 const HOLD_TIMEOUT_MS: u64 = 150;
@@ -134,6 +134,23 @@ fn queued_native_writes_keep_their_position_beyond_the_hold_timeout() {
         assert_eq!(script.count_probe("server_hold_timeout"), 0);
         assert_eq!(get_last_version(script), version + QUEUED_WRITE_COUNT as u64 * FRAGMENT_COUNT);
     });
+}
+
+#[test]
+#[should_panic(expected = "after the crash")]
+fn known_issue_queued_long_writes_finish_over_10_s_after_a_failover() {
+    let script = &mut Script::start_cluster(1, |plan| {
+        plan.tuning.page_elements = 4;
+        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+    });
+    let members = script.get_members();
+    script.impair_link(&members, &members, LinkEffect::DelayMs(80), 60_000);
+    let writes: Vec<_> = (0..3).flat_map(|_| start_write_queue(script)).collect();
+    script.inject_fault(&members[..1], CRASH, 60_000);
+    script.run_for(10_000);
+    let finished_count = count_finished(script, &writes);
+    assert!(finished_count > 3, "the new primary has finished no write");
+    assert_eq!(finished_count, writes.len(), "finished writes 10 s after the crash");
 }
 
 #[test]
