@@ -58,6 +58,7 @@ struct StoreActivity {
     is_blocked: bool,
     report: Arc<StoreReport>,
     backup_read_rate: u32,
+    has_clock_disagreement: bool,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
     log_details: Arc<LogDetails>,
@@ -93,6 +94,8 @@ pub struct StoreView {
     pub report: Arc<StoreReport>,
     /// See [`Heartbeat::backup_read_rate`]. It is 0 unless the store is up.
     pub backup_read_rate: u32,
+    /// See [`Heartbeat::has_clock_disagreement`]. It is false unless the store is up.
+    pub has_clock_disagreement: bool,
     positions: Arc<[ReplicaPosition]>,
     pub log_details: Arc<LogDetails>,
 }
@@ -209,6 +212,7 @@ impl Liveness {
         activity.heartbeat_sent_at = heartbeat.sent_at;
         activity.heard_at = Some(now);
         activity.is_unfit = heartbeat.is_unfit;
+        activity.has_clock_disagreement = heartbeat.has_clock_disagreement;
         if !heartbeat.is_unfit {
             activity.working_at = now;
         }
@@ -471,6 +475,7 @@ impl Liveness {
                     is_unfit: activity.is_unfit,
                     is_quarantined: activity.quarantine_heard_at.is_some_and(is_recent),
                     backup_read_rate: if is_up { activity.backup_read_rate } else { 0 },
+                    has_clock_disagreement: is_up && activity.has_clock_disagreement,
                     report,
                     positions,
                     log_details: activity.log_details.clone(),

@@ -97,6 +97,9 @@ pub struct Heartbeat {
     /// Absent only if the sender's release checks no links.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub link_report: Option<LinkReport>,
+    /// The sender's primaries refuse the requests that depend on a remaining TTL.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub has_clock_disagreement: bool,
 }
 
 /// The result of a server's latest check of its links.
@@ -324,7 +327,7 @@ mod tests {
         append_value(&mut bytes, &Heartbeat { min_revision: 7, ..Heartbeat::default() });
         append_value(
             &mut details,
-            &(LogDetails::default(), Vec::<StoreId>::new(), 0_u32, None::<LinkReport>),
+            &(LogDetails::default(), Vec::<StoreId>::new(), 0_u32, None::<LinkReport>, false),
         );
         let heartbeat: Heartbeat = take_value(&mut &bytes[..bytes.len() - details.len()]).unwrap();
         assert_eq!(heartbeat.min_revision, 7);

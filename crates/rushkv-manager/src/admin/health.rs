@@ -6,6 +6,7 @@ use rushkv_placement::{Availability, Plan};
 use rushkv_types::control::Heartbeat;
 use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, PartitionId, REPLICA_COUNT};
 
+use super::status::join_addresses;
 use super::{ClusterStatus, PartitionStatus};
 use crate::view::ClusterView;
 
@@ -143,6 +144,10 @@ pub fn add_health(view: &ClusterView, plan: &Plan, mut status: ClusterStatus) ->
             server.address
         )
     }));
+    if let Some(warning) = describe_clock_disagreement(view) {
+        status.healthy = false;
+        status.warnings.push(warning);
+    }
     let unstable_stores =
         view.stores.iter().filter(|(_, store)| store.availability == Availability::Unstable);
     let stable_times: BTreeMap<_, _> =
@@ -154,6 +159,21 @@ pub fn add_health(view: &ClusterView, plan: &Plan, mut status: ClusterStatus) ->
         status.postponed_moves = count_postponed_moves(view, plan);
     }
     status
+}
+
+/// Names the primaries that refuse to report TTLs. A backup leaves such requests to its primary.
+fn describe_clock_disagreement(view: &ClusterView) -> Option<String> {
+    let stores: Vec<_> = (view.stores.iter())
+        .filter(|(_, store)| store.has_clock_disagreement && !store.report.primaries.is_empty())
+        .map(|(&id, _)| id)
+        .collect();
+    (!stores.is_empty()).then(|| {
+        format!(
+            "TTL and PTTL fail on {}{} because wall clocks disagree; synchronize the clocks of all servers and managers, and start or `rushkv admin remove` each server that is down",
+            join_addresses(view, &stores[..stores.len().min(MAX_NAMED_SERVER_COUNT)]),
+            if stores.len() > MAX_NAMED_SERVER_COUNT { ", ..." } else { "" }
+        )
+    })
 }
 
 /// Returns the number of further moves that the planner would make if every working server counted as stable.

@@ -213,6 +213,11 @@ impl Replicator {
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
         let (report, backup_read_rate) = has_report.then(|| self.build_report()).unzip();
+        let has_clock_disagreement = self.is_clock_disagreement_persistent();
+        if has_clock_disagreement {
+            // An idle server compares no clocks, so it would not detect the end of the disagreement.
+            self.context.watch_linked_peers();
+        }
         let heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
             // The manager cannot otherwise tell that a server with a current map receives nothing.
@@ -226,6 +231,7 @@ impl Replicator {
             log_details: self.describe_logs(),
             unreachable_learners: self.list_unreachable_learners(),
             link_report: Some(self.link_check.report.clone()),
+            has_clock_disagreement,
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
