@@ -20,12 +20,10 @@
 //! See `journal/wall-clock.md`.
 
 mod minority;
-mod skew;
 
 use rushkv_types::{Duration, Instant, MAX_CLOCK_SKEW_MS, StoreId, WallTime};
 
 use self::minority::MinorityEvidence;
-use self::skew::SkewDetector;
 
 const MAX_SKEW_MS: i64 = MAX_CLOCK_SKEW_MS as i64;
 /// The error of a difference between two offsets, which are made of readings in whole milliseconds.
@@ -226,7 +224,6 @@ pub(crate) struct WallClock {
     sample_error: i64,
     /// The first of the consecutive votes after which [`Self::has_disagreement`] was true.
     disagreement_since: Option<Instant>,
-    skew_detector: SkewDetector,
 }
 
 impl WallClock {
@@ -362,13 +359,7 @@ impl WallClock {
         }
         let clocks = samples.iter().copied().chain([self.create_local_sample(now)]);
         self.minority_range = self.range.and_then(|range| {
-            self.minority_evidence.compute_range(
-                range,
-                clocks.clone(),
-                manager,
-                self.agreed_offset.is_some(),
-                now,
-            )
+            self.minority_evidence.compute_range(range, clocks, manager, self.agreed_offset.is_some(), now)
         });
         self.is_upper_clock_ahead = self.range.is_some_and(|range| upper.is_ahead_of(range));
         let has_jumped = self.is_upper_clock_ahead && !is_jump_known;
@@ -380,14 +371,6 @@ impl WallClock {
         }
         let span = (upper.latest - lower.earliest).min(MAX_SAMPLE_AGE.as_millis() as i64);
         self.sample_error = if lower.agrees_with(upper) { span } else { 0 };
-        let (bounds, has_disagreement) = (self.get_bounds(), self.has_disagreement());
-        self.skew_detector.record_vote(
-            bounds,
-            self.local_offset,
-            clocks.chain(manager),
-            has_disagreement,
-            now,
-        );
         // After an idle period, the first vote may lack the clock that ends the disagreement.
         let since = self.disagreement_since.filter(|_| elapsed < MAX_SAMPLE_AGE);
         self.disagreement_since = self.has_disagreement().then(|| since.unwrap_or(now));
@@ -591,13 +574,11 @@ impl WallClock {
         self.range.is_some() && now - self.verified_at >= MAX_SAMPLE_AGE
     }
 
-    /// Returns whether the range is wider than correct clocks, the delay of their samples or a constant skew make it.
+    /// Returns whether the range is wider than correct clocks and the delay of their samples can make it.
     #[inline]
     pub fn has_disagreement(&self) -> bool {
         let max_width = self.sample_error.max(MAX_SKEW_MS + ROUNDING_ERROR_MS);
-        self.is_uncertain()
-            && (self.latest_after_stop.is_some() || self.get_bounds().get_width() > max_width)
-            && !self.skew_detector.is_constant_skew(self.get_bounds(), self.local_offset)
+        self.is_uncertain() && (self.latest_after_stop.is_some() || self.get_bounds().get_width() > max_width)
     }
 
     /// Returns whether the votes have shown a disagreement for longer than outdated samples and a dispute last.

@@ -1,6 +1,7 @@
 //! Expiry while clocks are wrong or commits are late.
 
 use rushkv_check::history::Reply;
+use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 
@@ -670,8 +671,10 @@ fn ttl_is_reported_with_skew_or_one_wrong_clock_of_three_on_fast_and_slow_links(
     }
 }
 
+/// The readings equal those of a skew that arose after the start of the TTL.
 #[test]
-fn ttl_is_reported_with_a_constant_skew_of_150_ms_in_half_of_the_clocks() {
+#[should_panic(expected = "PTTL is TRYAGAIN")]
+fn known_issue_pttl_fails_with_a_constant_skew_of_150_ms_in_half_of_the_clocks() {
     run_unchecked_script(|script| {
         script.execute_command("SET {s}:k v PX 600000");
         for machine in [&MANAGERS, &script.get_members()[2..]].concat() {
@@ -683,51 +686,47 @@ fn ttl_is_reported_with_a_constant_skew_of_150_ms_in_half_of_the_clocks() {
 }
 
 #[test]
-fn tie_reports_a_ttl_after_slow_drift_but_not_after_a_jump_ahead_fast_drift_or_over_500_ms() {
-    for (step_ms, step_count, interval_ms, is_reported) in
-        [(1, 250, 60, true), (300, 1, 8_000, false), (2, 200, 20, false), (1, 600, 60, false)]
+fn tie_reports_no_short_ttl_after_a_drift_or_a_jump() {
+    for (step_ms, step_count, interval_ms) in
+        [(1, 250, 60), (1, 400, 100), (300, 1, 8_000), (2, 200, 20), (1, 600, 60)]
     {
         for index in [0, 1] {
             let script = &mut Script::start_cluster(1, |_| {});
             let members = script.get_members();
             script.inject_fault(&members[2..], CRASH, 90_000);
             script.run_load(2_000);
+            script.execute_command("SET {s}:k v PX 600000");
             script.inject_fault(&MANAGERS, FaultKind::Freeze, 90_000);
             for step in 1..=step_count {
                 set_wall_clock_error(script, members[index], step * step_ms);
                 script.run_load(interval_ms);
             }
-            script.execute_command("SET {s}:k v PX 600000");
-            let read = script.submit_command("PTTL {s}:k");
-            script.run_load(500);
-            assert_eq!(
-                script.is_finished(read),
-                is_reported,
-                "{step_count} steps of {step_ms} ms, member {index}"
-            );
-            if is_reported {
-                let ttl_ms: u64 = script.execute_command("PTTL {s}:k").parse().unwrap();
-                assert!(ttl_ms.abs_diff(599_500) <= 50, "PTTL is {ttl_ms}; expected about 599,500");
-            }
+            let reply = execute_lines(script, "PTTL {s}:k");
+            assert_eq!(reply, "TRYAGAIN", "{step_count} steps of {step_ms} ms, member {index}");
         }
     }
 }
 
-/// The readings equal those of a correct clock beside one that drifts back.
 #[test]
-#[should_panic(expected = "PTTL is 5")]
-fn known_issue_ttl_from_before_a_slow_drift_is_reported_short() {
-    let script = &mut Script::start_cluster(1, |_| {});
-    let members = script.get_members();
-    script.inject_fault(&members[2..], CRASH, 90_000);
-    script.run_load(2_000);
-    script.execute_command("SET {s}:k v PX 600000");
-    script.inject_fault(&MANAGERS, FaultKind::Freeze, 90_000);
-    for error_ms in 1..=400 {
-        set_wall_clock_error(script, members[0], error_ms);
-        script.run_load(100);
-    }
-    assert_exact_ttl(script, 100);
+fn status_is_unhealthy_exactly_while_a_primary_refuses_pttl() {
+    run_unchecked_script(|script| {
+        let machines = [&MANAGERS, &script.get_members()[2..]].concat();
+        script.execute_command("SET {s}:k v PX 600000");
+        for (error_ms, has_disagreement) in [(-50, false), (-2_000, true), (0, false)] {
+            machines.iter().for_each(|&machine| set_wall_clock_error(script, machine, error_ms));
+            // The warning must persist, and end, in an idle cluster too.
+            if error_ms != 0 {
+                script.run_load(4_000);
+            }
+            script.run_for(6_000);
+            let AdminReply::Status(status) = script.execute_admin_request(&AdminRequest::Status) else {
+                panic!("expected a status reply")
+            };
+            let has_warning = status.warnings.iter().any(|warning| warning.contains("wall clocks"));
+            let is_refused = execute_lines(script, "PTTL {s}:k") == "TRYAGAIN";
+            assert_eq!([!status.healthy, has_warning, is_refused], [has_disagreement; 3], "{error_ms} ms");
+        }
+    });
 }
 
 /// Stops one server for `downtime_ms`, steps all clocks ahead by 2 s one after another, and requires a TTL 11 s later.
