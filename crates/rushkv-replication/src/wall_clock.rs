@@ -97,6 +97,8 @@ pub(crate) struct WallSample {
     first_received_at: Instant,
     /// The range of the latest sample of this clock that showed drift.
     baseline: OffsetRange,
+    /// The receipt of the first of the consecutive samples of this clock whose round trips exceeded [`MAX_SAMPLE_AGE`].
+    delayed_since: Option<Instant>,
 }
 
 impl WallSample {
@@ -112,6 +114,7 @@ impl WallSample {
             received_at: now,
             jumped_at: Instant::ZERO,
             first_received_at: now,
+            delayed_since: (max_age > MAX_SAMPLE_AGE).then_some(now),
         }
     }
 
@@ -120,6 +123,7 @@ impl WallSample {
         let has_jumped = !self.range.is_within(previous.extrapolate_range(self.received_at), MAX_SKEW_MS / 2);
         self.jumped_at = if has_jumped { self.received_at } else { previous.jumped_at };
         self.first_received_at = previous.first_received_at;
+        self.delayed_since = self.delayed_since.map(|since| previous.delayed_since.unwrap_or(since));
         has_jumped
     }
 
@@ -131,6 +135,17 @@ impl WallSample {
             self.baseline = previous.baseline;
         }
         has_drifted
+    }
+
+    /// Returns whether this sample counts as a comparison of the clocks. One that spans a pause is too wide to show the
+    /// drift during that pause. If the next round trip is long too, the link yields no narrower sample.
+    pub fn is_conclusive(&self) -> bool {
+        self.delayed_since.is_none_or(|since| self.requested_at >= since)
+    }
+
+    /// Returns whether this sample may refute an offset with which the `previous` one agreed.
+    pub fn is_narrower_than(&self, previous: &Self) -> bool {
+        self.range.get_width() + MAX_SKEW_MS < previous.range.get_width()
     }
 
     /// Returns the time since which this clock is known not to have jumped.
@@ -186,6 +201,8 @@ pub(crate) struct WallClock {
     voted_at: Instant,
     /// The drift of the local wall clock against the monotonic clock since `voted_at`, in milliseconds.
     drift_since_vote: i64,
+    /// The drift from before `voted_at` that the middle clocks were too wide to exclude, in milliseconds.
+    unverified_drift: i64,
     next_vote_at: Instant,
     /// Since when both middle clocks have contradicted `range`.
     disputed_since: Option<Instant>,
@@ -352,7 +369,9 @@ impl WallClock {
         let elapsed = if self.range.is_some() { now - self.voted_at } else { Duration::ZERO };
         let max_drift = compute_max_drift(elapsed);
         let local_drift = std::mem::take(&mut self.drift_since_vote).abs().min(max_drift);
-        let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + max_drift + local_drift;
+        let drift = self.unverified_drift.max(max_drift + local_drift);
+        let margin = MAX_SKEW_MS + ROUNDING_ERROR_MS + drift;
+        self.unverified_drift = drift.min(lower.get_width().max(upper.get_width()));
         self.voted_at = now;
         if self.update_range(samples, manager, (lower, upper), margin, now) {
             self.retain_agreed_offset(samples, (lower, upper), margin, now);

@@ -38,7 +38,7 @@ pub(crate) struct Peer {
     /// The highest revision of the peer's map that a frame has named.
     pub map_revision: u64,
     pub holder: LeaseHolder,
-    /// When a frame last extended the lease.
+    /// When a frame with a conclusive sample of the wall clock last extended the lease.
     pub renewed_at: Instant,
     pub grantor: LeaseGrantor,
     pub monitor: PeerMonitor,
@@ -98,9 +98,6 @@ impl Peer {
             self.grantor.grant_lease(request, sent_at, clock.now);
         }
         let is_renewal = self.holder.accept_grant(header.grant, revision);
-        if is_renewal {
-            self.renewed_at = clock.now;
-        }
         let mut changes = HeaderChanges {
             local_clock_stop: (self.clock_comparison.detect_stop(echo.time, sent_at, clock.now))
                 .then(|| self.clock_comparison.measure_stop(sent_at, clock.now)),
@@ -124,10 +121,14 @@ impl Peer {
             changes.needs_wall_clock_vote = self.wall_sample.is_none_or(|previous| {
                 sample.detect_jump(&previous)
                     || sample.detect_drift(&previous)
+                    || sample.is_narrower_than(&previous)
                     || !previous.is_recent(clock.now)
                     || !clock.wall.is_current(&previous)
             }) || clock.wall.is_vote_due(clock.now);
             self.wall_sample = Some(sample);
+        }
+        if is_renewal && self.wall_sample.is_none_or(|sample| sample.is_conclusive()) {
+            self.renewed_at = clock.now;
         }
         changes
     }

@@ -182,7 +182,10 @@ impl Replicator {
             *host != settings.info.host && !voters.contains_key(host)
         });
         clock.wall.manager_sample = manager.wall_sample;
-        let receipt_times = voters.values().map(|(_, sample)| sample.received_at);
+        let receipt_times = voters
+            .values()
+            .filter(|(_, sample)| sample.is_conclusive())
+            .map(|(_, sample)| sample.received_at);
         clock.wall.verified_at = receipt_times.fold(clock.wall.verified_at, Instant::max);
         voters.remove(&settings.info.host);
         let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();

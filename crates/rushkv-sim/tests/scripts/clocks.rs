@@ -1,11 +1,11 @@
 //! Expiry while clocks are wrong or commits are late.
 
 use rushkv_check::history::Reply;
-use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_lease};
+use crate::status_advice::fetch_status;
 
 const HOUR_MS: i64 = 3_600_000;
 const KEY_SCAN: &str = "RKV.PARTITION 0 SCAN 0 MATCH {s}* COUNT 1000";
@@ -484,6 +484,32 @@ fn known_issue_all_clocks_that_jump_ahead_expire_a_key() {
 }
 
 #[test]
+fn wall_clock_that_drifts_during_a_freeze_of_its_server_changes_no_ttl() {
+    for error_ms in [2_000, -2_000] {
+        run_unchecked_script(|script| {
+            let members = script.get_members();
+            script.execute_command("SET {s}:old v PX 21500");
+            let session = script.open_session(members[0]);
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 20_005);
+            // The renewals for this read arrive during the freeze, so their samples are 20 s wide.
+            script.impair_link(&members[1..], &members[..1], LinkEffect::Hold, 10);
+            script.send_lines(session, "PTTL {s}:old");
+            script.run_for(5);
+            script.inject_fault(&members[..1], FaultKind::Freeze, 20_000);
+            script.run_for(19_000);
+            set_wall_clock_error(script, members[0], error_ms);
+            script.run_for(1_000);
+            let reply = script.read_session_text(session);
+            // With a lease, the read is answered before the freeze.
+            let is_complete = reply.parse::<i64>().is_ok_and(|ttl_ms| ttl_ms >= 1_400);
+            assert!(is_complete || reply == "TRYAGAIN", "PTTL is {reply}; expected at least 1,400");
+            assert_eq!(script.execute_command("EXISTS {s}:old"), "1", "the key expired early");
+            assert_timely_expiry(script, 3_000);
+        });
+    }
+}
+
+#[test]
 fn two_clocks_that_jump_back_shorten_no_ttl() {
     for indexes in [[0, 1], [1, 2]] {
         run_unchecked_script(|script| {
@@ -719,9 +745,7 @@ fn status_is_unhealthy_exactly_while_a_primary_refuses_pttl() {
                 script.run_load(4_000);
             }
             script.run_for(6_000);
-            let AdminReply::Status(status) = script.execute_admin_request(&AdminRequest::Status) else {
-                panic!("expected a status reply")
-            };
+            let status = fetch_status(script);
             let has_warning = status.warnings.iter().any(|warning| warning.contains("wall clocks"));
             let is_refused = execute_lines(script, "PTTL {s}:k") == "TRYAGAIN";
             assert_eq!([!status.healthy, has_warning, is_refused], [has_disagreement; 3], "{error_ms} ms");

@@ -6,7 +6,7 @@ use rushkv_sim::plan::FaultKind;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
 
-fn fetch_status(script: &mut Script) -> ClusterStatus {
+pub fn fetch_status(script: &mut Script) -> ClusterStatus {
     match script.execute_admin_request(&AdminRequest::Status) {
         AdminReply::Status(status) => *status,
         reply => panic!("the reply is {reply:?}; expected a status"),

@@ -125,15 +125,20 @@ fn long_read_that_lacks_memory_needs_no_commit() {
     // The heap exceeds the shared budget of jobs unless the script sees the pending `SET`.
     let source = "local text, values = string.rep('a', 100000), {}
         for index = 1, redis.call('GET', KEYS[1]) or 200 do values[index] = text .. index end
-        for index = 1, 200000 do end return #values";
-    for write in ["SET key 1".to_owned(), "SET key 199".to_owned(), format!("SADD other{members}")] {
+        for index = 1, 200000 do end return #values + ARGV[1]";
+    for (write, reply_index) in [("SET key 1", 6), ("SET key 199", 1), (&format!("SADD other{members}"), 1)] {
         let mut harness = open_harness(16 * BUDGET_BYTES);
         let mut ids = promote_copies(&mut harness, 6);
         ids.insert(1, PARTITION);
-        harness.submit_command(&write);
-        let words = ["EVAL_RO", source, "1", "key"].map(str::to_owned);
-        let reads: Vec<_> = ids.iter().map(|&id| (id, words.to_vec())).collect();
-        assert_eq!(run_concurrent_reads(&mut harness, &reads).replies, [":200\r\n"; 7]);
+        harness.submit_command(write);
+        let build_words = |id| {
+            ["EVAL_RO", source, "1", "key", if id == PARTITION { "0" } else { "100" }].map(str::to_owned)
+        };
+        let reads: Vec<_> = ids.iter().map(|&id| (id, build_words(id).to_vec())).collect();
+        // The replies are in the order of the first denials, so no read queues twice.
+        let mut expected = [":300\r\n"; 7];
+        expected[reply_index] = ":200\r\n";
+        assert_eq!(run_concurrent_reads(&mut harness, &reads).replies, expected, "{write:.11}");
     }
 }
 
