@@ -396,6 +396,14 @@ impl WallClock {
         has_jumped
     }
 
+    /// Like [`Self::count_votes`], with the `manager` in place of all other hosts. The range follows no jump of both clocks.
+    pub fn count_manager_vote(&mut self, manager: WallSample, now: Instant) -> bool {
+        let clocks = [OffsetRange::from_offset(self.local_offset), manager.extrapolate_range(now)];
+        let is_voter = manager.is_recent(now)
+            && self.range.is_none_or(|range| clocks.iter().any(|clock| clock.agrees_with(range)));
+        self.count_votes(is_voter.then_some(manager).as_slice(), None, now)
+    }
+
     /// Moves the range to the middle clocks `lower` and `upper`. Returns false if it disputes them instead.
     fn update_range(
         &mut self,

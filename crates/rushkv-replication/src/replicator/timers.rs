@@ -187,10 +187,19 @@ impl Replicator {
             .filter(|(_, sample)| sample.is_conclusive())
             .map(|(_, sample)| sample.received_at);
         clock.wall.verified_at = receipt_times.fold(clock.wall.verified_at, Instant::max);
-        voters.remove(&settings.info.host);
+        // Peers on the own host renew the leases, but compare no second clock.
+        let needs_manager_vote = voters.remove(&settings.info.host).is_some()
+            && voters.is_empty()
+            && (map.stores.iter()).any(|(&store, record)| {
+                record.info.host != settings.info.host && map.get_current_member(store).is_some()
+            });
         let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();
         addresses.push(&settings.info.peer_address);
-        if clock.wall.count_votes(&samples, manager.find_independent_wall_sample(&addresses), clock.now) {
+        let has_jumped = match manager.find_independent_wall_sample(&addresses) {
+            Some(sample) if needs_manager_vote => clock.wall.count_manager_vote(sample, clock.now),
+            manager_sample => clock.wall.count_votes(&samples, manager_sample, clock.now),
+        };
+        if has_jumped {
             self.request_wall_samples();
         } else if clock.wall.needs_all_samples() {
             self.context.watch_linked_peers();

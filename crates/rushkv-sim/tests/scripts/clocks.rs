@@ -427,6 +427,28 @@ fn two_clocks_that_start_ahead_expire_no_key_while_the_manager_confirms_the_thir
 }
 
 #[test]
+fn only_running_host_expires_no_key_while_the_manager_contradicts_its_clock() {
+    for (seed, has_restart) in [(1, true), (2, true), (1, false), (2, false)] {
+        let script = &mut Script::start_cluster(seed, |plan| plan.topology.servers_per_host = 2);
+        let mut members = script.get_members();
+        members.sort_unstable();
+        script.execute_command("SET {s}:k v PX 10000");
+        script.inject_fault(&members[2..], CRASH, if has_restart { 5_000 } else { 11_000 });
+        if has_restart {
+            script.inject_fault(&members[..2], CRASH, 500);
+        }
+        for step in 1..=970 {
+            let error_ms = if has_restart { HOUR_MS } else { step };
+            members[..2].iter().for_each(|&member| set_wall_clock_error(script, member, error_ms));
+            script.run_load(10);
+        }
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+        script.run_load(500);
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "0", "the key expired late");
+    }
+}
+
+#[test]
 fn two_servers_whose_clocks_both_stop_shorten_no_ttl() {
     run_unchecked_script(|script| {
         let members = script.get_members();
