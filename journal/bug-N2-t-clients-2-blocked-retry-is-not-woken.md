@@ -8,4 +8,4 @@
 - **Test:** `pop_of_a_first_attempt_wakes_its_retries_behind_other_consumers`.
 - **Cost:** one more index entry per blocked `RKV.ONCE`. If the first attempt times out, the retry gets that null at once, instead of at its own timeout.
 - **Review** by a model: on real processes, the retry stays blocked before the fix and is woken after it, also by an attempt inside `MULTI`, which never blocks.
-  The test does not cover that second case: it passes without the wake-up at the write of the record.
+  `attempt_in_a_transaction_wakes_a_blocked_attempt_through_their_record` covers that second case, and fails without the wake-up at the write of the record.

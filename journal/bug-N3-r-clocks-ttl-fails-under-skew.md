@@ -19,3 +19,24 @@
 
 A tester (a model) checked about 29,000 replies on real processes, and found none that the rule makes too long. If clocks return to a corrected skew about 3 s later,
 `PTTL` was short by that skew in 2 of 13 runs, although the jump was observed. `record_vote` probably keeps `constant_range` after a jump. That is open, within the listed 500 ms.
+
+## The rule for a constant skew is removed
+
+- **Reason:** it exchanged an error for a wrong answer. A deadline does not record the width of the range at the start of its TTL. The same deadline and readings thus need
+  two replies that differ by the skew, depending on whether the TTL or the skew came first. The stale `constant_range` is gone with `SkewDetector`.
+- **Rejected:** the key's version does not date its TTL, because `INCR` changes only the version. A server's memory of the skew's start does not survive a restart or a failover.
+  Storing the width with each deadline would be exact, but changes the formats of the log and of the engine. It was not attempted.
+- **Cost:** N3-r-clocks-1 is open again. `PTTL`, and `TTL` where the bounds round differently, fail under a tie of 100 to 500 ms too.
+- **Tests:** `tie_reports_no_short_ttl_after_a_drift_or_a_jump` replaces the test of the rule and its known failure. The test of a constant skew is now
+  `known_issue_pttl_fails_with_a_constant_skew_of_150_ms_in_half_of_the_clocks`.
+
+## The status shows a tie
+
+A heartbeat has a new trailing field, which earlier releases ignore. While a primary refuses TTLs, the status has a warning and is not `healthy`, so a rolling restart waits for the clocks.
+That server probes its peers with each heartbeat, so the warning ends in an idle cluster too. Test: `status_is_unhealthy_exactly_while_a_primary_refuses_pttl`.
+
+## Failed attempt for the consecutive steps
+
+A silent server no longer retained the former time once the manager's clock had left that time too. The known failure no longer got `TRYAGAIN`, but keys expired an hour early in
+`two_clocks_that_jump_ahead_expire_no_key_if_the_third_server_was_already_silent` and `two_clocks_that_jump_ahead_expire_no_key_after_a_restart_of_any_member`.
+The first has the same sequence of events as the known failure, so no rule passes both. The attempt is undone.

@@ -6,4 +6,12 @@
 - **Fix:** a caught error counts only if it calls `nil` or names the member.
 - **Test:** `script_that_tests_for_a_missing_member_catches_unrelated_errors`.
 - **Cost:** Lua does not track where a `nil` came from, so the rule remains a heuristic. A caught call of an unrelated `nil` still refuses such a script.
-  A script that passes a missing constant on, and catches the resulting error, keeps its earlier writes.
+
+## A caught error from a missing member kept the script's writes
+
+- **Found by** the same reviewer. `LPOP` followed by `redis.pcall('RPUSH', KEYS[1], cjson._VERSION)` lost the item. Valkey executes both.
+- **Cause:** a `nil` constant can cause any error, or none, so no rule on the text of errors detects its use.
+- **Fix:** the nine constants are defined, so only functions are missing. The errors that a function would have avoided refuse the script: those of a call, a callback and a table key.
+- **Tests:** `script_can_pass_each_constant_of_valkey_to_a_protected_call`, and four new `UNSUPPORTED_STATEMENTS`, which replace two with constants.
+  The test of a missing member now reads `redis.acl_check_cmd`.
+- **Cost:** `redis.SERVER_NAME or 'redis'` is now `rushkv`. A missing function that is passed as an optional argument, as to `table.sort`, still raises no error.

@@ -15,3 +15,11 @@ invalidates a finished result. The reply is thus what a short read would return.
 It fails if a commit does not invalidate the result, or if the job returns pending data. No store test of long reads failed without the cancellation, or if `Call::sees_pending` was ignored.
 `commit_cancels_the_loads_of_a_long_read_that_ignores_pending_writes` and `long_read_with_sees_pending_returns_the_pending_write` now do.
 On real processes with frozen backups and killed primaries, none of 4,152 long reads was stale, torn, uncommitted or out of pipeline order.
+
+## A read that lacked memory still waited
+
+**Found by** a reviewer (a model), from reading. A committed read that was denied memory fell back to its uncommitted result, and the queue for the overdraft skipped partitions with a pending exclusive write.
+
+**Fix.** Such a read queues for the overdraft, gets it whenever its partition is open, and keeps it for its second run.
+
+**Test:** `long_read_that_lacks_memory_needs_no_commit`. **Cost:** under memory pressure, a read of a pending write can run four times.
