@@ -178,6 +178,13 @@ fn unpack_returns_as_many_values_as_in_redis() {
 }
 
 #[test]
+#[should_panic(expected = "exceeds the memory limit")]
+fn known_issue_call_with_7_999_strings_is_refused() {
+    let source = "local items = {} for i = 1, 7999 do items[i] = 'v' end return redis.call('RPUSH', KEYS[1], unpack(items))";
+    assert_eq!(run_script(&mut Partition::default(), source), ":7999");
+}
+
+#[test]
 fn queued_command_without_keys_fails_only_for_a_refusal() {
     for (line, is_error_expected) in
         [("PING", false), ("PING a b", false), ("MEMORY STATS", true), ("EVAL return(1) 0", true)]
