@@ -66,11 +66,13 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
 /// reloads the map from the server that has redirected it, so that server stays in its own map. Other libraries index
 /// the ranges by their bounds, and might misread the empty one.
 ///
-/// redis-py chooses a member for each command of a pipeline, and no server can order the commands of different connections.
-/// So it gets replicas only if its library name declares that the application needs no order.
+/// redis-py and GLIDE choose a member for each command of a pipeline, and no server can order the commands of different connections.
+/// So they get replicas only if their library name declares that the application needs no order.
 fn choose_slots_reply(server: &mut Server, call: &Invocation<'_>) -> TopologyReply {
     let library_name = &server.get_caller(call).description.library_name;
-    if matches_library(library_name, &["redis-py", "valkey-py"]) && !library_name.contains("unordered") {
+    if matches_library(library_name, &["redis-py", "valkey-py", "Glide"])
+        && !library_name.contains("unordered")
+    {
         return TopologyReply::SlotsWithoutReplicas;
     }
     let lists_own_server = library_name.starts_with("node-redis")

@@ -86,3 +86,16 @@ fn known_issue_client_that_loads_the_slot_map_on_another_connection_is_warned_of
         std::thread::sleep(std::time::Duration::from_millis(200));
     }
 }
+
+#[test]
+fn libraries_that_split_pipelines_get_no_replica_ports() {
+    let cluster = TestCluster::start(3);
+    let address = cluster.list_addresses().remove(0);
+    let replica_id_suffix = format!("{:024}", 1);
+    for (library_name, has_replicas) in [("GlidePy", false), ("redis-py", false), ("ioredis", true)] {
+        let mut client = PlainClient::connect(&address);
+        client.assert_replies(&[(&format!("CLIENT SETINFO LIB-NAME {library_name}"), "OK")]);
+        let reply = client.execute_command("CLUSTER SLOTS");
+        assert_eq!(reply.contains(&replica_id_suffix), has_replicas, "{library_name} got {reply}");
+    }
+}
