@@ -16,6 +16,7 @@ use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
 use crate::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
 use crate::late_writes::MIN_FREEZE_DURATION;
+use crate::reply_budget::LargeOutput;
 use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request, or the reply of a read, needs spare memory.
@@ -81,8 +82,7 @@ pub(crate) struct Clients {
     pub memory_bytes: usize,
     /// The number of bytes written since the server started.
     pub output_bytes: u64,
-    /// The time that writes of at least [`LARGE_OUTPUT_BYTES`] have taken in this turn.
-    pub large_output_duration: Duration,
+    pub large_output: LargeOutput,
     /// Whether a connection closed while it had parked requests.
     pub has_abandoned_requests: bool,
 }
@@ -115,7 +115,7 @@ impl Clients {
             },
             memory_bytes: 0,
             output_bytes: 0,
-            large_output_duration: Duration::ZERO,
+            large_output: LargeOutput::default(),
             has_abandoned_requests: false,
         }
     }
@@ -457,7 +457,10 @@ impl Clients {
             let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES_PER_TURN - written_bytes)];
             let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(|| host.read_clock());
             let accepted_bytes = if connection.is_reset { bytes.len() } else { host.write_client(id, bytes) };
-            self.large_output_duration += started_at.map_or(Duration::ZERO, |time| host.read_clock() - time);
+            if let Some(time) = started_at {
+                self.large_output.duration += host.read_clock() - time;
+                self.large_output.bytes += accepted_bytes;
+            }
             connection.is_write_blocked = accepted_bytes < bytes.len();
             connection.output.consume_sendable(accepted_bytes);
             written_bytes += accepted_bytes;

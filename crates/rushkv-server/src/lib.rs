@@ -42,6 +42,7 @@ mod permissions;
 mod recent_primaries;
 mod repeated_pipelines;
 mod replies;
+mod reply_budget;
 mod reply_queue;
 mod request;
 mod scan_coverage;
