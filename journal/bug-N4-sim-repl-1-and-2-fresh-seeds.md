@@ -1,0 +1,17 @@
+# Two failures of fresh swarm seeds
+
+A model read both runs.
+
+## N4-sim-repl-1: a TTL ended late after a freeze (seed 970006120)
+
+A server was frozen for 2.7 s inside a turn, and its wall clock stepped ahead by 200 ms meanwhile. A key that was set with `PX 522` just afterwards later showed a `PTTL` of 1,340.
+The shrunk plan failed 1 of 60 latency seeds. It passes 500 since the clock fixes up to 0b8e0be. The likely one is 81c1592, which refuses a sample that spans a pause, but that was not isolated.
+
+**Test:** the plan `ttl_ends_late_after_a_freeze_with_a_clock_step`.
+
+## N4-sim-repl-2: a lossy primary with one backup keeps its role (seed 970067370)
+
+The primary of a partition with two members loses 86% of its frames, while two managers are frozen. It admits no learner and is not replaced, and no write and read complete within 10 s.
+The plan, which is not shrunk, fails 3 of 60 latency seeds, and 2 of 60 on 0822573. **Open:** the cause was not diagnosed, and no fix was tried.
+
+**Test:** `known_issue_lossy_primary_with_one_backup_keeps_its_role`.
