@@ -26,7 +26,7 @@ So the test with a lease is marginal too: it would fail with seed 3.
 
 **Failed attempt.** A threshold of 4 KiB instead of 16 gave 24 to 38 ms with a lease, but 50 to 130 ms without one. It was not kept.
 
-No failover followed in any run. A later [partial fix](bug-N3-lead-3-replies-stretch-a-turn.md) found a second cause.
+No failover followed in any run. A later [attempt](bug-N3-lead-3-replies-stretch-a-turn.md) found a second cause.
 
 ## Review of the restored checks
 

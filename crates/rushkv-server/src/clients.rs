@@ -16,7 +16,6 @@ use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
 use crate::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
 use crate::late_writes::MIN_FREEZE_DURATION;
-use crate::reply_budget::LargeOutput;
 use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request, or the reply of a read, needs spare memory.
@@ -82,7 +81,8 @@ pub(crate) struct Clients {
     pub memory_bytes: usize,
     /// The number of bytes written since the server started.
     pub output_bytes: u64,
-    pub large_output: LargeOutput,
+    /// The time that writes of at least [`LARGE_OUTPUT_BYTES`] have taken in this turn.
+    pub large_output_duration: Duration,
     /// Whether a connection closed while it had parked requests.
     pub has_abandoned_requests: bool,
 }
@@ -115,7 +115,7 @@ impl Clients {
             },
             memory_bytes: 0,
             output_bytes: 0,
-            large_output: LargeOutput::default(),
+            large_output_duration: Duration::ZERO,
             has_abandoned_requests: false,
         }
     }
@@ -457,10 +457,7 @@ impl Clients {
             let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES_PER_TURN - written_bytes)];
             let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(|| host.read_clock());
             let accepted_bytes = if connection.is_reset { bytes.len() } else { host.write_client(id, bytes) };
-            if let Some(time) = started_at {
-                self.large_output.duration += host.read_clock() - time;
-                self.large_output.bytes += accepted_bytes;
-            }
+            self.large_output_duration += started_at.map_or(Duration::ZERO, |time| host.read_clock() - time);
             connection.is_write_blocked = accepted_bytes < bytes.len();
             connection.output.consume_sendable(accepted_bytes);
             written_bytes += accepted_bytes;

@@ -42,7 +42,6 @@ mod permissions;
 mod recent_primaries;
 mod repeated_pipelines;
 mod replies;
-mod reply_budget;
 mod reply_queue;
 mod request;
 mod scan_coverage;

@@ -20,7 +20,6 @@ use crate::late_writes::ArrivalClock;
 use crate::local::CommandResult;
 use crate::monitoring::Monitor;
 use crate::recent_primaries::{PrimariesWritten, RecentPrimaries};
-use crate::reply_budget::ReplyBudget;
 use crate::request::Origin;
 use crate::scan_coverage::ScanCoverage;
 use crate::scan_cursors::ScanCursors;
@@ -57,10 +56,9 @@ pub(crate) struct TurnUsage {
     request_count: usize,
     duration: Duration,
     pub reply_bytes: usize,
-    /// The part of `request_count`, `duration` and `reply_bytes` that woken requests have used.
+    /// The part of `request_count` and `duration` that woken requests have used.
     woken_count: usize,
     woken_duration: Duration,
-    woken_reply_bytes: usize,
 }
 
 /// The state machine of one storage server. See the [crate documentation](crate).
@@ -107,7 +105,6 @@ pub struct Server {
     pub(crate) phase: Phase,
     pub(crate) turn: TurnUsage,
     turn_share: TurnShare,
-    reply_budget: ReplyBudget,
     next_sweep: Instant,
 }
 
@@ -156,7 +153,6 @@ impl Server {
             phase: Phase::AwaitingMap,
             turn: TurnUsage::default(),
             turn_share: TurnShare::default(),
-            reply_budget: ReplyBudget::default(),
             next_sweep: Instant::ZERO,
             settings,
         })
@@ -241,7 +237,7 @@ impl Server {
     fn is_within_budget(&self, request_count: usize, duration: Duration, reply_bytes: usize) -> bool {
         let (settings, factor) = (&self.settings, self.turn_share.get_factor());
         request_count < settings.max_requests_per_turn * factor as usize
-            && reply_bytes < (REPLY_BYTES_PER_TURN * factor as usize).min(self.reply_budget.get_limit_bytes())
+            && reply_bytes < REPLY_BYTES_PER_TURN * factor as usize
             && duration.as_nanos() <= settings.max_turn_duration.as_nanos() * u128::from(factor)
     }
 
@@ -250,15 +246,10 @@ impl Server {
     #[inline]
     pub(crate) fn resume_woken_share(&mut self, host: &mut dyn Host) {
         while self.waiting.has_woken()
-            && self.is_within_budget(
-                self.turn.woken_count * 2,
-                self.turn.woken_duration * 2,
-                self.turn.woken_reply_bytes * 2,
-            )
+            && self.is_within_budget(self.turn.woken_count * 2, self.turn.woken_duration * 2, 0)
         {
-            let (start, reply_bytes) = (self.now, self.turn.reply_bytes);
+            let start = self.now;
             self.resume_woken_request(host);
-            self.turn.woken_reply_bytes += self.turn.reply_bytes - reply_bytes;
             self.turn.woken_count += 1;
             self.turn.woken_duration += self.now - start;
         }
@@ -559,9 +550,7 @@ impl Node for Server {
         self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
         let is_write_throttled = self.store.is_write_throttled();
         self.replicator.observe_store(self.store.take_submitted_reads(), is_write_throttled);
-        let large_output = std::mem::take(&mut self.clients.large_output);
-        self.reply_budget.record_turn(large_output, self.now);
-        let client_duration = self.turn.duration + large_output.duration;
+        let client_duration = self.turn.duration + std::mem::take(&mut self.clients.large_output_duration);
         self.turn_share
             .record_turn(turn_duration.saturating_sub(client_duration), self.settings.max_turn_duration);
         self.turn = TurnUsage::default();
